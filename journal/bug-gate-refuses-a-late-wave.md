@@ -10,7 +10,8 @@ So late in the epoch a refused client has no time to come back. With the gate sw
 A second cause met waves that came after an overload: the door went on refusing backlogged connections by that overload's limit, however long ago it was.
 
 **Fix.** Trouble that begins only in an epoch's last third is taken for a wave, and until the cutoff only the bound on memory applies. An overload that
-began earlier is shed as before. Retries that are left over from one wave do not count against the next. The door forgets its limit after 2 s.
+began earlier is shed as before. Retries that are left over from one wave do not count against the next. The door's limit does not apply to a backlog that begins over 2 s later.
+(At first it forgot the limit altogether after 2 s, which [made overloads come back](bug-overload-comes-back.md).)
 These runs each had one steady epoch and then waves. Other work shared the 32 cores, so compare only rows with a like load average.
 
 | wave | release | load average | counted | no receipt | worst lag |

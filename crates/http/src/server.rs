@@ -1,10 +1,12 @@
 //! Accepts connections, serves HTTP/1.1 or HTTP/2 on each, and closes those that make no progress.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -15,8 +17,8 @@ use hyper_util::server::conn::auto::Builder;
 use tidemark_types::BusyReason;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::task::{JoinSet, unconstrained};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Account;
 use crate::clients::{ConnectionSlot, ConnectionTable, OpenConnection};
@@ -112,14 +114,16 @@ pub async fn serve(
 
     let mut connections = JoinSet::new();
     let mut newcomers = 0_u64;
+    let mut queued_since = None;
     let mut stop = pin!(stop);
     loop {
         tokio::select! {
             () = &mut stop => break,
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept() => match accepted {
-                Ok((socket, from)) => {
-                    connections.spawn(server.clone().converse(socket, clients.admit(from.ip())));
+            accepted = accept(&listener, &mut queued_since) => match accepted {
+                Ok((socket, from, queued_at)) => {
+                    let seat = clients.admit(from.ip());
+                    connections.spawn(server.clone().converse(socket, seat, queued_at));
                     newcomers += 1;
                     if newcomers.is_multiple_of(NEWCOMERS_IN_TURN) {
                         server.turns.catch_up().await;
@@ -135,6 +139,25 @@ pub async fn serve(
     drop(listener);
     server.stopping.send_replace(true);
     while connections.join_next().await.is_some() {}
+}
+
+/// Accepts a connection, and says how early it may have arrived. In an overload, connections wait
+/// for seconds to be accepted, and their requests with them. `queued_since` keeps the time since
+/// which there has always been one waiting.
+async fn accept(
+    listener: &TcpListener,
+    queued_since: &mut Option<Instant>,
+) -> io::Result<(TcpStream, SocketAddr, Instant)> {
+    // Unconstrained, since the runtime could otherwise say `Pending` while some are waiting.
+    unconstrained(poll_fn(|context| {
+        let since = queued_since.take().unwrap_or_else(Instant::now);
+        let Poll::Ready(accepted) = listener.poll_accept(context) else {
+            return Poll::Pending;
+        };
+        *queued_since = Some(since);
+        Poll::Ready(accepted.map(|(socket, from)| (socket, from, since)))
+    }))
+    .await
 }
 
 /// Raises the limit on open files as far as is allowed, and returns three quarters of it. The rest
@@ -155,7 +178,12 @@ struct ConnectionServer {
 }
 
 impl ConnectionServer {
-    async fn converse(self: Arc<Self>, socket: TcpStream, seat: ConnectionSlot) {
+    async fn converse(
+        self: Arc<Self>,
+        socket: TcpStream,
+        seat: ConnectionSlot,
+        queued_at: Instant,
+    ) {
         // Wait for the first byte before allocating the HTTP state, which is large, so that a
         // silent connection costs little.
         let mut byte = [0];
@@ -167,16 +195,21 @@ impl ConnectionServer {
             () = self.stopped() => false,
         };
         if spoke && !has_hung_up(&socket) && socket.set_nodelay(true).is_ok() {
-            Box::pin(self.speak_http(socket, &seat.0)).await;
+            Box::pin(self.speak_http(socket, &seat.0, queued_at)).await;
         }
     }
 
-    async fn speak_http(self: &Arc<Self>, socket: TcpStream, client: &Arc<OpenConnection>) {
+    async fn speak_http(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        client: &Arc<OpenConnection>,
+        queued_at: Instant,
+    ) {
         let (account, backlog) = (Account::new(client.clone()), Arc::<Backlog>::default());
         let service = service_fn(|mut request: Request<_>| {
             request
                 .extensions_mut()
-                .insert(account.for_request(backlog.is_stale_request()));
+                .insert(account.for_request(backlog.begin_request()));
             let exchange = Exchange::open(client.clone(), &request);
             let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
             let unstarted = self.turns.unstarted_request();
@@ -193,7 +226,7 @@ impl ConnectionServer {
         });
         let socket = TokioIo::new(
             self.turns
-                .pace(socket, client.clone(), backlog.clone())
+                .pace(socket, client.clone(), backlog.clone(), queued_at)
                 .await,
         );
         let mut connection = pin!(self.http.serve_connection(socket, service));

@@ -38,13 +38,13 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// Records that a request has begun, and returns whether it may have waited so long to be read
-    /// that its sender has asked another validator.
-    pub fn is_stale_request(&self) -> bool {
+    /// Records that a request has begun. If it may have waited so long to be read that its sender
+    /// has asked another validator, returns when that wait may have begun.
+    pub fn begin_request(&self) -> Option<Instant> {
         self.asked.store(true, Ordering::Relaxed);
         self.since
             .lock()
-            .is_some_and(|since| since.elapsed() > STALE_AFTER)
+            .filter(|since| since.elapsed() > STALE_AFTER)
     }
 
     /// Whether the server has put off reading what may be waiting in the socket.
@@ -102,15 +102,17 @@ impl Turns {
 
     /// Wraps a new socket so that it is read in turns. If it already has a whole turn's bytes
     /// waiting, it starts in the queue. Otherwise a flood of such connections would each get a free
-    /// turn, and keep other clients from even being accepted.
+    /// turn, and keep other clients from even being accepted. Its bytes may have been waiting
+    /// since `queued_at`.
     pub async fn pace(
         &self,
         socket: TcpStream,
         client: Arc<OpenConnection>,
         backlog: Arc<Backlog>,
+        queued_at: Instant,
     ) -> Paced {
         let is_backlogged = socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
-        backlog.set(is_backlogged);
+        *backlog.since.lock() = is_backlogged.then_some(queued_at);
         backlog.asked.store(is_backlogged, Ordering::Relaxed);
         Paced {
             socket,

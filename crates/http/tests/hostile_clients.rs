@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::routing::{get, post};
-use tidemark_http::{ServerLimits, listen, serve};
+use axum::{Extension, Router};
+use tidemark_http::{Account, ServerLimits, listen, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{self, sleep, timeout};
+use tokio::time::{self, Instant, sleep, timeout};
 
 const LARGE: usize = 32 << 20;
 const SHORT: Duration = Duration::from_millis(300);
@@ -394,4 +394,47 @@ async fn what_a_client_left_unread_when_it_hung_up_is_not_served() {
     // The news that a client has gone may itself wait until the first turn has made room for it.
     let served = served.load(Ordering::Relaxed);
     assert!(served < 1500, "{served}");
+}
+
+#[tokio::test]
+async fn a_backlog_is_stale_although_it_did_its_waiting_before_its_connection_was_accepted() {
+    let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+    let requests = Arc::new(AtomicUsize::new(0));
+    let handle = move |Extension(account): Extension<Account>| async move {
+        if requests.fetch_add(1, Ordering::Relaxed) == 0 {
+            // The server has one thread, so nobody is accepted meanwhile.
+            std::thread::sleep(Duration::from_millis(1100));
+        }
+        tell.send(account.stale_since()).unwrap();
+    };
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let body = "x".repeat(patient().turn_bytes);
+    let request = format!(
+        "POST / HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let mut queued = Vec::new();
+    for _ in 0..120 {
+        queued.push(send(address, &request).await);
+    }
+    let router = Router::new().route("/", post(handle));
+    tokio::spawn(serve(
+        listener,
+        router,
+        patient(),
+        |_| {},
+        std::future::pending(),
+    ));
+    let mut last = None;
+    for _ in &queued {
+        last = timeout(SOON, told.recv()).await.unwrap().unwrap();
+    }
+    assert!(last.is_some());
+
+    // The queue has emptied, so the next to come is not taken to have waited in it.
+    let now = Instant::now();
+    let _next = send(address, &request).await;
+    let stale_since = timeout(SOON, told.recv()).await.unwrap().unwrap();
+    assert!(stale_since.is_none_or(|since| since >= now));
 }

@@ -19,9 +19,10 @@ use tokio::time::Instant;
 /// How long the door refuses on its own before it lets requests reach the gate again. It is about
 /// one round trip.
 const TRUST: Duration = Duration::from_millis(200);
-/// How long it does so for stale requests. An overload that is long over says nothing of how much
-/// of the next wave the gate will take.
-const STALE_TRUST: Duration = Duration::from_secs(2);
+/// A stale request is left over from an overload if its backlog began no later than this after the
+/// gate's last refusal, however long it then takes to be read. An overload says nothing of how much
+/// of a later wave the gate will take.
+const AFTERMATH: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Door(Mutex<Occupancy>);
@@ -49,7 +50,7 @@ pub(super) struct AdmittedSubmissions<'a> {
 
 impl Door {
     /// Refuses a request if the gate is likely to have no room for it.
-    pub fn check(&self, is_stale: bool) -> Result<(), Refusal> {
+    pub fn check(&self, stale_since: Option<Instant>) -> Result<(), Refusal> {
         let Occupancy {
             waiting,
             full: Some(full),
@@ -57,7 +58,14 @@ impl Door {
         else {
             return Ok(());
         };
-        if is_stale && waiting >= full.waiting / 2 && full.at.elapsed() < STALE_TRUST {
+        let is_left_over = stale_since.is_some_and(|since| since < full.at + AFTERMATH);
+        // An old refusal says little of the gate's room now, but it always has room for one request.
+        let room = if full.at.elapsed() < AFTERMATH {
+            full.waiting
+        } else {
+            MAX_SUBMISSIONS
+        };
+        if is_left_over && waiting >= room / 2 {
             Err(BusyReason::StaleRequest.retry_after(full.retry_after_ms))
         } else if waiting >= full.waiting && full.at.elapsed() < TRUST {
             Err(BusyReason::AtTheDoor.retry_after(full.retry_after_ms))
@@ -105,7 +113,8 @@ mod tests {
     use super::*;
 
     fn reason(door: &Door, is_stale: bool) -> Option<BusyReason> {
-        door.check(is_stale).err().and_then(|refusal| refusal.busy)
+        let since = is_stale.then(|| Instant::now() - Duration::from_secs(1));
+        door.check(since).err().and_then(|refusal| refusal.busy)
     }
 
     #[tokio::test(start_paused = true)]
@@ -131,5 +140,21 @@ mod tests {
         tokio::time::advance(Duration::from_secs(12)).await;
         let _wave = door.enter(10_000);
         assert_eq!(reason(&door, true), None);
+    }
+
+    /// The server may first spend seconds on closing the flood's connections, and refuse nobody.
+    #[tokio::test(start_paused = true)]
+    async fn what_an_overload_left_unread_leaves_room_for_fresh_requests_however_late_it_is_read() {
+        let (door, unread_since) = (Door::default(), Some(Instant::now()));
+        let long_queue = door.enter(2_400);
+        door.enter(1)
+            .leave(&[Err(BusyReason::TooManyWaiting.retry_after(400))]);
+        drop(long_queue);
+        tokio::time::advance(Duration::from_secs(5)).await;
+        assert_eq!(door.check(unread_since), Ok(()));
+        let _half = door.enter(MAX_SUBMISSIONS / 2);
+        let refusal = BusyReason::StaleRequest.retry_after(400);
+        assert_eq!(door.check(unread_since), Err(refusal));
+        assert_eq!(door.check(None), Ok(()));
     }
 }
