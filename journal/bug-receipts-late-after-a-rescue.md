@@ -20,5 +20,5 @@ and is fixed, but this run did not change. We did not try quicker beats, since t
 genuine submissions from anyone else's, and four of them fill such a lane until the cutoff. A shorter wait for parcels would risk receipts
 that a slow disk has kept. What is left is to decide whether the audit should count a receipt that an honest validator gives to a liar.
 
-**Test.** `receipts_resume_in_time_after_a_rescue_that_follows_a_handover`, in `crates/sim/tests/known_faults.rs`, is expected to fail.
-It is only a seed, so if another change makes it pass, that is no proof of a fix.
+**Test.** `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar`, in `crates/protocol/tests/eras/aftermath.rs`, is expected to fail.
+It scripts the same waits. The seed fails at `80d6a43`, but later changes have shifted its run, which now passes by luck.
