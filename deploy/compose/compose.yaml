@@ -16,6 +16,8 @@ x-program: &program
 x-server: &server
   <<: *program
   restart: unless-stopped
+  # A container's first process would miss a SIGTERM that came while it was starting.
+  init: true
   depends_on: { found: { condition: service_completed_successfully } }
 
 services:
@@ -47,7 +49,6 @@ services:
   snapshotters:
     <<: *server
     entrypoint: [sh, /scripts/snapshot.sh]
-    init: true
 
   # Any other command, such as `status` or `batch`. It starts only when it is run by name.
   client:

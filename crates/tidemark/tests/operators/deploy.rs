@@ -82,3 +82,15 @@ fn each_unit_starts_a_command_that_accepts_its_example_settings() {
         );
     }
 }
+
+/// Linux drops a signal for a container's first process unless that catches it, and a server does
+/// so only once it has started.
+#[test]
+fn no_server_is_a_containers_first_process() {
+    const COMPOSE: &str = include_str!("../../../../deploy/compose/compose.yaml");
+    let mut parts = COMPOSE.split("\n\n");
+    let server = parts.find(|it| it.starts_with("x-server:")).unwrap();
+    assert!(server.contains("init: true"));
+    let detached = Vec::from_iter(GUIDE.lines().filter(|it| it.contains("run --detach")));
+    assert!(!detached.is_empty() && detached.iter().all(|it| it.contains("--init")));
+}
