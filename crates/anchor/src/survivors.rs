@@ -62,7 +62,11 @@ impl Survivors {
         {
             let mut bytes = vec![0; end.saturating_sub(start) as usize];
             File::open(lane.parcels())?.read_exact_at(&mut bytes, start)?;
-            let parcel: Parcel = decode(&bytes).map_err(io::Error::other)?;
+            // An error here would keep every operator from signing.
+            let Ok(parcel) = decode::<Parcel>(&bytes) else {
+                tracing::error!(%hash, "a parcel that was left for a rescue is damaged");
+                break;
+            };
             (hash, size) = (parcel.header().previous, size + bytes.len());
             answer.push(parcel);
         }

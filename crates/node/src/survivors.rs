@@ -112,7 +112,9 @@ pub async fn hand_in(
             && Parcel::verify_chain(chain.iter().map(AsRef::as_ref), eras, epoch, lane).is_ok()
         {
             let taken = log.offer_parcels(&chain, &ours).await;
-            taken.context("cannot give the anchor log this disk's recent submissions")?;
+            taken.context(
+                "cannot give this disk's recent submissions to the anchor log, which must run this release",
+            )?;
             if chain.iter().any(|it| !it.submissions.is_empty()) {
                 left.insert((epoch, lane));
             }
@@ -168,7 +170,7 @@ pub struct Holdings {
     /// Those parcels, and the last of each deposit that it has.
     pub tips: BTreeSet<Hash>,
     /// Whether the anchor log answered for every lane.
-    is_complete: bool,
+    pub is_complete: bool,
 }
 
 /// Adds to a write-ahead log, which has these records, what the anchor log keeps of these epochs.
