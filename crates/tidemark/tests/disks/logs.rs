@@ -10,7 +10,10 @@ use tidemark_types::{Epoch, ProjectId, ProjectResult, RefusalCode};
 use tokio::time::sleep;
 
 use crate::invented::{self, Contents};
-use crate::rig::{EPOCH, Rig, VALIDATORS, until};
+use crate::observer::Observer;
+use crate::rig::{
+    EPOCH, Rig, VALIDATORS, assert_fails_saying, assert_succeeds, until, until_seen_anchored,
+};
 use crate::successors::begin_to_replace;
 
 async fn until_logged(rig: &Rig, node: Node, words: &str) {
@@ -137,10 +140,8 @@ async fn nor_if_they_answer_just_after_a_pause() {
     assert!(answer.is_err(), "it denies a batch that may be anchored");
 }
 
-#[tokio::test]
-async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody_keeps() {
-    let rig = Rig::start_after_gaps(200).await;
-    rig.save().await;
+/// Leaves no validator with the first batch of a mesh that began with many gaps.
+async fn keep_little(rig: &Rig) {
     // Batches are deleted a file at a time, so each validator begins with none.
     for (index, node) in (0..).zip(VALIDATORS) {
         rig.wipe(&[node]);
@@ -150,6 +151,33 @@ async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody
         let has_deleted = async || rig.server(index).header(Epoch(0)).await.err();
         until("it to delete a batch", has_deleted).await;
     }
+}
+
+#[tokio::test]
+async fn a_signer_that_keeps_little_refills_an_emptied_log_from_an_observer() {
+    let rig = Rig::start_after_gaps(200).await;
+    let observer = Observer::start(&rig, "observer", &[]).await;
+    keep_little(&rig).await;
+    let epoch = rig.listing(&rig.save().await).await;
+    until_seen_anchored(&rig.folder.path().join("observer"), epoch).await;
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+
+    let flags = ["--accept-the-risk", "--from", observer.server.url()];
+    let sign = |index: usize| rig.sign_rescue(VALIDATORS[index], &flags);
+    for index in [0, 1] {
+        assert_fails_saying(sign(index), "sign again once the other operators");
+    }
+    assert_succeeds(sign(2));
+    assert!(rig.client.anchor().anchor_status().await.unwrap().next > epoch);
+}
+
+#[tokio::test]
+async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody_keeps() {
+    let rig = Rig::start_after_gaps(200).await;
+    rig.save().await;
+    keep_little(&rig).await;
     rig.wipe(&[Node::Anchor]);
     rig.resume_anchor().await;
     until_logged(&rig, VALIDATORS[0], "needs epoch 0, which is not kept here").await;
