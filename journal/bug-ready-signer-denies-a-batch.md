@@ -10,7 +10,7 @@ the log. The fourth was a liar, which sent heartbeats and no signature. So the o
 keep their signatures back.
 
 **Fix.** A batch cannot be final while a quorum says that they have not signed it, since f + 1 of those are honest. If the next batch is overdue,
-and a validator has not heard that for 1.5 s, it tells readers `recovering`. On slow links it waits for a round trip. It goes on giving receipts.
+and a validator has not heard that for 1.5 s, it tells readers `recovering`. It goes on giving receipts.
 
 **Cost.** If a batch's signatures take over 1.5 s to gather, the latest batch and pending submissions are refused until they have.
 

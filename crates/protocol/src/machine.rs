@@ -445,6 +445,12 @@ pub struct MachineStatus {
 }
 
 impl MachineStatus {
+    /// The peers whose last heartbeats show how things are now.
+    pub fn recent_peers(&self) -> ValidatorSet {
+        let recent = self.peers.iter().filter(|it| it.is_recent);
+        recent.map(|it| it.validator).collect()
+    }
+
     /// Whether its lane may carry no submissions now, because it has forked.
     pub fn is_barred(&self) -> bool {
         let present = self.open.iter().find(|it| it.epoch >= self.clock_epoch);

@@ -37,6 +37,8 @@ pub(crate) struct Seating {
     pub is_timely: bool,
     /// Whether that seat has signed no batch for that epoch.
     pub is_idle: bool,
+    /// Its peers whose last heartbeats were quick to come.
+    pub recent: ValidatorSet,
     /// Whether a seat has lost its disk. It counts among the f until it votes, so it skips at once.
     pub is_recovering: bool,
     /// How long a quorum of peers may take to answer.
