@@ -8,8 +8,11 @@
 **Cause.** The client kept every number for ever, even from an amendment that was never anchored.
 
 **Fix.** It looks names and keys up again once it knows of a new rescue. A number can be another's only `window` epochs after a rescue. So a client that has had
-no receipt for almost that long asks the anchor log before it uses one, and looks it up again if the log is silent. The Rust client keeps no names, and now tells callers who do.
+no receipt for almost that long first wants the anchor log's word, or a current header from a validator, whichever comes first. The Rust client keeps no names, and now tells callers who do.
 
-**Cost.** Such a client makes one more request, which takes half a second at most. The genesis's own names and keys are not affected.
+Our first fix asked only the log, and dropped every name if that was silent. With a log that hung, twenty names then took 11 s, and the votes were late.
 
-**Test.** `test_a_name_is_looked_up_again_after_a_rescue_that_may_have_replaced_its_amendment`, in `clients/python/tests/test_eras.py`.
+**Cost.** Such a client makes two more small requests. If the log is down and the mesh has stopped as well, it cannot use those names until one is back. The genesis's own names and keys are not affected.
+
+**Test.** `test_a_name_is_looked_up_again_after_a_rescue_that_may_have_replaced_its_amendment`, in `clients/python/tests/test_eras.py`, and
+`test_a_quiet_client_keeps_its_names_while_the_log_is_down`, in `clients/python/tests/test_one_liar_more.py`.

@@ -355,6 +355,21 @@ async fn but_validators_that_a_batch_shows_in_office_are_believed_while_the_log_
     assert!(mesh.client.batch(NOW).await.unwrap().is_none());
 }
 
+/// On slow links they say `recovering` for the latest batch in part of each epoch.
+#[tokio::test]
+async fn even_if_they_do_not_call_that_batch_the_latest() {
+    let mesh = Mesh::start(network(), &[ANCHOR], |network, asked| match &*asked.route {
+        "submissions" => Reply::answers([Err(RefusalCode::Revoked.into())]),
+        "status" => Reply::Body(200, r#"{"next":3}"#.into()),
+        route if route.starts_with("batches/2?") => in_office(network),
+        _ => Reply::problem(&RefusalCode::Recovering.retry_after(1000).into()),
+    });
+    let submitter = mesh.submitter();
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let revoked = Failure::Refused(RefusalCode::Revoked.into());
+    assert_eq!(submitter.submit(&submissions).await, [Err(revoked)]);
+}
+
 /// The oldest batch that still shows the founders to be in office.
 fn in_office(network: &Network) -> Reply {
     let mut batch = network.chain(&[&[]]).remove(0);
