@@ -8,8 +8,7 @@
 //! it. A parcel is stored once, however many chains have it. Only one branch can get certificates, so a
 //! lane's files hold no more than one full lane, and one lead for each validator.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
@@ -18,7 +17,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use tidemark_types::api::Deposit;
 use tidemark_types::files::sync_folder_of;
-use tidemark_types::{Epoch, Hash, Parcel, ValidatorId, decode, encode};
+use tidemark_types::{Epoch, Genesis, Hash, Parcel, ParcelHeader, ValidatorId, decode, encode};
 
 const PREFIX: &str = "parcels-";
 /// One answer is filled until it has this many bytes.
@@ -74,8 +73,14 @@ impl Survivors {
     }
 
     /// Keeps a verified chain if it lengthens what its keeper has left of that lane, and drops those of
-    /// the epochs before `next`.
-    pub fn add(&self, chain: &[Parcel], deposit: Deposit, next: Epoch) -> io::Result<()> {
+    /// the epochs before `next`. A chain that is offered again mends what our disk has damaged of it.
+    pub fn add(
+        &self,
+        eras: &Genesis,
+        chain: &[Parcel],
+        deposit: Deposit,
+        next: Epoch,
+    ) -> io::Result<()> {
         let Some(header) = chain.first().map(Parcel::header) else {
             return Ok(());
         };
@@ -88,15 +93,21 @@ impl Survivors {
             }
         }
         let mut lane = Lane::open(&folder, header.epoch, header.lane)?;
-        let earlier = BTreeSet::from_iter(&hashes[..hashes.len() - 1]);
-        let is_replaced =
-            |old: &Deposit| old.keeper == deposit.keeper && earlier.contains(&old.tip);
+        let is_replaced = |old: &Deposit| {
+            old.keeper == deposit.keeper
+                && (hashes.contains(&old.tip) || !old.is_genuine(eras, header.epoch))
+        };
+        let is_repeated = lane.deposits.contains(&deposit);
         lane.deposits.retain(|it| !is_replaced(it));
         if lane.deposits.iter().any(|it| it.keeper == deposit.keeper) {
             return Ok(());
         }
         lane.deposits.push(deposit);
-        lane.store(hashes.into_iter().zip(chain))
+        let lacking = lane.lacking(eras, chain);
+        if is_repeated && lacking.is_empty() {
+            return Ok(());
+        }
+        lane.store(lacking)
     }
 }
 
@@ -127,18 +138,42 @@ impl Lane {
         self.path.with_extension("data")
     }
 
-    /// Syncs the parcels that are new, and then the index that names them.
-    fn store<'a>(mut self, chain: impl Iterator<Item = (Hash, &'a Parcel)>) -> io::Result<()> {
+    /// Our copy of the parcel with this hash, if it can be read.
+    fn read(&self, hash: Hash) -> Option<Parcel> {
+        let (start, end) = *self.places.get(&hash)?;
+        let mut bytes = vec![0; end.saturating_sub(start) as usize];
+        let file = File::open(self.parcels()).ok()?;
+        file.read_exact_at(&mut bytes, start).ok()?;
+        decode(&bytes)
+            .ok()
+            .filter(|it: &Parcel| it.header().hash() == hash)
+    }
+
+    /// The parcels of a verified chain of which we have no sound copy. A copy that merely differs is
+    /// not enough, or a liar could fill the disk by signing one header in many ways.
+    fn lacking<'a>(&self, eras: &Genesis, chain: &'a [Parcel]) -> Vec<&'a Parcel> {
+        let ours = Vec::from_iter(chain.iter().map(|it| self.read(it.header().hash())));
+        let pairs = || chain.iter().zip(&ours);
+        let stored = || pairs().map(|(offered, ours)| ours.as_ref().unwrap_or(offered));
+        let ParcelHeader { epoch, lane, .. } = *chain[0].header();
+        let is_sound =
+            stored().eq(chain) || Parcel::verify_chain(stored(), eras, epoch, lane).is_ok();
+        let kept = |offered: &Parcel, ours: &Parcel| is_sound || ours == offered;
+        let lacking =
+            pairs().filter(|(offered, ours)| !ours.as_ref().is_some_and(|it| kept(offered, it)));
+        lacking.map(|(offered, _)| offered).collect()
+    }
+
+    /// Appends and syncs these parcels, and then the index that names them.
+    fn store(mut self, parcels: Vec<&Parcel>) -> io::Result<()> {
         let mut options = File::options();
         let file = options.write(true).create(true).open(self.parcels())?;
         let mut end = self.places.values().map(|it| it.1).max().unwrap_or(0);
-        for (hash, parcel) in chain {
-            if let Entry::Vacant(place) = self.places.entry(hash) {
-                let (bytes, start) = (encode(parcel), end);
-                file.write_all_at(&bytes, start)?;
-                end += bytes.len() as u64;
-                place.insert((start, end));
-            }
+        for parcel in parcels {
+            let (bytes, start) = (encode(parcel), end);
+            file.write_all_at(&bytes, start)?;
+            end += bytes.len() as u64;
+            self.places.insert(parcel.header().hash(), (start, end));
         }
         file.sync_all()?;
         let draft = self.path.with_extension("new");

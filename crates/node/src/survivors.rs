@@ -167,7 +167,8 @@ pub async fn fetch(
 pub struct Holdings {
     /// The last parcel of the chain in each lane.
     pub ends: BTreeMap<Place, Hash>,
-    /// Those parcels, and the last of each deposit that it has.
+    /// Those parcels, and the last of each deposit that it has, but only in the epochs where its
+    /// validator has a seat. Elsewhere it could never list them.
     pub tips: BTreeSet<Hash>,
     /// Whether the anchor log answered for every lane.
     pub is_complete: bool,
@@ -209,13 +210,16 @@ pub async fn copy(
         branches.iter().any(is_rival)
     });
     let forkers = BTreeSet::from_iter(has_forked.map(|(it, _)| it.place));
+    let has_seat = |epoch| eras.at(epoch).membership.validator_with(key).is_some();
     let (mut writes, mut tips) = (Writes::default(), BTreeSet::new());
     for (download, mut branches) in downloads.into_iter().zip(branches) {
         // A receipt is owed only if an honest disk kept it, and a liar's forks would cost us checks.
         let epoch = download.place.0;
         branches.retain(|(keeper, _)| !forkers.contains(&(epoch, *keeper)));
         ends.insert(download.place, download.held.end());
-        tips.extend(branches.iter().filter_map(|(_, branch)| branch.last()));
+        if has_seat(epoch) {
+            tips.extend(branches.iter().filter_map(|(_, branch)| branch.last()));
+        }
         let in_era = |it: Record| it.in_era(eras.at(epoch).number());
         let records = download.into_records(branches).into_iter();
         writes.records.extend(records.map(in_era));
@@ -224,7 +228,8 @@ pub async fn copy(
     info!(parcels, "fetched what the rescue's signers kept");
     writer.sync(&writes)?;
     ends.retain(|_, end| *end != Hash::ZERO);
-    tips.extend(ends.values());
+    let seated = ends.iter().filter(|((epoch, _), _)| has_seat(*epoch));
+    tips.extend(seated.map(|(_, end)| end));
     Ok(Holdings {
         ends,
         tips,
