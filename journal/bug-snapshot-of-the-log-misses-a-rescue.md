@@ -16,7 +16,8 @@ The operator can tell the log that it has merely restarted, with `--trust-folder
 `anchor.toml` cannot give it. For the same reason, saved handovers stand in for a quorum only on a folder on which the log has yet to be ready.
 
 **Cost.** A log that restarts while no quorum can reach it anchors nothing until one does, or until it is given the flag. During a change of validators that is a quorum of
-the new committee. If a rescue comes then, the first signers are refused and sign again, as after the loss of the log's disk. If the log restarts between signing and submitting, a quorum signs again.
+the new committee. If a rescue comes then, the first signers are refused and sign again, as after the loss of the log's disk. If the log restarts between signing and submitting, a quorum signs again. Validators of releases without a roll call never answer,
+so an upgrade from those needs the flag too. At first this fix [let a rescue give up too much](bug-give-up-before-the-log-can-take-copies.md).
 
 **Test.** `a_log_from_a_snapshot_takes_nothing_that_a_later_rescue_replaced` and the two after it, in `crates/anchor/tests/anchor_log/roll_calls.rs`;
 `a_restarted_log_takes_a_lone_survivors_batches_once_a_quorum_has_tried_to_sign`, in `crates/tidemark/tests/disks/rewinds.rs`. The tests in which
