@@ -16,4 +16,4 @@ need not be called the latest, which validators on slow links often decline to d
 client gets an error in their place. A client that knows only leavers still cannot deliver its vote until the log is back.
 
 **Test.** `nor_can_they_while_the_log_is_down_although_every_founder_has_left` and the next three, in `crates/client/tests/hostile/eras.rs`, and
-`test_so_is_a_refusal_while_the_log_is_down` and the next, in `clients/python/tests/test_one_liar_more.py`.
+`test_so_is_a_refusal_while_the_log_is_down` and the next, and `test_leavers_cannot_refuse_a_read_for_good_while_the_log_is_down`, in `clients/python/tests/test_one_liar_more.py`.
