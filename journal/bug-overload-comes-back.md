@@ -22,7 +22,7 @@ outside the retry budget. That was 4,000 to 12,000 requests in each run.
 Once the last refusal is 2 s old, the limit is 128, which is half of what the gate always allows. The wait to be accepted counts.
 The client sends a request again on a new connection only if the old one failed within 4 s.
 
-These are runs of that scene alone, on a machine that other work had loaded to between two and eight times its cores.
+These are runs of that scene alone, on a busy machine, with a load average of two to eight times its cores.
 It was least loaded for the last row.
 
 | | runs | the last `busy` to one of the checker's clients, after the flood had gone |

@@ -12,6 +12,6 @@ as late as it does. And [the quorum's word that nobody has signed](bug-ready-sig
 
 **Cost.** A validator cannot tell its own slow links from a whole mesh that is slow. So while round trips to a quorum take over 1.5 s and a batch is
 overdue, no validator names the latest batch or calls a submission pending, and observers say `behind`. Receipts, batches by number, streams from an
-epoch and the anchor log are as before.
+epoch and the anchor log are as before. With 0.8 s of delay each way and 8 s epochs, a quarter of the requests for the latest batch were refused, and with 0.6 s none.
 
 **Test.** `nor_does_it_deny_final_ones_on_the_word_of_a_log_that_hears_only_it`, in `crates/protocol/tests/eras/histories.rs`.

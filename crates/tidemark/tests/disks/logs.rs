@@ -121,15 +121,19 @@ async fn an_emptied_log_does_not_deny_a_batch_that_those_who_answered_may_have_s
 /// A validator that has just woken says `behind`, whatever it had signed before.
 #[tokio::test]
 async fn nor_if_they_answer_just_after_a_pause() {
-    let rig = Rig::start().await;
-    rig.save().await;
+    let rig = Rig::start_with(|charter| charter.epoch_ms = 3000).await;
+    // Between two batches, or the last to wake could finish one from what waits in its socket.
+    let epoch = rig.client.current_epoch();
+    for index in 0..3 {
+        rig.until_final(index, epoch).await;
+    }
     for &node in &VALIDATORS[..3] {
         rig.mesh.set_paused(node, true).unwrap();
     }
     rig.mesh.kill(&VALIDATORS[3..]);
     rig.wipe(&[Node::Anchor]);
     rig.resume_anchor().await;
-    sleep(2 * EPOCH + Duration::from_secs(2)).await;
+    sleep(Duration::from_secs(4)).await;
     for &node in &VALIDATORS[..3] {
         rig.mesh.set_paused(node, false).unwrap();
         sleep(Duration::from_secs(3)).await;
