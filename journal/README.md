@@ -56,19 +56,17 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bug-absent-disk-returns-too-late.md) | the outside check |
 | [Two validators that each have a wrong address for the other never connect](bug-both-addresses-wrong.md) | a review |
 | [Liars slow receipts by faking crowds for their clients](bug-faked-crowds.md) | the simulator |
-| [Strangers who send many large bodies take the anchor log past its stated memory](bug-large-bodies-exceed-the-logs-memory.md) | a tester on real processes |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bug-late-wave-loses-votes.md) | a tester on real processes |
-| [Once every founder has left, their URLs can refuse a new client's vote while the anchor log is down](bug-leavers-refuse-while-the-log-is-down.md) | a review |
 | [One liar can make a validator that is cut off together with the anchor log deny final batches](bug-liar-feigns-a-pause.md) | a review |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bug-long-outage-resumes-slowly.md) | a tester on real processes |
+| [Clients that ask nine validators cause too many copies when the validators are short of processor time](bug-named-crowd-on-slow-validators.md) | a tester on real processes |
 | [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
+| [A rescue can break a receipt that a signer kept, if that signer stays away, the anchor log fails, and too few have a copy](bug-one-copy-is-not-enough-in-a-rescue.md) | a review |
 | [Receipts can resume a little late after a rescue](bug-receipts-late-after-a-rescue.md) | the simulator |
 | [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bug-replaced-committee-gives-void-receipts.md) | the outside check |
 | [One liar slows every batch by replaying submissions at the cutoff](bug-replays-at-the-cutoff.md) | the simulator |
 | [A retired committee's keys can answer an empty anchor log's roll call before any validator does](bug-retired-keys-answer-the-roll-call.md) | a review |
-| [A liar can break its own receipt in a rescue, if the one disk that kept it signs but does not start](bug-rival-parcel-at-the-log.md) | a review |
 | [When every link is slow, each submission is sent round several times](bug-slow-links-multiply-copies.md) | the simulator |
-| [An anchor log that is put back to before a rescue can take the batches that the rescue replaced](bug-snapshot-of-the-log-misses-a-rescue.md) | a review |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bug-snapshots-revive-an-era.md) | the outside check |
 | [A client that asks nine validators without naming them has its first submissions sent round many times](bug-unnamed-crowd-multiplies-copies.md) | the simulator |
 
@@ -77,7 +75,10 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | bug | found by |
 |---|---|
 | [A validator that came back soon after a rescue dropped the submissions that only its disk held](bug-absent-disk-breaks-receipts.md) | the outside check |
+| [A disk that was away for two rescues dropped its submissions, although it came back within their window](bug-absent-disk-misses-two-rescues.md) | a review |
 | [A repeated `add` took a submitter's assignments away](bug-add-drops-assignments.md) | a tester on real processes |
+| [A later `add` undid a revocation in the same file, and the command reported success](bug-add-undoes-a-revocation.md) | a tester on real processes |
+| [`amend show` did not list an address that an amendment dropped](bug-amend-show-hides-a-dropped-address.md) | a tester on real processes |
 | [`amend sign` emptied the amendment's file if it was killed as it wrote](bug-amend-sign-empties-the-file.md) | a tester on real processes |
 | [`amend sign` failed if its validator had just stalled](bug-amend-sign-fails-at-a-hiccup.md) | a run of the tests |
 | [`amend submit` failed when it was run again](bug-amend-submit-cannot-be-run-again.md) | a review |
@@ -90,10 +91,12 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [The ceremony's hints sent an operator to the founding folder](bug-ceremony-hint-names-wrong-folder.md) | a review |
 | [After all clocks had been ahead together, validators said that they were ready and gave no receipts](bug-clocks-ahead-together.md) | a tester on real processes |
 | [After one overloaded epoch the mesh stayed collapsed](bug-collapse-outlasts-overload.md) | the simulator |
+| [In a container, a validator that was still starting ignored SIGTERM](bug-container-misses-sigterm.md) | a review |
 | [Validators that were not yet upgraded refused every request that named its crowd](bug-crowd-refused-by-older-validators.md) | a tester on real processes |
 | [One damaged batch hid the good ones before it from a stream](bug-damage-hides-a-streams-batches.md) | a tester on real processes |
 | [One damaged batch near the end of the archive took the sound ones after it](bug-damage-takes-sound-batches.md) | a tester on real processes |
 | [A damaged batch in the anchor log was never mended](bug-damaged-batch-in-the-log.md) | the outside check |
+| [Signing a rescue again did not mend a deposit that the anchor log's disk had damaged](bug-damaged-deposit-stays-damaged.md) | a tester on real processes |
 | [Proof that the write-ahead log was damaged was thrown away](bug-damaged-wal-taken-for-torn.md) | a review |
 | [After one validator's pause and another's restart, the mesh stayed stopped for an eighth of the pause](bug-dead-connection-after-a-pause.md) | the outside check |
 | [Anchoring stopped if the first address of the log's name was dead](bug-dead-first-address.md) | a tester on real processes |
@@ -104,7 +107,9 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [An anchor log on an empty folder took batches that a rescue had replaced](bug-empty-log-takes-replaced-batches.md) | the outside check |
 | [A validator without a quorum denied final batches on the word of a peer that had lost its disk](bug-empty-peer-shows-a-pause.md) | a tester on real processes |
 | [Entries that only an observer or a long-retired validator had never came back](bug-entries-only-at-an-observer.md) | the outside check |
+| [One failed announcement sent an observer back to its largest offers](bug-failed-announcement-resets-offers.md) | a review |
 | [Clients that always asked nine validators had each submission delivered over 100 times](bug-fanout-multiplies-copies.md) | a tester on real processes |
+| [A liar could have a validator keep an amendment without its signature](bug-fetched-amendment-is-unsigned.md) | a review |
 | [A validator that had been away refused good submissions for good, by its old registry](bug-final-refusal-by-old-registry.md) | the outside check |
 | [The first submissions of a client that asked nine validators were sent round many times](bug-first-fanout-multiplies-copies.md) | the simulator |
 | [A client that started from an observer's URL never read from it](bug-first-observer-is-never-asked.md) | a tester on real processes |
@@ -113,9 +118,11 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A client that started from a newcomer's URL could not find the committee without the log](bug-first-url-is-not-asked-for-handovers.md) | a tester on real processes |
 | [The validator that a client started from could call its key revoked](bug-first-url-refuses-for-good.md) | a review |
 | [The validator that a client started from could give a name to another project, or deny it](bug-first-url-renames-projects.md) | a review |
+| [The validator that a client started from could refuse a vote by an amendment that was not yet in force](bug-first-url-revokes-early.md) | a tester on real processes |
 | [The validator that a client started from could call a settled submission pending](bug-first-url-says-pending.md) | a review |
 | [A fleet that fired through one validator was refused although the mesh could carry it](bug-fleet-is-refused-at-one-validator.md) | a tester on real processes |
 | [One flipped bit in the archive made a read take gigabytes](bug-flipped-length-reads-gigabytes.md) | a review |
+| [Strangers who kept an observer out for half an hour made a validator give up the entries that it had](bug-flood-outlasts-the-wait-for-entries.md) | a review |
 | [Liars that filled their lanes and then flooded the links made resuming take 30 s](bug-flooded-links-slow-resuming.md) | the simulator |
 | [`batch --follow` ended if every server was down for a moment](bug-follow-ends-in-an-outage.md) | a tester on real processes |
 | [A liar's fork broke a receipt after a rescue](bug-fork-breaks-receipt-in-rescue.md) | the simulator |
@@ -126,7 +133,9 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A validator hung if nobody read its standard error, and said that it was ready](bug-full-standard-error.md) | a tester on real processes |
 | [The gate took a wave before the cutoff for an overload, and refused votes that the mesh could carry](bug-gate-refuses-a-late-wave.md) | a tester on real processes |
 | [Python took a proxy's error for a validator's final refusal](bug-gateway-error-is-a-refusal.md) | a tester on real processes |
+| [After a restart of the anchor log, a rescue replaced batches that signers or their observer still held](bug-give-up-before-the-log-can-take-copies.md) | a tester on real processes |
 | [A good receipt was called forged, or a proof of lying, on the word of one server](bug-good-receipt-called-forged.md) | a review |
+| [`amend submit` handed over to validators that had lost their disks](bug-handover-to-lost-disks.md) | a tester on real processes |
 | [After a rescue, hollow batches came back at one a second if there were empty ones among them](bug-hollow-backfill-crawls.md) | a tester on real processes |
 | [One large but legal limit aborted every validator for good](bug-huge-lane-parcels.md) | a tester on real processes |
 | [An anchor log that hung made votes late](bug-hung-log-makes-votes-late.md) | a tester on real processes |
@@ -139,17 +148,24 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A log that lagged and f validators could call a final batch not final](bug-lagging-log-counts-as-a-witness.md) | a tester on real processes |
 | [A batch that took over 8 s to upload was never anchored, and nor was any after it](bug-large-batch-on-a-slow-link-to-the-log.md) | a review |
 | [A batch of over 1,000 KiB that only an unnamed observer had did not come back](bug-large-batch-only-at-an-observer.md) | a review |
+| [Strangers who sent many large bodies took the anchor log past its stated memory](bug-large-bodies-exceed-the-logs-memory.md) | a tester on real processes |
 | [Neither client could read the results of the largest batch](bug-largest-batch-cannot-be-read.md) | a review |
 | [A batch with over 745,000 results could never be anchored](bug-largest-batch-not-anchored.md) | a review |
 | [A rescue lost the entries of an anchored batch that the intact disks had only signed](bug-last-entries-lost-in-a-rescue.md) | a tester on real processes |
+| [A rescue broke a receipt that its last signer had kept, if the anchor log lost its disk before the mesh started](bug-last-signers-parcels.md) | a review |
 | [A rescue broke the receipts that an intact disk held, if that disk started late](bug-late-disk-breaks-receipts.md) | the outside check |
+| [Once every founder had left, their URLs could refuse a new client's vote while the anchor log was down](bug-leavers-refuse-while-the-log-is-down.md) | a review |
+| [Whoever had the URLs of validators that had just left could give a name to another project](bug-leavers-rename-a-project.md) | a review |
 | [Whoever had the URLs of validators that had left could hide the new committee from a client](bug-leavers-urls-hide-a-handover.md) | a tester on real processes |
 | [Whoever had the URLs of validators that had left could refuse a new client's vote for good](bug-leavers-urls-refuse-for-good.md) | a tester on real processes |
 | [One liar could make the Rust client, an observer or a validator take 500 to 800 MB](bug-liar-bloats-rust-client.md) | a review |
 | [One liar could crash the Python client](bug-liar-crashes-python.md) | a review |
 | [One liar could freeze the Python client for 50 s, or make it take gigabytes](bug-liar-freezes-python.md) | a review |
+| [One liar could pass off the batch before the latest as the latest](bug-liar-hides-the-latest-batch.md) | a review |
+| [After a cut, a liar could hold the backfill to one batch at a time](bug-liar-paces-backfill-after-a-cut.md) | a review |
 | [One liar could stop the backfill, or choose where the archive's volumes begin](bug-liar-stops-backfill.md) | a review |
 | [A liar could refuse a submission for good, or choose the reason](bug-liars-choose-the-refusal.md) | a review |
+| [A liar's error text reached terminals and logs as it was](bug-liars-words-reach-the-terminal.md) | a review |
 | [One flipped bit near the end of the anchor log cost it up to 16 batches, which it then denied](bug-log-cuts-its-end.md) | a review |
 | [An emptied anchor log could say that it was ready, and deny the last batch that it had anchored](bug-log-denies-a-batch-that-one-had-final.md) | a review |
 | [An anchor log that was put back from a snapshot, out of the validators' reach, denied later batches](bug-log-from-a-snapshot.md) | a review |
@@ -157,6 +173,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [An emptied anchor log was ready on the word of newcomers who had signed nothing, and denied anchored batches](bug-log-ready-on-newcomers-word.md) | a tester on real processes |
 | [The anchor log took a backup from before the upgrade for its own folder, even after `touch LABEL`](bug-log-trusts-an-unstamped-copy.md) | a tester on real processes |
 | [A liar's endless lane on the anchor log made a rescue lose honest lanes' receipts](bug-long-lane-spoils-a-rescue.md) | a tester on real processes |
+| [Many holes that nobody could fill kept a validator from fetching older batches](bug-lost-holes-starve-older-ones.md) | a review |
 | [A founder that had lost its coin share was not told what to do](bug-lost-share-is-not-explained.md) | a review |
 | [A stranger with many addresses could evict honest clients](bug-many-addresses-evict-clients.md) | a review |
 | [A stranger with many addresses could keep a validator from introducing itself](bug-many-addresses-evict-validators.md) | a review |
@@ -167,17 +184,28 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A founder that moved by an amendment was never found again](bug-moved-founder-not-found.md) | a tester on real processes |
 | [A backlog never got through a slow link to the anchor log](bug-narrow-link-to-log.md) | a tester on real processes |
 | [Settings that worked were refused once the disk was new](bug-new-disk-refuses-settings.md) | a tester on real processes |
+| [In a rescue, a newcomer that had lost its disk was told that it had nothing to sign](bug-newcomer-is-told-not-to-sign.md) | a tester on real processes |
+| [A rescue during a change of committee counted a copy that could never be listed](bug-newcomers-copy-counts-in-a-rescue.md) | a tester on real processes |
 | [Newcomers that had missed the old committee's last batches said that they were ready, and denied them](bug-newcomers-deny-old-batches.md) | a tester on real processes |
 | [The mesh stopped for good if the newcomers were down while the old committee finished](bug-newcomers-down-at-handover.md) | a review |
+| [Before their era began, newcomers that were cut off denied anchored batches](bug-newcomers-vouch-for-each-other.md) | a tester on real processes |
 | [A stranger's two offers grew the anchor log by 700 MB](bug-offers-unfold.md) | a review |
+| [A validator without a quorum took a slow peer's old heartbeats for proof that the mesh had paused](bug-old-heartbeats-show-a-pause.md) | a tester on real processes |
 | [A key folder from an old backup revived an era that was over](bug-old-key-folder-revives-an-era.md) | a review |
 | [A validator that was cut off across one cutoff denied that batch as it rejoined](bug-one-batch-behind.md) | a tester on real processes |
 | [One hollow batch at an honest peer let a liar have the entries of others given up](bug-one-hollow-batch-excuses-others.md) | a review |
 | [One server could pass off an old registry, or an old batch, as the latest](bug-one-server-rolls-registry-back.md) | a review |
 | [`registry apply` could not be run again](bug-orders-cannot-be-run-again.md) | a review |
+| [After a rescue, a validator's own orphans made its first client wait a whole beat](bug-orphans-take-the-first-beat.md) | a review |
+| [An overload came back a few seconds after the flood had gone](bug-overload-comes-back.md) | the project's independent checker |
+| [After a change of committee, an observer's status page accused an honest validator of forking](bug-page-accuses-an-honest-validator.md) | a tester on real processes |
+| [With a very large `lane_parcels`, the anchor log decoded lists of parcels of any length](bug-parcel-list-check-ignores-the-cap.md) | a tester on real processes |
 | [Strangers' lists of parcels took the anchor log to 480 MB](bug-parcels-bloat-the-log.md) | a tester on real processes |
 | [A key could be registered although its secret had been published by mistake](bug-published-secret-is-registered.md) | a review |
 | [Python let the liars of a larger next committee refuse a vote for good](bug-python-counts-the-wrong-committee.md) | a tester on real processes |
+| [An odd list of URLs crashed the Python client](bug-python-crashes-on-odd-urls.md) | a tester on real processes |
+| [Python's `follow` waited for ever on validators that had left](bug-python-follows-leavers.md) | a tester on real processes |
+| [After a rescue, a running Python client sent one project's votes to another](bug-python-keeps-a-replaced-name.md) | a tester on real processes |
 | [The Python package had a name that is a stranger's on PyPI](bug-python-name-is-a-strangers.md) | a review |
 | [After `connect`, Python called project "7" unknown](bug-python-number-as-text.md) | a tester on real processes |
 | [One paused validator made Python's `outcomes` fail](bug-python-reads-wait-for-a-paused-validator.md) | a tester on real processes |
@@ -186,9 +214,11 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A quorum that went back to its backups signed second batches for anchored epochs](bug-quorum-from-backups.md) | the outside check |
 | [One failed read at a start deleted sound final batches](bug-read-error-cuts-archive.md) | a tester on real processes |
 | [The README did not say that one registrar's key can decide every result](bug-readme-hides-whom-to-trust.md) | a review |
+| [A validator with a quorum denied an anchored batch that it had signed itself](bug-ready-signer-denies-a-batch.md) | a tester on real processes |
 | [A validator that had once replaced its disk said `recovering` after every restart, while any peer was down](bug-recovering-again-after-a-restart.md) | a tester on real processes |
 | [A refilled anchor log said for a few seconds that it had no amendment which its batches named](bug-refilled-log-denies-an-amendment.md) | a tester on real processes |
 | [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](bug-refused-wave-is-given-up.md) | the simulator |
+| [The registry's commands failed at once if no server called its last batch the latest](bug-registry-unreadable-in-an-outage.md) | a review |
 | [A committee that a rescue had replaced went on giving receipts, although it could reach the rescued mesh](bug-replaced-committee-ignores-the-old-one.md) | the outside check |
 | [A validator that held a replaced handover could learn of the rescue only from the anchor log](bug-replaced-handover-needs-the-log.md) | a review |
 | [A rerun of `registry apply` made an amendment that nobody had ordered](bug-rerun-sends-an-empty-amendment.md) | the outside check |
@@ -197,7 +227,9 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A rescue replaced final batches in silence, though a copy was left](bug-rescue-replaces-final-batches.md) | a review |
 | [Operators could sign a rescue again after it had happened, if the log was put back to before it](bug-rescue-signed-twice-on-old-log.md) | a review |
 | [A submission that was sent again after a rescue was listed twice](bug-resent-after-a-rescue.md) | the outside check |
+| [A restart made a validator forget that it had signed a batch, which it then denied](bug-restart-forgets-a-signature.md) | a tester on real processes |
 | [A restart made a validator with a damaged archive say that it was ready](bug-restart-forgets-damage.md) | a review |
+| [Just after a rescue, each restart waited an epoch for an anchor log that was down](bug-restart-waits-for-the-logs-parcels.md) | a tester on real processes |
 | [Each restart in an open epoch let liars fill memory and disk with more forks](bug-restarts-add-forks.md) | a review |
 | [Python's `result("latest", …)` hung](bug-result-of-latest-hangs.md) | a review |
 | [A new disk could not get a retired committee's batches from one peer while the anchor log was down](bug-retired-history-waits-for-log.md) | a tester on real processes |
@@ -206,13 +238,16 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A key that one file brought in and revoked could be added later](bug-revoked-key-can-be-added.md) | a tester on real processes |
 | [`registry apply` said that a key was revoked while it was alive](bug-revoked-key-is-alive.md) | a review |
 | [Two amendments at once blocked every change of committee for a day](bug-rival-amendments.md) | a tester on real processes |
+| [A liar could break its own receipt in a rescue, if the one disk that kept it signed but did not start](bug-rival-parcel-at-the-log.md) | a review |
 | [The anchor log's roll call could wait for ever during a rescue](bug-roll-call-never-ends.md) | a tester on real processes |
 | [A key backup that was copied over the key folder could stop a rescued mesh for good](bug-second-final-record.md) | a tester on real processes |
 | [A secret that was given in the wrong place was printed](bug-secret-is-printed.md) | a review |
 | [A secret key was taken for a public one, and published](bug-secret-taken-for-public-key.md) | a review |
 | [A setting at the end of the file was ignored](bug-setting-below-peers.md) | a tester on real processes |
 | [A settled submission was called pending, and a final batch not final](bug-settled-submission-called-pending.md) | a review |
+| [`rescue sign` told the operator of a good disk to move it aside, though an observer could fill the log](bug-sign-tells-a-pruned-disk-to-move-aside.md) | a tester on real processes |
 | [An operator who had signed a rescue with an older release was told to refill a sound log](bug-signed-before-the-upgrade.md) | a tester on real processes |
+| [`rescue sign` succeeded although it could not copy the earlier signers' submissions](bug-signer-copies-nothing.md) | a tester on real processes |
 | [A validator without a quorum denied a batch that became final elsewhere just as the mesh split](bug-signer-denies-the-last-batch.md) | a tester on real processes |
 | [A process that was starting afresh after a rescue ignored SIGTERM](bug-sigterm-lost-in-a-restart.md) | a tester on real processes |
 | [A validator that had just heard of a rescue withheld batches that the rescue had kept](bug-sleeper-withholds-what-a-rescue-kept.md) | the outside check |
@@ -220,7 +255,10 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A slow anchor log moved a hash into the next epoch](bug-slow-log-moves-a-hash.md) | a review |
 | [Validators gave entries up while the observer that had them was sending them over a narrow link](bug-slow-observer-loses-its-entries.md) | a tester on real processes |
 | [A validator with slow links to its peers denied anchored batches](bug-slow-peers-word-is-old.md) | a tester on real processes |
+| [A validator with slow links denied final batches, if the anchor log was on its side of them](bug-slow-quorum-and-a-lagging-log.md) | a tester on real processes |
 | [The first receipt after a rescue took over two epochs](bug-slow-receipts-after-a-rescue.md) | the simulator |
+| [An anchor log that was put back to before a rescue could take the batches that the rescue replaced](bug-snapshot-of-the-log-misses-a-rescue.md) | a review |
+| [An anchor log that was put back to the middle of a handover took forged last batches of the old committee](bug-snapshot-of-the-log-takes-forged-last-batches.md) | a review |
 | [A wiped or restored anchor log denied anchored batches, and said that it was ready](bug-stale-anchor-log.md) | the outside check |
 | [An observer that was cut off denied anchored batches](bug-stale-observer-denies-batches.md) | a review |
 | [A validator that was paused, cut off or restored denied anchored batches, and said that it was ready](bug-stale-validator-denies-batches.md) | the outside check |
@@ -244,10 +282,13 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [Intact disks were taken for old ones if f + 1 validators had once started without them](bug-unmounted-disks-taken-for-old.md) | the outside check |
 | [A newcomer whose address was wrong could not be reached, and two such stopped the mesh](bug-unreachable-newcomer.md) | a tester on real processes |
 | [Replies that were left unread stalled all of a client's other requests to that server](bug-unread-replies-stall-a-client.md) | a review |
+| [If no copy of an amendment had its signature, new disks never caught up](bug-unsigned-amendments-halt-an-upgrade.md) | a tester on real processes |
 | [`verify` spoke of a bad proof when no validator could tell, and `--wait` gave up in an outage](bug-verify-blames-the-proof.md) | a tester on real processes |
+| [`tidemark verify` called a good receipt invalid, or not anchored, when no server could tell it](bug-verify-guesses-in-an-outage.md) | a tester on real processes |
 | [`tidemark verify` exited with 0 on a forged result, fate or receipt](bug-verify-passes-forgeries.md) | a review |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](bug-vote-does-not-come-back.md) | a review |
 | [`--wait` failed on a kept receipt while validators had yet to fetch its batch](bug-wait-gives-up-on-validators-that-lag.md) | a tester on real processes |
 | [A validator that woke into an outage held submissions instead of refusing them](bug-wakes-into-an-outage.md) | the outside check |
 | [A validator that had lost its disk said that there were no handovers](bug-wiped-validator-denies-handovers.md) | a tester on real processes |
+| [Validators that had just woken made an emptied anchor log deny a batch that it had anchored](bug-woken-validators-mislead-the-log.md) | a tester on real processes |
 | [Batches were deleted on the word of whatever answered at the anchor log's URL](bug-wrong-anchor-log.md) | a tester on real processes |

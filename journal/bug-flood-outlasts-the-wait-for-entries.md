@@ -4,7 +4,7 @@
 
 **How it showed.** After a rescue, only an observer has the entries of some old batches. Strangers on many addresses keep the queue of
 `/v1/wanted` full, so that its offers are refused as `busy`, or they push its uploads out with their own. After half an hour the validator
-took those batches without their entries, for good. A scripted test of the follower showed it; no run on real processes has.
+took those batches without their entries, for good. That is from reading the code, and from an existing test of the half hour. No run on real processes has shown it.
 
 **Cause.** An offer that was [turned away](bug-strangers-crowd-out-offers.md) counted like one that was only announced. Anyone can announce an offer, so the wait for
 those has a limit. But one who announces and brings nothing has had his chance, and one who is turned away has not.

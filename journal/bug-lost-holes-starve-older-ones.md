@@ -7,7 +7,7 @@ twenty minutes it had not fetched the older one. A validator in that state leave
 
 **Cause.** The backfill works on the newest four pieces that are not resting. With a few dozen, the newest had woken again before it got to the rest.
 
-**Fix.** The pieces that have been searched least often go first, and of those the newest.
+**Fix.** The pieces that have been searched least often go first, and of those the newest. A batch that an agreement waits for goes before all.
 
 **Cost.** With that many holes, the newest are searched less often.
 

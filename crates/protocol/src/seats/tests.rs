@@ -107,6 +107,24 @@ fn an_amendment_from_a_server_is_kept_only_with_its_registrars_signature() {
 }
 
 #[test]
+fn but_one_without_it_is_taken_once_every_server_has_been_asked_for_a_better() {
+    let network = with_registrar();
+    let (mut amendments, last) = amended(&network);
+    let mut seats = observer(&network, Some(last), None);
+    Arc::make_mut(&mut amendments[0]).signatures.clear();
+    let is_taken = |round: &u64| {
+        let now = Now {
+            steady_ms: round * 1500,
+            ..NOW
+        };
+        drop(seats.step(now));
+        seats.hear(now, ShellInput::Amendments(amendments.clone()));
+        !seats.writes.records.is_empty()
+    };
+    assert_eq!((1..20).find(is_taken), Some(4));
+}
+
+#[test]
 fn an_observer_with_no_batch_is_not_current_although_there_is_only_one() {
     let network = Network::new();
     let first = network.batches(1).remove(0);
