@@ -142,6 +142,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [Validators that hung held up every command for 8 to 16 s](bug-hung-validators-delay-commands.md) | a review |
 | [`init` passed off lost disks as new ones, so their validators could sign twice](bug-init-after-lost-disks.md) | a review |
 | [The amendment of an interrupted `registry apply` could undo what the next run reported](bug-interrupted-amendment-undoes-a-revocation.md) | a tester on real processes |
+| [A flood from many addresses could keep a validator's introductions out for half a minute](bug-introductions-wait-behind-strangers.md) | a run of the tests |
 | [A backup of a running validator's key folder failed now and then](bug-key-folder-backup-fails.md) | a tester on real processes |
 | [`keygen` could not be run again after it was killed](bug-keygen-cannot-be-run-again.md) | a tester on real processes |
 | [A kill could leave an empty genesis or card, and the step could not be repeated](bug-kill-leaves-empty-genesis.md) | a review |

@@ -6,15 +6,16 @@
 //!
 //! Anyone may call, since the news proves itself. So each introduction is small, and waits in one of
 //! the [`SLOTS`] for its turn to be checked. The callers' addresses take turns, so a flood from one
-//! address delays the others by only one turn.
+//! address delays the others by only one turn. Callers whose keys we know take turns among themselves,
+//! so they do not wait behind strangers, however many addresses those have.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quinn::{ClientConfig, Connection, Endpoint};
-use tidemark_types::Genesis;
+use tidemark_types::{Genesis, PublicKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
@@ -54,11 +55,17 @@ pub struct Introductions {
     calling: Mutex<HashSet<String>>,
     /// The line of addresses, which holds one introduction from each.
     line: Line,
+    /// A line for each validator of the eras that we knew at our start.
+    known: HashMap<PublicKey, Line>,
+    /// The line of those validators, which holds one introduction from each.
+    known_line: Line,
 }
 
 impl Introductions {
     pub(super) fn new(endpoint: Endpoint, genesis: &Genesis, tls: &Tls, host: impl Host) -> Self {
         let protocol = tls::introductions_in(genesis);
+        let eras = genesis.eras().iter();
+        let validators = eras.flat_map(|era| &era.membership.council().validators);
         Self {
             client: quic::client(tls, protocol.clone()),
             protocol,
@@ -66,6 +73,8 @@ impl Introductions {
             host: Box::new(host),
             calling: Mutex::default(),
             line: Line::default(),
+            known: validators.map(|it| (it.key, Line::default())).collect(),
+            known_line: Line::default(),
         }
     }
 
@@ -109,9 +118,11 @@ impl Introductions {
         writer.write_u64_le(self.host.newest_era()).await?;
         let mut news = Vec::new();
         reader.take(MOST_NEWS as u64).read_to_end(&mut news).await?;
+        let known = tls::key_of(&connection).and_then(|key| self.known.get(&key));
         drop((writer, connection));
 
-        let _turn = (line.lock().await, self.line.lock().await);
+        let (own, shared) = known.map_or((line, &self.line), |own| (own, &self.known_line));
+        let _turn = (own.lock().await, shared.lock().await);
         // The pause comes first, so that a caller cannot skip it by being evicted.
         sleep(TURN).await;
         self.host.hear(&news);
