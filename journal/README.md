@@ -60,6 +60,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [One liar can make a validator that is cut off together with the anchor log deny final batches](bug-liar-feigns-a-pause.md) | a review |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bug-long-outage-resumes-slowly.md) | a tester on real processes |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bug-named-crowd-on-slow-validators.md) | a tester on real processes |
+| [A flood from many addresses can delay a newcomer's introduction](bug-newcomers-wait-behind-strangers.md) | a review |
 | [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
 | [A rescue can break a receipt that a signer kept, if that signer stays away, the anchor log fails, and too few have a copy](bug-one-copy-is-not-enough-in-a-rescue.md) | a review |
 | [Receipts can resume a little late after a rescue](bug-receipts-late-after-a-rescue.md) | the simulator |

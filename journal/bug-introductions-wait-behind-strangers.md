@@ -10,7 +10,7 @@ calls in that time. An address has only one call in that line at a time, so call
 
 **Fix.** A caller that proves the key of a validator, in any era that the listener knew at its start, waits only behind other such validators, one call from each.
 
-**Cost.** Up to twice as many introductions are checked each second. A newcomer whose key the listener does not know still takes its chances with the
-strangers, and calls until it is heard. One validator that stayed, or the anchor log, is enough to bring the news.
+**Cost.** Up to twice as many introductions are checked each second. A newcomer whose key the listener does not know [still takes its chances with the
+strangers](bug-newcomers-wait-behind-strangers.md).
 
 **Test.** `a_validator_whose_key_is_known_does_not_wait_behind_strangers`, in `crates/node/src/peers/crowds.rs`.
