@@ -57,6 +57,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tidemark_anchor_log_rivals{instance="ash"}', values: 0x60 }
+      - { series: 'tidemark_anchor_log_holds_replaced{instance="ash"}', values: 0x19 1x40 }
+    alert_rule_test:
+      - { alertname: TidemarkRival, eval_time: 19m }
+      - alertname: TidemarkRival
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: ash }
+            exp_annotations:
+              summary: "Validators signed a batch that contradicts one in the anchor log. The results can no longer be trusted."
+
+  - interval: 1m
+    input_series:
       - { series: 'tidemark_duplicate_key_reports_total{instance="ash", peer="birch"}', values: 0x19 9x40 }
       - { series: 'tidemark_duplicate_key_reports_total{instance="ash", peer="cedar"}', values: 0x19 7x40 }
       - { series: 'tidemark_duplicate_key_reports_total{instance="ash", peer="elm"}', values: 0x60 }

@@ -25,7 +25,7 @@ groups:
           summary: "{{ $labels.instance }} has no final batch for the last {{ $value }} epochs."
 
       - alert: TidemarkRival
-        expr: tidemark_anchor_log_rivals > 0
+        expr: tidemark_anchor_log_rivals > 0 or tidemark_anchor_log_holds_replaced > 0
         labels: { severity: critical }
         annotations:
           summary: "Validators signed a batch that contradicts one in the anchor log. The results can no longer be trusted."

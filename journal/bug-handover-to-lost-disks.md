@@ -10,7 +10,7 @@ their shares and versions.
 
 **Fix.** It asks the newcomers too, and counts any validator that is `recovering` as benched.
 
-**Cost.** The command refuses for a few epochs after a validator's disk is replaced, unless it is given `--allow-benching`. A validator that has signed
-and does not answer is still taken at its word.
+**Cost.** The command refuses for a few epochs after a validator's disk is replaced, unless it is given `--allow-benching`. A validator that had signed
+and did not answer was [at first still taken at its word](bug-handover-to-signers-that-are-down.md).
 
 **Test.** `so_does_a_newcomer_that_has_lost_its_disk_since_it_signed`, in `crates/tidemark/tests/operators/key_folder.rs`.

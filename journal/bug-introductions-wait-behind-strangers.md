@@ -8,7 +8,7 @@ heard in 30 s, and 1,605 of the strangers' were.
 **Cause.** An introduction waited for seconds in one line with the strangers', and [random eviction](bug-many-addresses-evict-validators.md) ended most
 calls in that time. An address has only one call in that line at a time, so calling again added few chances.
 
-**Fix.** A caller that proves the key of a validator, in any era that the listener knew at its start, waits only behind other such validators, one call from each.
+**Fix.** A caller that proves the key of a validator, in [any era that the listener knows](bug-later-validators-wait-behind-strangers.md), waits only behind other such validators, one call from each.
 
 **Cost.** Up to twice as many introductions are checked each second. A newcomer whose key the listener does not know [still takes its chances with the
 strangers](bug-newcomers-wait-behind-strangers.md).

@@ -9,6 +9,7 @@
 `latest` settled for whoever answered.
 
 **Fix.** Only validators count. An old batch is the latest only if the log or f + 1 validators have no later one.
+[The log's word was later dropped there too.](bug-lagging-log-names-the-latest-batch.md)
 
 **Cost.** With only the log in reach, asking for a future batch is an error, which says why.
 

@@ -11,7 +11,7 @@ Nor did anyone copy what the log lost between two signatures.
 **Fix.** A signer's file now names the last parcels that it left, and those that it holds. `rescue submit` refuses while some are on no other
 signer's disk, and asks for another operator to sign again. Validators cannot simply wait for the parcels, since a liar may sign and never start.
 
-**Cost.** If a good disk signs last, one operator signs twice. A liar can always claim a parcel that nobody has, so `--without-the-rest` skips
-the check. One copy is all that is asked for, so it is no help if that signer [lies or stays away too](bug-one-copy-is-not-enough-in-a-rescue.md). With the guide's order, every lost disk that signs has a copy.
+**Cost.** If a good disk signs last, others sign twice. At first one copy was all that was asked for, which was
+[not enough](bug-one-copy-is-not-enough-in-a-rescue.md). With the guide's order, every lost disk that signs has a copy.
 
 **Test.** `and_although_that_disk_was_the_last_to_sign`, in `crates/tidemark/tests/disks/rescue.rs`.

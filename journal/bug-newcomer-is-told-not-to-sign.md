@@ -9,4 +9,4 @@ roll call. A newcomer with an empty disk was then told that it was not in the co
 
 **Fix.** The refusal now tells a newcomer to sign again after the operators with good disks have. So does the advice on giving up batches.
 
-**Test.** None of its own, since only the wording changed.
+**Test.** `a_newcomer_that_no_known_committee_has_is_told_to_sign_after_the_good_disks`, in `crates/tidemark/tests/disks/rescue.rs`.

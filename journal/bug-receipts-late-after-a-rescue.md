@@ -18,7 +18,10 @@ With the default limits a beat is 40 ms, so the third wait cannot happen.
 **What was tried.** We first took those two parcels for the validator's own orphans. [That can happen too](bug-orphans-take-the-first-beat.md),
 and is fixed, but this run did not change. We did not try quicker beats, since they could help only by luck: the desk cannot tell a liar's
 genuine submissions from anyone else's, and four of them fill such a lane until the cutoff. A shorter wait for parcels would risk receipts
-that a slow disk has kept. What is left is to decide whether the audit should count a receipt that an honest validator gives to a liar.
+that a slow disk has kept. The audit could count the receipts that honest validators give to a liar, since those came in time. But that would
+only hide the honest client's wait, so it does not.
+
+**Until then,** keep `lane_parcels` at its default.
 
 **Test.** `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar`, in `crates/protocol/tests/eras/aftermath.rs`, is expected to fail.
 It scripts the same waits. The seed fails at `80d6a43`, but later changes have shifted its run, which now passes by luck.

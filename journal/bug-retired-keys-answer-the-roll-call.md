@@ -13,7 +13,7 @@ The folder need not be empty. The same holds for a backup or a snapshot from bef
 
 - A wait only makes the forger cut the validators off for that long.
 - The log could ask the validators itself, but it knows only the founders' addresses and keys.
-- Telling a new network's first start from a lost disk does not help. The log does that already, by the time in the genesis. Both networks above have lost a disk.
+- Telling a new network's first start from a lost disk does not help. Both networks above have lost a disk.
 - The log could refuse to start on an empty folder without `--handovers`. The forger would still fool a log that has any older folder, and the
   validators could no longer refill a log by themselves, which [is promised](../docs/promises.md) (D38).
 - To close it for every folder, the operator would have to vouch at every start and after every partition. A log that is killed and restarted

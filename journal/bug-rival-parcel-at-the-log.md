@@ -23,7 +23,7 @@ It all stays bounded:
 slower: it downloads all that they have left, and checks up to a lead of signatures for each rival, on one thread.
 
 A validator lists such a rival only if it got it from the log itself, when it signed or when it started. The receipt is safe if more than f
-honest validators did, since a batch cannot leave out all their digests. The other case is [still open](bug-one-copy-is-not-enough-in-a-rescue.md).
+honest validators did, since a batch cannot leave out all their digests. `rescue submit` [now makes sure of that](bug-one-copy-is-not-enough-in-a-rescue.md).
 
 **Test.** `and_although_the_lanes_owner_gave_the_log_a_rival_first` and the test after it, in `crates/tidemark/tests/disks/rescue.rs`.
 `a_branch_that_a_signer_left_with_the_log_is_listed_as_far_as_it_is_valid`, in `crates/protocol/tests/eras/aftermath.rs`.

@@ -9,8 +9,8 @@ and could not reach each other. They answered the log's roll call as they woke, 
 It says that after every pause, whatever it has signed.
 
 **Fix.** That exception is gone. It also counts a batch that it knows it has signed, although its own clock has yet to reach the cutoff.
-No test shows that second case.
 
 **Cost.** None. A validator that really is behind names a batch that is final already.
 
-**Test.** `nor_if_they_answer_just_after_a_pause`, in `crates/tidemark/tests/disks/logs.rs`.
+**Test.** `nor_if_they_answer_just_after_a_pause`, in `crates/tidemark/tests/disks/logs.rs`. For the clock,
+`a_roll_call_is_told_of_a_signed_batch_whose_cutoff_our_own_clock_has_not_reached`, in `crates/node/src/api/tests/readiness.rs`.

@@ -90,9 +90,8 @@ crowd's first reads do not all come before the clients who are inside: that alon
 
 ## Left open
 
-- Small requests go first in the line, from any address. So while a flood of small forgeries on fresh connections keeps
-  the fund dry, a connection with no credit gets nothing larger than 8 submissions through. It must earn credit with
-  small requests first.
+- Small requests go first in the line, from any address. [A second line](bug-small-flood-keeps-out-large-requests.md) now lets
+  large ones pass a flood from one address, but [not one from many](bug-many-addresses-keep-out-large-requests.md).
 - A newcomer that shares its address with such a flood waits in line with it: a median of 404 ms, against 157 ms with
   no ration. By arithmetic it is refused once the line is over a second long, which takes 5,000 tiny requests at once. The
   same goes for everyone behind a proxy that lets that many through.

@@ -630,6 +630,8 @@ def unsound_replaced_batches(facts: Facts) -> Doctored:
 def lingering_batches(facts: Facts) -> Doctored:
     old, first_epoch = replaced_line(facts), replaced.of_rescue(facts).first
     yield "shown to the end", swap(facts, old, answered=facts.end)
+    asleep = replaced.of_rescue(facts).changes[rescue.GATHERED].done
+    yield "shown on waking", swap(facts, old, asked=asleep, answered=asleep)
     new = first(s.exchange for s in facts.sightings if s.epoch >= first_epoch)
     yield "shown after a later one", swap(facts, new, server=old.server, answered=old.answered - 1)
 
@@ -647,11 +649,6 @@ def lost_survivors(facts: Facts) -> Doctored:
         page = first(e for e in facts.replies("entries") if e.subject[0] == epoch)
         others = [each for each in page.body["entries"] if each["claim"] != claim]
         yield what, swap(facts, page, body=page.body | {"entries": others})
-
-
-@against(replaced.only_a_rescue_lists_a_claim_again)
-def duplicates_beside_a_rescue(facts: Facts) -> Doctored:
-    return DOCTORS[safety.listed_at_most_once](facts)
 
 
 @against(replaced.only_replaced_or_old_batches_go)

@@ -140,7 +140,11 @@ def replaced_batches_were_final(facts: Facts) -> Evidence:
 
 
 def replaced_batches_are_dropped(facts: Facts) -> Evidence:
-    """None is shown by a server that has shown a later one, or has run for two epochs since."""
+    """None is shown by a server that has shown a later one, or has run for two epochs since.
+
+    One that slept through the rescue has heard nobody for too long to show any, even at first. Only
+    its streams may still deliver lines that were under way.
+    """
     facts = of_rescue(facts)
     later = [phase for phase in facts.record.phases if phase.begun >= facts.changes[RESCUE].begun]
     for server in {exchange.server for exchange in facts.outdated.values()}:
@@ -153,6 +157,10 @@ def replaced_batches_are_dropped(facts: Facts) -> Evidence:
             moment = exchange.answered if exchange.route == "stream" else exchange.asked
             if exchange.server == server and moment > knows:
                 yield f"{exchange} showed a replaced batch, {moment - knows:.2f} s too late"
+    asleep = set(facts.changes[LOSS].silent) & set(facts.changes[GATHERED].silent)
+    for exchange in facts.outdated.values():
+        if exchange.server in asleep and exchange.asked > facts.changes[LOSS].done:
+            yield f"{exchange} showed a replaced batch as it woke"
 
 
 def receipts_are_honoured_if_they_survive(facts: Facts) -> Evidence:
@@ -161,14 +169,6 @@ def receipts_are_honoured_if_they_survive(facts: Facts) -> Evidence:
     binding.receipts = [answer for answer in facts.receipts if not is_at_risk(facts, answer)]
     binding.receipts += kept_by_the_survivor(facts)
     return safety.receipts_are_honoured(binding)
-
-
-def only_a_rescue_lists_a_claim_again(facts: Facts) -> Evidence:
-    """Once on each side of it, at most. Other checks see that the second is late, and soon enough."""
-    first = of_rescue(facts).first
-    for claim, listings in facts.listings.items():
-        if len({epoch < first for epoch, _ in listings}) < len(listings):
-            yield f"{claim} is in {listings}"
 
 
 def only_replaced_or_old_batches_go(facts: Facts) -> Evidence:
@@ -222,7 +222,6 @@ LEFT_OUT = [
     safety.reported_batches_stay,
     safety.barred_lanes_carry_nothing,
     safety.receipts_are_honoured,
-    safety.listed_at_most_once,
     safety.only_liars_are_accused,
 ]
 CHECKS = [
@@ -237,7 +236,6 @@ CHECKS = [
     replaced_batches_were_final,
     replaced_batches_are_dropped,
     receipts_are_honoured_if_they_survive,
-    only_a_rescue_lists_a_claim_again,
     only_replaced_or_old_batches_go,
     all_that_is_kept_is_served,
     the_rescue_met_every_case,

@@ -1,6 +1,7 @@
 """Clients that have missed a rescue or a handover, among servers that play the test vectors."""
 
 import asyncio
+import base64
 import contextlib
 import json
 import time
@@ -23,7 +24,8 @@ from tidemark import (
     load,
     load_receipt,
 )
-from tidemark.shapes import Charter, load_handovers
+from tidemark.codec import Bytes32, encode
+from tidemark.shapes import AckedReceipt, Charter, load_handovers
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_bytes())
 CHARTER = load(Charter, VECTORS["genesis"][0]["value"])
@@ -161,6 +163,28 @@ def test_a_newcomer_whose_era_has_not_begun_sends_the_client_on_at_once() -> Non
             await client.send(Submission(load_receipt(listed).claim, bytes(64)), timeout=0.6)
 
     asyncio.run(send())
+
+
+def test_a_liar_cannot_answer_a_submission_with_an_old_receipt_that_a_rescue_has_voided() -> None:
+    shown = (it for it in PLAIN["shown"] if "receipt" in it and it["verdict"] == "replaced")
+    void = load_receipt(next(shown)["receipt"])
+    assert isinstance(void, AckedReceipt)
+    acked = {
+        "parcel": 0,
+        "index": void.index,
+        "signature": void.submission.signature.hex(),
+        "path": base64.b64encode(encode(void.path, list[Bytes32])).decode(),
+    }
+    parcel = base64.b64encode(encode(void.parcel)).decode()
+    replay = says(submissions={"outcomes": [{"acked": acked}], "parcels": [parcel]})
+
+    async def send(log: Script, timeout: float) -> None:
+        async with mesh(log, *[replay] * 4) as client:
+            await client.send(void.submission, timeout=timeout)
+
+    asyncio.run(send(says(handovers=[]), 30))
+    with pytest.raises(Unavailable):
+        asyncio.run(send(has(NEW, 1_000_000), 0.5))
 
 
 def test_a_receipt_of_a_later_era_asks_for_the_handovers_and_verifies_with_them(

@@ -18,6 +18,7 @@ mod patches;
 mod pins;
 mod roll_call;
 mod routes;
+mod seldom;
 mod stamp;
 mod survivors;
 

@@ -15,13 +15,18 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use tidemark_store::failed;
 use tidemark_types::api::Deposit;
 use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Genesis, Hash, Parcel, ParcelHeader, ValidatorId, decode, encode};
 
+use crate::seldom::Seldom;
+
 const PREFIX: &str = "parcels-";
 /// One answer is filled until it has this many bytes.
 const ANSWER_BYTES: usize = 1 << 20;
+/// `ENFILE` and `EMFILE`. Strangers' connections could cause these, and they say nothing of the disk.
+const NO_DESCRIPTOR: [i32; 2] = [23, 24];
 
 pub struct Survivors {
     /// The lock is held while a lane's files are read or changed.
@@ -63,7 +68,10 @@ impl Survivors {
             File::open(lane.parcels())?.read_exact_at(&mut bytes, start)?;
             // An error here would keep every operator from signing.
             let Ok(parcel) = decode::<Parcel>(&bytes) else {
-                tracing::error!(%hash, "a parcel that was left for a rescue is damaged");
+                static LINE: Seldom = Seldom::new();
+                if LINE.is_due() {
+                    tracing::error!(%hash, "a parcel that was left for a rescue is damaged");
+                }
                 break;
             };
             (hash, size) = (parcel.header().previous, size + bytes.len());
@@ -74,15 +82,17 @@ impl Survivors {
 
     /// Keeps a verified chain if it lengthens what its keeper has left of that lane, and drops those of
     /// the epochs before `next`. A chain that is offered again mends what our disk has damaged of it.
+    ///
+    /// The inner error is a failed write or sync, after which the log must stop.
     pub fn add(
         &self,
         eras: &Genesis,
         chain: &[Parcel],
         deposit: Deposit,
         next: Epoch,
-    ) -> io::Result<()> {
+    ) -> io::Result<tidemark_store::Result<()>> {
         let Some(header) = chain.first().map(Parcel::header) else {
-            return Ok(());
+            return Ok(Ok(()));
         };
         let hashes = Vec::from_iter(chain.iter().map(|it| it.header().hash()));
         let folder = self.folder.lock();
@@ -100,14 +110,20 @@ impl Survivors {
         let is_repeated = lane.deposits.contains(&deposit);
         lane.deposits.retain(|it| !is_replaced(it));
         if lane.deposits.iter().any(|it| it.keeper == deposit.keeper) {
-            return Ok(());
+            return Ok(Ok(()));
         }
         lane.deposits.push(deposit);
         let lacking = lane.lacking(eras, chain);
-        if is_repeated && lacking.is_empty() {
-            return Ok(());
+        let path = lane.parcels();
+        let stored = match is_repeated && lacking.is_empty() {
+            // The last run may have stopped before the index's name was on the disk.
+            true => sync_folder_of(&path),
+            false => lane.store(lacking),
+        };
+        match stored {
+            Err(error) if NO_DESCRIPTOR.map(Some).contains(&error.raw_os_error()) => Err(error),
+            stored => Ok(stored.map_err(failed("write", &path))),
         }
-        lane.store(lacking)
     }
 }
 
@@ -167,7 +183,11 @@ impl Lane {
     /// Appends and syncs these parcels, and then the index that names them.
     fn store(mut self, parcels: Vec<&Parcel>) -> io::Result<()> {
         let mut options = File::options();
-        let file = options.write(true).create(true).open(self.parcels())?;
+        let file = options
+            .read(true)
+            .write(true)
+            .create(true)
+            .open(self.parcels())?;
         let mut end = self.places.values().map(|it| it.1).max().unwrap_or(0);
         for parcel in parcels {
             let (bytes, start) = (encode(parcel), end);

@@ -35,6 +35,8 @@ pub(crate) struct KnownEras {
     pub is_log_silent: AtomicBool,
     /// The same, until the validators have been asked in its place.
     pub is_unanswered: Mutex<bool>,
+    /// The era that a header last showed to be in office, and the epoch for which it did.
+    pub in_office: RwLock<Option<(u64, Epoch)>>,
     /// Whether no request for receipts has ended yet, so that the committee may be long gone.
     pub is_untried: AtomicBool,
     /// The bytes that the client's [long replies](crate::room) may take together.
@@ -49,6 +51,7 @@ impl KnownEras {
             asked_at: Arc::default(),
             is_log_silent: AtomicBool::new(false),
             is_unanswered: Mutex::default(),
+            in_office: RwLock::default(),
             is_untried: AtomicBool::new(true),
             long_replies: room::Budget::default(),
         })
@@ -86,6 +89,13 @@ impl KnownEras {
             false
         };
         Box::pin(async { timeout(QUICK_LOOK, learn).await.unwrap_or(false) })
+    }
+
+    /// The epoch that a header must leave open, for the log's word on handovers to count. A log that
+    /// is cut off from the mesh cannot tell that it is. Its word may be as old as a remembered answer.
+    pub fn epoch_lately(&self) -> Epoch {
+        let ms = unix_ms().saturating_sub(FRESH.as_millis() as u64);
+        self.genesis().epoch_at(ms)
     }
 
     /// The eras against which to verify what was signed for an epoch.

@@ -73,18 +73,22 @@ impl Follower {
     /// cancelled wait it can be called again, and carries on from the same epoch. But after
     /// [`Error::Replaced`] it goes back to the epoch that the error names.
     pub async fn next(&mut self) -> Result<BatchReply, Error> {
-        let era = self.client.roster().era.number();
-        if self.race.is_none() && std::mem::replace(&mut self.era, era) != era {
-            (self.servers, self.current) = (self.client.all_servers(), None);
-        }
-        let outcome = self.first_delivery().await;
-        self.race = None;
-        let replaced = |last| self.client.eras().replaced_from(last);
-        if let Some(first) = self.previous.as_ref().and_then(replaced) {
-            (self.next, self.previous) = (first.max(self.from), None);
-            return Err(Error::Replaced(self.next));
-        }
-        let (server, Delivery { reply, stream }) = outcome?;
+        let (server, Delivery { reply, stream }) = loop {
+            let era = self.client.roster().era.number();
+            if self.race.is_none() && std::mem::replace(&mut self.era, era) != era {
+                (self.servers, self.current) = (self.client.all_servers(), None);
+            }
+            let outcome = self.first_delivery().await;
+            self.race = None;
+            let replaced = |last| self.client.eras().replaced_from(last);
+            if let Some(first) = self.previous.as_ref().and_then(replaced) {
+                (self.next, self.previous) = (first.max(self.from), None);
+                return Err(Error::Replaced(self.next));
+            }
+            if let Some(delivery) = outcome? {
+                break delivery;
+            }
+        };
         let header = &reply.batch.header;
         if let Some(last) = self
             .previous
@@ -98,10 +102,12 @@ impl Follower {
         Ok(reply)
     }
 
-    async fn first_delivery(&mut self) -> Result<(usize, Delivery), Error> {
+    /// Returns `None` if the batch is overdue and another committee has taken over meanwhile.
+    async fn first_delivery(&mut self) -> Result<Option<(usize, Delivery)>, Error> {
         let Self {
             client,
             servers,
+            era,
             current,
             race,
             next,
@@ -130,7 +136,7 @@ impl Follower {
         let enough = client.roster().committee().faults() + 2;
         loop {
             let more = match timeout_at(race.widen_at, race.reading.next()).await {
-                Ok(Some((server, Ok(delivery)))) => return Ok((server, delivery)),
+                Ok(Some((server, Ok(delivery)))) => return Ok(Some((server, delivery))),
                 Ok(Some((server, Err(error)))) => {
                     race.idle.push_back(server);
                     race.failures += 1;
@@ -143,6 +149,7 @@ impl Follower {
                     usize::from(replace)
                 }
                 Ok(None) => unreachable!("the race ends when its last reader fails"),
+                Err(_) if client.roster().era.number() != *era => return Ok(None),
                 Err(_) => {
                     let lacking = enough.saturating_sub(race.reading.len());
                     race.widen_at = Instant::now() + if lacking > 0 { HEDGE } else { OVERDUE };

@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 use tidemark_types::{Claim, Epoch, Fate, Invalid, ValidatorId, decode, encode};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Server, unix_ms};
 
@@ -23,6 +23,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(40);
 /// How long before the cutoff a validator may be asked at the earliest, so that enough of its 30 s
 /// wait falls after the cutoff.
 const EARLIEST: Duration = Duration::from_secs(15);
+/// The pause before the validators are asked again, when none of them could answer.
+const PAUSE: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Waits until the fate of each submission is settled, verifies the proofs, and returns the
@@ -31,7 +33,8 @@ impl Client {
     /// Call it as soon as the submissions are sent. It asks `first`, which answers the moment that
     /// the batch is final, and it asks others if that one fails, lies or stays silent. A late
     /// submission is settled only by a later batch, and an absent one only after the late window.
-    /// The call fails if no validator gives a valid answer, and may then be repeated.
+    /// The call fails if no validator gives a valid answer, and may then be repeated. If their
+    /// trouble may pass, it first keeps trying for [`patience`](crate::Options::patience).
     pub async fn outcomes(&self, claims: &[Claim], first: ValidatorId) -> Result<Vec<Fate>, Error> {
         self.outcomes_from(claims, &self.validator(first)).await
     }
@@ -63,7 +66,7 @@ impl Client {
         while !pending.is_empty() {
             let claims = std::mem::take(&mut pending);
             let proved;
-            (first, proved) = self.proved_by_any(&claims, wait_for, first).await?;
+            (first, proved) = self.proved_in_time(&claims, wait_for, first).await?;
             for (claim, proved) in claims.into_iter().zip(proved) {
                 match proved {
                     Proved::Settled(fate) => settled.push((claim, fate)),
@@ -77,6 +80,31 @@ impl Client {
         Ok(settled)
     }
 
+    /// Repeats [`proved_by_any`](Self::proved_by_any) while the validators cannot answer just now.
+    async fn proved_in_time(
+        &self,
+        claims: &[Claim],
+        wait_for: Epoch,
+        mut first: Server,
+    ) -> Result<(Server, Vec<Proved>), Error> {
+        let mut failed_at = None;
+        loop {
+            let error = match self.proved_by_any(claims, wait_for, first.clone()).await {
+                Err(error) if error.passes() => error,
+                answer => return answer,
+            };
+            if failed_at.get_or_insert_with(Instant::now).elapsed() >= self.options.patience {
+                return Err(error);
+            }
+            sleep(PAUSE).await;
+            // It may have left the committee.
+            let mut keepers = self.keepers();
+            if keepers.iter().all(|it| it.url() != first.url()) {
+                first = keepers.swap_remove(0);
+            }
+        }
+    }
+
     /// The first answer whose proofs include the batch of `wait_for`, and the server that gave it.
     async fn proved_by_any(
         &self,
@@ -87,7 +115,7 @@ impl Client {
         let cutoff_ms = self.genesis().cutoff_ms(wait_for);
         let until_cutoff = || Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()));
         if until_cutoff() > EARLIEST {
-            tokio::time::sleep(until_cutoff().saturating_sub(EARLIEST)).await;
+            sleep(until_cutoff().saturating_sub(EARLIEST)).await;
         }
         let mut others = self.keepers();
         others.reverse();
@@ -100,16 +128,17 @@ impl Client {
         };
         let mut asking = FuturesUnordered::from_iter([ask(first)]);
         let mut hedge = HEDGE.mul_f64(rand::random_range(1.0..2.0));
+        let mut errors = Vec::new();
         loop {
             match timeout(until_cutoff() + hedge, asking.next()).await {
                 Ok(Some(Ok(answer))) => return Ok(answer),
-                Ok(Some(Err(error))) if others.is_empty() && asking.is_empty() => {
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) => {
                     // Every validator failed, perhaps because the committee has changed. Ask the
                     // anchor log, so that the next call uses the new one.
                     self.has_moved_on_from(self.roster().era.number()).await;
-                    return Err(error);
+                    return Err(self.commonest(errors).unwrap_or(Invalid::Quorum.into()));
                 }
-                Ok(_) => {}
                 Err(_) => hedge = LONGEST_WAIT.min(2 * hedge),
             }
             asking.extend(others.pop().map(ask));

@@ -108,7 +108,7 @@ impl Room {
     }
 }
 
-const fn bytes_for(results: u32) -> usize {
+pub(crate) const fn bytes_for(results: u32) -> usize {
     MAX_HEADERS_BYTES + results as usize * RESULT_BYTES
 }
 

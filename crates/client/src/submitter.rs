@@ -1,9 +1,10 @@
 //! [`Submitter`], the usual way to use the client: it signs and submits with one key, and remembers
 //! which validators have served it well.
 
+use parking_lot::RwLock;
 use tidemark_types::{
-    Claim, Epoch, Fate, Hash, ProjectId, Receipt, SecretKey, Submission, SubmitterId, ValidatorId,
-    ValidatorSet,
+    Claim, Epoch, Fate, Hash, ProjectId, Receipt, RefusalCode, SecretKey, Submission, SubmitterId,
+    ValidatorId, ValidatorSet,
 };
 
 use crate::{Client, EraRoster, Error, Failure, Suspects};
@@ -11,7 +12,7 @@ use crate::{Client, EraRoster, Error, Failure, Suspects};
 /// One snapshotter: its key, and what it has learned of the validators.
 pub struct Submitter {
     client: Client,
-    id: SubmitterId,
+    id: RwLock<SubmitterId>,
     key: SecretKey,
     /// The validator of the genesis that the caller prefers, if any.
     preferred: Option<ValidatorId>,
@@ -22,8 +23,7 @@ pub struct Submitter {
 }
 
 impl Client {
-    /// Looks up the submitter with this key. It prefers a validator that is chosen at random. If
-    /// a rescue undoes the amendment that added the key, it must be looked up again.
+    /// Looks up the submitter with this key. It prefers a validator that is chosen at random.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
     }
@@ -34,7 +34,7 @@ impl Client {
         let (preferred, lot) = (None, rand::random());
         Submitter {
             client: self.clone(),
-            id,
+            id: RwLock::new(id),
             key,
             preferred,
             lot,
@@ -46,7 +46,7 @@ impl Client {
 impl Submitter {
     /// Its index in the registry.
     pub fn id(&self) -> SubmitterId {
-        self.id
+        *self.id.read()
     }
 
     /// Makes the submitter try this validator first, for example because it is the nearest.
@@ -70,19 +70,36 @@ impl Submitter {
         Claim {
             project,
             epoch,
-            submitter: self.id,
+            submitter: self.id(),
             hash,
         }
         .sign(self.client.genesis(), &self.key)
     }
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
+    ///
+    /// A rescue can undo the amendment that gave the key its number. What was signed with that number
+    /// is then refused, and this looks the key up again. If [`id`](Self::id) has changed, sign afresh.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
+        use RefusalCode::{BadSignature, NotAssigned, Revoked, UnknownSubmitter};
         let first = |roster: &EraRoster| ValidatorSet::of(self.home_in(roster));
-        let signer = Some((self.id, self.key.public()));
-        self.client
+        let signer = Some((self.id(), self.key.public()));
+        let answers = self
+            .client
             .submit_to(signer, submissions, &first, &self.suspects)
-            .await
+            .await;
+        let doubts_number = |answer: &Result<_, _>| {
+            matches!(answer, Err(Failure::Refused(it))
+                if matches!(it.code, BadSignature | NotAssigned | Revoked | UnknownSubmitter))
+        };
+        if answers.iter().any(doubts_number)
+            && self.client.eras().last_restart().is_some()
+            // If this fails, the next refusal tries again.
+            && let Ok(id) = Box::pin(self.client.submitter_number(&self.key.public())).await
+        {
+            *self.id.write() = id;
+        }
+        answers
     }
 
     /// Waits for the proved fate of each submission. See [`Client::outcomes`].

@@ -2,7 +2,7 @@
 //! log all serve them, each from its own [`BatchSource`].
 
 use std::sync::{Arc, OnceLock};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
 use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, Schedule};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -21,6 +22,11 @@ use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
 
 /// The shortest retry time that a client is given for a batch that is not final yet.
 const POLL_MS: u64 = 250;
+/// How long a read waits for the server to learn that no rescue has replaced the batch. One that has
+/// just started or woken needs a second or two.
+const LONGEST_DOUBT: Duration = Duration::from_secs(4);
+/// How often such a read looks again.
+const GLANCE: Duration = Duration::from_millis(50);
 
 /// Where a service keeps its final batches.
 pub trait BatchSource: Send + Sync + 'static {
@@ -167,12 +173,12 @@ impl BatchReader {
 
     /// The epoch that a path names. It fails like [`require`](Self::require) if its batch is not
     /// here, and also if that batch may have been replaced.
-    pub fn find(&self, named: EpochOrLatest) -> Result<Epoch> {
-        self.find_for(named, Doubt::default())
+    pub async fn find(&self, named: EpochOrLatest) -> Result<Epoch> {
+        self.find_for(named, Doubt::default()).await
     }
 
     /// The same for a reader that may have asked for unconfirmed batches too.
-    pub fn find_for(&self, named: EpochOrLatest, doubt: Doubt) -> Result<Epoch> {
+    pub async fn find_for(&self, named: EpochOrLatest, doubt: Doubt) -> Result<Epoch> {
         let epoch = match named {
             EpochOrLatest::Epoch(epoch) => epoch,
             EpochOrLatest::Latest => self
@@ -182,9 +188,17 @@ impl BatchReader {
         };
         self.require(epoch)?;
         if doubt.unconfirmed != Some(true) {
-            self.source.require_standing(epoch)?;
+            self.wait_until_it_stands(epoch).await?;
         }
         Ok(epoch)
+    }
+
+    async fn wait_until_it_stands(&self, epoch: Epoch) -> Result<()> {
+        let give_up = Instant::now() + LONGEST_DOUBT;
+        while self.source.require_standing(epoch).is_err() && Instant::now() < give_up {
+            sleep(GLANCE).await;
+        }
+        self.source.require_standing(epoch)
     }
 
     /// One project's result and its proof, as a line of JSON. It blocks.
@@ -296,7 +310,11 @@ async fn batch(
     Query(doubt): Query<Doubt>,
 ) -> Result<Json> {
     reader
-        .batch(&account, reader.find_for(epoch, doubt)?, detail.results())
+        .batch(
+            &account,
+            reader.find_for(epoch, doubt).await?,
+            detail.results(),
+        )
         .await
 }
 
@@ -321,7 +339,7 @@ async fn result(
     Path((epoch, project)): Path<(EpochOrLatest, String)>,
 ) -> Result<Json> {
     let project = reader.project_number(&account, project).await?;
-    let epoch = reader.find(epoch)?;
+    let epoch = reader.find(epoch).await?;
     reader
         .read_in_turn(&account, move |this| this.write_result(epoch, project))
         .await

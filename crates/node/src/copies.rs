@@ -40,10 +40,15 @@ async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoc
         let reply = server.header(Epoch(*epochs.end())).await;
         Vec::from_iter(reply.ok().flatten().map(|it| it.batch))
     };
+    let (mut eras, newest) = (eras.clone(), eras.newest().number());
+    if next < end
+        && let Ok(handovers) = server.held_handovers(newest).await
+    {
+        eras.believe(&handovers, Teller::Other(None));
+    }
     while next < end
-        && let Ok(reply) = server.batch(next).await
-        && let (batch, Some(results)) = (reply.batch, reply.results)
-        && let Ok(after) = offer(log, &[Offer { batch, results }], read).await
+        && let Some(copy) = final_batch(server, next, &mut eras).await
+        && let Ok(after) = offer(log, &[copy], read).await
         && after > next
     {
         next = after;
@@ -62,10 +67,17 @@ async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoc
     }
     // It cannot give the batch that the log needs, but its last header shows what would be lost.
     let last = server.header(end.minus(1)).await.ok()??.batch;
-    let (mut eras, newest) = (eras.clone(), eras.newest().number());
-    eras.believe(
-        &server.held_handovers(newest).await.ok()?,
-        Teller::Other(None),
-    );
     last.verify(&eras).ok().map(|()| last.header.epoch.next())
+}
+
+/// A server's batch for an epoch. Only a header that a quorum has signed can say how long a
+/// download to allow, so that comes first.
+async fn final_batch(server: &Server, epoch: Epoch, eras: &mut Genesis) -> Option<Offer> {
+    let batch = server.header(epoch).await.ok()??.batch;
+    if batch.header.epoch != epoch || batch.verify(eras).is_err() {
+        return None;
+    }
+    eras.follow_trusted(&batch).ok()?;
+    let results = server.results_of(&batch).await.ok()?;
+    Some(Offer { batch, results })
 }

@@ -35,6 +35,7 @@ mod outbox;
 mod peers;
 mod process;
 mod queries;
+mod reclaiming;
 mod report;
 mod rescue;
 mod run;
@@ -45,7 +46,7 @@ mod upkeep;
 pub use config::Config;
 pub use copies::anchor_copies;
 pub use handle::Handle;
-pub use observer::{ObserverConfig, observe};
+pub use observer::{ObserverConfig, observe, recall_network};
 pub use peers::Port as PeerPort;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;

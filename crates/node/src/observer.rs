@@ -5,7 +5,7 @@
 //! and is an ordinary client of the public API, which anyone may run.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +14,17 @@ use rand::seq::IteratorRandom;
 use tidemark_client::Server;
 use tidemark_protocol::{HistorySetup, ProcessSetup, Tuning, VERSION};
 use tidemark_types::api::Addresses;
-use tidemark_types::{Genesis, Member};
+use tidemark_types::{Epoch, Evidence, Genesis, Hash, Member, files};
 use tokio::time::sleep;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::process::{Process, Runtimes};
 use crate::report::Report;
 use crate::{Handle, anchoring, disk, terminated};
+
+/// The files in which an observer that began with one server's URL keeps what that server told it.
+const GENESIS_FILE: &str = "genesis.json";
+const ADDRESSES_FILE: &str = "directory.json";
 
 /// An observer's settings.
 #[derive(Clone, Debug)]
@@ -52,6 +56,11 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
     let (runtimes, log) = (Runtimes::new(1)?, Server::at(&addresses.anchor)?);
     let api_port = runtimes.listen(config.api_listen, "--api-listen")?;
     let (folder, history) = disk::open_for_observer(config, genesis)?;
+    if config.urls_are_hearsay {
+        files::write_genesis(&folder.path().join(GENESIS_FILE), genesis.charter())?;
+        let json = serde_json::to_vec(&addresses)?;
+        files::write_whole(&folder.path().join(ADDRESSES_FILE), &json)?;
+    }
     info!(genesis = %genesis.hash(), next = %history.next(), "observing");
 
     let setup = ProcessSetup {
@@ -99,6 +108,17 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         published: Some(addresses),
     };
     process.run(terminated())
+}
+
+/// The genesis and the addresses of a network, as one server gave them at an observer's last start.
+/// It needs them when that server is down, as every validator is during a rescue.
+pub fn recall_network(data_dir: &Path, network: Hash) -> Option<(Genesis, Addresses)> {
+    let genesis = files::read_genesis(&data_dir.join(GENESIS_FILE)).ok();
+    let genesis = genesis.filter(|it| it.hash() == network)?;
+    let json = std::fs::read(data_dir.join(ADDRESSES_FILE)).ok()?;
+    let addresses = serde_json::from_slice(&json).ok()?;
+    warn!("the server at --mesh did not give the addresses, so those of the last start are used");
+    Some((genesis, addresses))
 }
 
 /// Once an epoch, asks for what a validator would know by itself: how far the anchor log is, and
@@ -149,13 +169,88 @@ pub(crate) fn validator_urls(genesis: &Genesis, founders: &[String]) -> Vec<Stri
 
 async fn collect_evidence(handle: &Handle, witness: &Server) {
     let evidence = witness.evidence().await.unwrap_or_default();
-    let genesis = handle.history.genesis();
+    // The eras are read last, so that they reach `next`.
+    let (next, genesis) = (handle.history.next(), handle.history.genesis());
+    note_forks(&handle.report, &genesis, next, evidence);
+}
+
+fn note_forks(report: &Report, genesis: &Genesis, next: Epoch, evidence: Vec<Evidence>) {
     // Around a handover a validator has evidence from two committees.
     let most = 2 * genesis.newest().membership.committee().size();
     for fork in evidence.into_iter().take(most) {
         let epoch = fork.first.header.epoch;
-        if fork.verify(genesis.lanes_of(epoch)).is_ok() {
-            handle.report.observed_fork(genesis.at(epoch), fork);
+        // A later epoch may turn out to be another committee's.
+        if epoch <= next && fork.verify(genesis.lanes_of(epoch)).is_ok() {
+            report.observed_fork(genesis.at(epoch), fork);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::*;
+
+    use super::*;
+
+    /// A committee whose keys have these seeds, and proof that its validator 0 forked in an epoch.
+    fn forked(seeds: [u8; 4], epoch: u64) -> (Genesis, Evidence) {
+        let mut keys = seeds.map(|seed| SecretKey::from_seed([seed; 32]));
+        keys.sort_by_key(SecretKey::public);
+        let member = |key: &SecretKey| Member {
+            name: key.public().to_string(),
+            key: key.public(),
+        };
+        let charter = Charter {
+            start_ms: 0,
+            epoch_ms: 1000,
+            limits: Limits::for_submitters(1),
+            validators: keys.iter().map(member).collect(),
+            coin: Vec::new(),
+            projects: 1,
+            submitters: vec![keys[0].public()],
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
+        };
+        let genesis = Genesis::new(charter).unwrap();
+        let [first, second] = [1, 2].map(|content| {
+            let header = ParcelHeader {
+                epoch: Epoch(epoch),
+                lane: ValidatorId(0),
+                height: Height(0),
+                previous: Hash::ZERO,
+                count: 1,
+                root: Hash([content; 32]),
+                shown: None,
+                closes: false,
+            };
+            header.sign(&genesis, &keys[0])
+        });
+        (genesis, Evidence { first, second })
+    }
+
+    /// The epochs of the proofs that an observer at epoch 9 keeps of these.
+    fn kept(forks: &[&(Genesis, Evidence)]) -> Vec<Epoch> {
+        let report = Report::for_observer(forks[0].0.clone().into(), false);
+        for (genesis, fork) in forks {
+            note_forks(&report, genesis, Epoch(9), vec![*fork]);
+        }
+        let mut epochs =
+            Vec::from_iter(report.observed_forks().unwrap().iter().map(Evidence::epoch));
+        epochs.sort();
+        epochs
+    }
+
+    #[test]
+    fn a_fork_does_not_evict_the_proof_against_one_who_had_that_number_before() {
+        let (old, new) = (forked([1, 2, 3, 4], 1), forked([5, 6, 7, 8], 9));
+        assert_eq!(kept(&[&old, &new]), [Epoch(1), Epoch(9)]);
+    }
+
+    /// Once its signer had been voted out, it would prove nothing, and name another validator.
+    #[test]
+    fn nor_does_one_for_an_epoch_whose_committee_is_not_known_yet() {
+        let [real, future] = [1, 1_000_000].map(|epoch| forked([1, 2, 3, 4], epoch));
+        assert_eq!(kept(&[&real, &future]), [Epoch(1)]);
     }
 }

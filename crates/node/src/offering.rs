@@ -24,13 +24,18 @@ const PAUSE: Duration = Duration::from_millis(200);
 const TRIES: usize = 5;
 const SHORTEST_ROUND: Duration = Duration::from_secs(1);
 
-/// Asks each validator once an epoch. It never returns.
+/// The time between two rounds. Validators wait for two epochs before they give entries up.
+pub(crate) fn round(epoch: Duration) -> Duration {
+    (epoch / 4).max(SHORTEST_ROUND)
+}
+
+/// Asks each validator in each [`round`]. It never returns.
 pub async fn offer_history(handle: Handle, founders: Vec<String>) {
     let epoch = Duration::from_millis(handle.genesis().charter().epoch_ms.into());
     // Each has a task of its own, so that one which wants everything holds up no other.
     let mut served = BTreeMap::<String, (Server, JoinHandle<()>)>::new();
     loop {
-        sleep(epoch.max(SHORTEST_ROUND)).await;
+        sleep(round(epoch)).await;
         if handle.report.status().validator.is_some() {
             continue;
         }
@@ -122,10 +127,15 @@ pub(crate) fn first_run(
     most_bytes: usize,
 ) -> (Vec<Vec<u8>>, Epoch) {
     let (mut run, mut bytes, mut epoch) = (Vec::new(), 0, wanted.from);
-    // The anchor log gives hollow batches, and the validator would wait for an upload of one.
+    // The anchor log gives hollow batches, and the validator would wait for an upload of one. It also
+    // goes on wanting those that it has hollow, so ours would be sent for ever.
+    if let Some(end) = history.given_up_until(epoch) {
+        return (run, end);
+    }
     let is_whole = |batch: &[u8]| FinalBatch::from_bytes(batch).is_ok_and(|it| !it.is_hollow());
     while epoch <= wanted.to
         && let Some(batch) = history.bytes(epoch)
+        && history.given_up_until(epoch).is_none()
         && (bytes + batch.len() <= most_bytes || run.is_empty() && is_whole(&batch))
     {
         (bytes, epoch) = (bytes + batch.len(), epoch.next());
@@ -135,4 +145,16 @@ pub(crate) fn first_run(
         epoch = history.next_held(epoch).unwrap_or(history.next());
     }
     (run, epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It is stopped just before a round, and begins with a whole one when it is back.
+    #[test]
+    fn an_observer_that_is_away_for_an_epoch_still_offers_within_the_two_that_validators_wait() {
+        let epoch = Duration::from_secs(12);
+        assert!(round(epoch) + epoch + round(epoch) < 2 * epoch);
+    }
 }

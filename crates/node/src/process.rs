@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tidemark_types::api::Addresses;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::info;
 
@@ -24,10 +26,14 @@ use crate::keys::KeyFolder;
 use crate::offering::offer_history;
 use crate::outbox::{Outbox, nap};
 use crate::queries::Queries;
+use crate::reclaiming::reclaim_entries;
 use crate::{Handle, api, upkeep};
 
 /// How many runs of old batches may wait for the disk.
 const WAITING_RUNS: usize = 8;
+
+/// How long we wait for the API's threads to end, since some may be reading the disk.
+const API_SHUTDOWN: Duration = Duration::from_secs(1);
 
 /// The threads for input and output. Clients have threads of their own, so that no flood of them
 /// can delay a vote.
@@ -99,6 +105,11 @@ impl Process {
             handle.clone(),
             setup.history.founders.clone(),
         ));
+        network.spawn(reclaim_entries(
+            handle.history.clone(),
+            setup.history.founders.clone(),
+            setup.history.preferred.clone(),
+        ));
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
         let exits = Exits {
@@ -108,6 +119,7 @@ impl Process {
             old_batches,
         };
 
+        let mut clients = Some(clients);
         let outcome = thread::scope(|scope| {
             let (driving, driver_ended) = oneshot::channel();
             let driver = thread::Builder::new().name("driver".into());
@@ -118,6 +130,15 @@ impl Process {
             })?;
             let kept_up = network.block_on(async {
                 let upkeep = upkeep::keep_up(handle.clone(), folder.path().into(), fetched);
+                let driver_ended = async {
+                    let ending = driver_ended.await?;
+                    // While the program is being replaced, writing to a client that has gone would
+                    // raise SIGPIPE and end the process. So the API's threads stop first.
+                    if let Some(api) = clients.take_if(|_| matches!(ending, Ending::MustRestart)) {
+                        _ = spawn_blocking(|| api.shutdown_timeout(API_SHUTDOWN)).await;
+                    }
+                    Ok(ending)
+                };
                 tokio::select! {
                     ending = until_ended(stop, driver_ended) => match ending {
                         Ending::Stopped => Ok(()),
@@ -138,15 +159,20 @@ impl Process {
         // The clients that were waiting have been refused by now. Let the API send them those
         // replies before it stops.
         drop(serving);
-        clients.block_on(api)?;
-        clients.shutdown_timeout(Duration::from_secs(1));
+        if let Some(clients) = clients {
+            clients.block_on(api)?;
+            clients.shutdown_timeout(API_SHUTDOWN);
+        }
         outcome
     }
 }
 
 /// Waits until the process is told to stop, or the driver ends. The program that replaces this one
 /// would know nothing of a signal, so one last look for it comes before a restart.
-async fn until_ended(stop: impl Future<Output = ()>, driver: oneshot::Receiver<Ending>) -> Ending {
+async fn until_ended(
+    stop: impl Future<Output = ()>,
+    driver: impl Future<Output = Result<Ending, oneshot::error::RecvError>>,
+) -> Ending {
     let ended = async {
         let ending = driver.await.unwrap_or(Ending::Stopped);
         sleep(Duration::from_millis(1)).await;
@@ -166,9 +192,14 @@ async fn until_ended(stop: impl Future<Output = ()>, driver: oneshot::Receiver<E
 /// disk and to the peers, that is the same as a crash and a restart.
 fn start_afresh() -> anyhow::Error {
     info!("starting afresh, to go on from the rescue");
-    let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
-    let error = env::current_exe().map_or_else(|error| error, exec);
+    // A program whose file has been replaced or deleted has only this name left.
+    let program = env::current_exe().ok().filter(|it| it.exists());
+    let error = exec(program.unwrap_or_else(|| "/proc/self/exe".into()));
     anyhow!("cannot start afresh after the rescue ({error}): start it again by hand")
+}
+
+fn exec(program: PathBuf) -> io::Error {
+    Command::new(program).args(env::args_os().skip(1)).exec()
 }
 
 #[cfg(test)]
@@ -181,5 +212,67 @@ mod tests {
         _ = driving.send(Ending::MustRestart);
         let ending = until_ended(tokio::task::yield_now(), driver).await;
         assert!(matches!(ending, Ending::Stopped));
+    }
+
+    /// The test runs a copy of its program, which deletes its own file and starts afresh.
+    #[test]
+    fn a_process_starts_afresh_although_its_file_has_gone() {
+        const FILE: &str = "TIDEMARK_TEST_FILE";
+        if let Some(file) = env::var_os(FILE) {
+            if std::fs::remove_file(file).is_ok() {
+                panic!("{}", start_afresh());
+            }
+            return;
+        }
+        let folder = tempfile::TempDir::new().unwrap();
+        let (program, file) = (env::current_exe().unwrap(), folder.path().join("program"));
+        // A file that this process had written could be busy, if another test forked meanwhile.
+        let copied = Command::new("cp").args([&program, &file]).status();
+        assert!(copied.unwrap().success());
+        let mut copy = Command::new(&file);
+        copy.arg("starts_afresh_although_its_file_has_gone");
+        let output = copy.env(FILE, &file).output().unwrap();
+        assert!(output.status.success() && !file.exists(), "{output:?}");
+    }
+
+    /// A copy of this test is told to stop after its last look for the signal, and then replaces itself
+    /// with `echo`. See journal/bug-sigterm-lost-at-the-last-instant.md.
+    #[tokio::test]
+    #[should_panic(expected = "it started afresh")]
+    async fn nor_does_one_that_is_told_at_the_last_instant() {
+        const NAME: &str = "nor_does_one_that_is_told_at_the_last_instant";
+        if env::var_os("TIDEMARK_TEST_COPY").is_some() {
+            use tokio::signal::unix::{SignalKind, signal};
+            let mut handled = signal(SignalKind::terminate()).unwrap();
+            until_ended(crate::terminated(), async { Ok(Ending::MustRestart) }).await;
+            let kill = format!("kill -TERM {}", std::process::id());
+            Command::new("sh").args(["-c", &kill]).status().unwrap();
+            // A signal that no thread had taken yet would outlast the `exec`, and end `echo`.
+            _ = tokio::time::timeout(Duration::from_secs(60), handled.recv()).await;
+            exec("echo".into());
+        }
+        let mut copy = Command::new(env::current_exe().unwrap());
+        let copy = copy.args([NAME, "--skip=echoed"]);
+        let output = copy.env("TIDEMARK_TEST_COPY", "1").output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(!said.contains("--skip=echoed"), "it started afresh");
+    }
+
+    /// The test runs a copy of itself, whose `exec` fails. That leaves it as its other threads are
+    /// just before an `exec` succeeds. See journal/bug-restart-dies-of-a-broken-pipe.md.
+    #[test]
+    #[should_panic(expected = "it died of a signal")]
+    fn a_process_that_is_starting_afresh_does_not_die_of_a_broken_pipe() {
+        use std::io::Write;
+        if env::var_os("TIDEMARK_TEST_COPY").is_some() {
+            exec("/nonexistent".into());
+            let mut writer = io::pipe().unwrap().1;
+            _ = writer.write_all(b"nobody reads this");
+            std::process::exit(0);
+        }
+        let mut copy = Command::new(env::current_exe().unwrap());
+        copy.arg("is_starting_afresh_does_not_die_of_a_broken_pipe");
+        let status = copy.env("TIDEMARK_TEST_COPY", "1").output().unwrap().status;
+        assert!(status.code().is_some(), "it died of a signal: {status}");
     }
 }

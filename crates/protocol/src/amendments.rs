@@ -21,7 +21,7 @@
 //! is small: it travels in the digests, and the new council goes in the batch's header.
 //!
 //! A validator may find that a final header names amendments that it lacks. It then fetches them by
-//! hash, and until it has them it does not open the epochs in which they are in force. It keeps only
+//! hash, and until it has them it does not open the epochs in which they are in force. It prefers
 //! copies that are rightly signed, since the anchor log would take no others from it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +43,17 @@ use crate::{Fault, Mark, Message, Record};
 /// How many valid proposals are remembered. Only a dishonest registrar signs so many with one number.
 const MOST_JUDGED: usize = 1024;
 
+/// For how long we go on asking for a signed copy of a missing amendment, if at most f peers have
+/// given an unsigned one. After a rescue, there may be no other.
+const SEARCH_FOR_SIGNED_MS: u64 = 15_000;
+
+/// The peers that have given us a missing amendment without its signatures, and when the first did.
+struct UnsignedCopies {
+    hash: Hash,
+    givers: ValidatorSet,
+    since: u64,
+}
+
 /// A valid amendment that waits to be adopted. `after` is the membership that it would make.
 struct PendingAmendment {
     proposal: Proposal,
@@ -57,6 +68,7 @@ pub(crate) struct Amendments {
     newest: Arc<Membership>,
     /// The amendments that must be fetched before the next membership can be computed.
     missing: Option<MissingAmendments>,
+    unsigned: Option<UnsignedCopies>,
     /// Whether a worker is computing the next membership.
     applying: bool,
     /// The amendments that may follow `newest`: the valid one of each kind that has the lowest
@@ -78,6 +90,7 @@ impl Amendments {
             log,
             newest: Arc::new(founding),
             missing: None,
+            unsigned: None,
             applying: false,
             pending: BTreeMap::new(),
             judged: BTreeSet::new(),
@@ -186,10 +199,12 @@ impl Amendments {
                 return cx.blame(from, Fault::BadAmendment);
             }
             // The sender is not blamed for bad signatures, since an older program may have kept them.
-            for signed in answer {
-                if !cx.genesis.has_authorized(&signed) {
-                    break;
-                }
+            let is_signed = |it: &&Arc<SignedAmendment>| cx.genesis.has_authorized(it);
+            let usable = match answer.iter().take_while(is_signed).count() {
+                0 if self.settles_for_unsigned(cx, from, hash) => answer.len(),
+                signed => signed,
+            };
+            for signed in answer.into_iter().take(usable) {
                 if self.missing.take().is_some() {
                     cx.mark(Mark::AmendmentsFetched);
                 }
@@ -205,6 +220,21 @@ impl Amendments {
         {
             self.judge(cx, Some((from, proposal)), signed);
         }
+    }
+
+    /// Notes that a peer's copy of a missing amendment lacks its signatures, and returns whether to
+    /// take it anyway. Its contents are right, since a final header names their hash. Of f + 1 peers
+    /// one is honest, so liars alone can make us settle only if no honest peer answers for long.
+    fn settles_for_unsigned(&mut self, cx: &Context, from: ValidatorId, hash: Hash) -> bool {
+        self.unsigned.take_if(|it| it.hash != hash);
+        let copies = self.unsigned.get_or_insert(UnsignedCopies {
+            hash,
+            givers: ValidatorSet::EMPTY,
+            since: cx.now,
+        });
+        copies.givers.insert(from);
+        copies.givers.len() > cx.committee().faults()
+            || cx.now >= copies.since + SEARCH_FOR_SIGNED_MS
     }
 
     fn judge(

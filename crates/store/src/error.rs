@@ -57,7 +57,7 @@ pub enum Error {
 }
 
 /// Names the action and the file in an I/O error.
-pub(crate) fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+pub fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {
     use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     move |cause| match cause.kind() {
         StorageFull | QuotaExceeded | FileTooLarge => Error::Full(path.to_owned()),

@@ -24,7 +24,7 @@ mod volumes;
 mod wal;
 
 pub use archive::Archive;
-pub use error::{Error, Result};
+pub use error::{Error, Result, failed};
 pub use folder::{Folder, Label};
 pub use volumes::Volumes;
 pub use wal::Wal;

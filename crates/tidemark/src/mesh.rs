@@ -40,7 +40,7 @@ impl MeshArgs {
 
     /// Opens a client that knows only the genesis, or what the validator at its URL told it.
     pub async fn open(&self) -> Result<Client> {
-        if let Some(url) = self.mesh.to_str().filter(|mesh| mesh.contains("://")) {
+        if let Some(url) = self.url() {
             let advice = "a URL proves nothing by itself: add --network, with the genesis's hash";
             return Ok(Client::connect(url, self.network.context(advice)?).await?);
         }
@@ -57,6 +57,15 @@ impl MeshArgs {
             self.mesh.display()
         );
         Ok(client)
+    }
+
+    /// The hash of the network, if one server's URL is all that we know of where it is.
+    pub fn network_behind_url(&self) -> Option<Hash> {
+        self.url().and(self.network)
+    }
+
+    fn url(&self) -> Option<&str> {
+        self.mesh.to_str().filter(|mesh| mesh.contains("://"))
     }
 }
 

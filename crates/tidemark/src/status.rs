@@ -121,7 +121,15 @@ impl StatusCommand {
                 known.newest().first_epoch
             ));
         }
-        let report = json!({ "epoch": epoch, "era": era, "protocol": version, "ready": ready, "voting": voting, "quorum": quorum, "validators": validators, "anchor": anchor });
+        let is_hearsay = client.urls_are_hearsay();
+        if is_hearsay {
+            lines.push(
+                "One validator named all these servers, so this may be its word alone. Use a \
+                 mesh.json before you stop a validator or replace a disk."
+                    .into(),
+            );
+        }
+        let report = json!({ "hearsay": is_hearsay, "epoch": epoch, "era": era, "protocol": version, "ready": ready, "voting": voting, "quorum": quorum, "validators": validators, "anchor": anchor });
         self.output.show(&report, lines.join("\n"))?;
         Ok(if ready + voting + count(State::Barred) >= quorum {
             ExitCode::SUCCESS

@@ -235,6 +235,9 @@ class Genesis:
                     verified.append(receipt.parcel)
 
     def verify_header(self, signed: SignedHeader) -> None:
+        # Readers count on an open epoch, and a retired committee's keys could sign anything.
+        if not signed.header.schedule.open:
+            raise Invalid("the header leaves no epoch open")
         domains = ["batch"] * len(signed.signatures.signers)
         epoch, signed_hash = signed.header.epoch, tagged("batch-header", signed.header)
         self._verify_in(

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tidemark_store::Archive;
 use tidemark_types::Epoch;
 use tidemark_types::api::{BatchReply, RequestCode};
 
@@ -61,6 +62,86 @@ async fn a_damaged_batch_is_never_served_and_the_log_goes_on() {
     assert_eq!(log.offer(&chain[..1]).await, Ok(41));
     let mended = log.get::<BatchReply>("/v1/batches/0").await.unwrap();
     assert_eq!(mended.batch, chain[0].batch);
+}
+
+#[tokio::test]
+async fn one_bad_block_never_takes_the_log_back_further_than_validators_keep_batches_for_it() {
+    let network = Network::new(4);
+    let chain = network.chain(32, 3);
+    let records = network.config.data_dir.join("batches.records");
+    let (log, running) = network.start().await;
+    log.offer(&chain[..16]).await.unwrap();
+    let mark = fs::metadata(&records).unwrap().len() as usize;
+    log.offer(&chain[16..]).await.unwrap();
+    running.stop().await;
+
+    let mut bytes = fs::read(&records).unwrap();
+    bytes[mark - 100..mark + 100].fill(0xff);
+    fs::write(&records, bytes).unwrap();
+    // A service manager starts it again if this fails.
+    drop(tidemark_anchor::run(&network.config, async {}).await);
+    let (log, _running) = network.start().await;
+    let next = log.next().await;
+    assert!(
+        next + u64::from(Archive::MOST_UNPROVED) >= 32,
+        "it needs epoch {next}, which validators may have deleted"
+    );
+
+    // Nothing says yet what the damaged last batch was, so no copy is believed.
+    assert_eq!(log.status().await.damaged, [Epoch(15)]);
+    let rival = network.chain(16, 2).remove(15);
+    log.offer(std::slice::from_ref(&rival)).await.unwrap_err();
+    let mut unsigned = chain[16].clone();
+    unsigned.batch.signatures = chain[17].batch.signatures.clone();
+    log.offer(&[unsigned]).await.unwrap_err();
+
+    assert_eq!(log.offer(&chain[16..]).await, Ok(32));
+    log.offer(&[rival]).await.unwrap_err();
+    assert_eq!(log.offer(&chain[15..16]).await, Ok(32));
+    let mended = log.get::<BatchReply>("/v1/batches/15").await.unwrap();
+    assert_eq!(mended.batch, chain[15].batch);
+}
+
+// Open bug: journal/bug-damaged-last-batch-blocks-a-rescue.md
+#[tokio::test]
+#[should_panic(expected = "no rescue can name the last batch")]
+async fn a_damaged_last_batch_is_mended_although_nobody_has_the_next() {
+    let network = Network::new(4);
+    let chain = network.chain(17, 3);
+    let records = network.config.data_dir.join("batches.records");
+    let (log, running) = network.start().await;
+    log.offer(&chain[..16]).await.unwrap();
+    let mark = fs::metadata(&records).unwrap().len() as usize;
+    log.offer(&chain[16..]).await.unwrap();
+    running.stop().await;
+
+    let mut bytes = fs::read(&records).unwrap();
+    bytes[mark - 100..mark + 100].fill(0xff);
+    fs::write(&records, bytes).unwrap();
+    let (log, _running) = network.start().await;
+    let mended = log.offer(&chain[15..16]).await;
+    mended.expect("no rescue can name the last batch");
+}
+
+#[tokio::test]
+async fn a_rival_history_that_follows_a_damaged_last_batch_is_recorded_and_mends_nothing() {
+    let network = Network::new(4);
+    let (chain, rivals) = (network.chain(17, 3), network.chain(17, 2));
+    let records = network.config.data_dir.join("batches.records");
+    let (log, running) = network.start().await;
+    log.offer(&chain[..16]).await.unwrap();
+    let mark = fs::metadata(&records).unwrap().len() as usize;
+    log.offer(&chain[16..]).await.unwrap();
+    running.stop().await;
+
+    let mut bytes = fs::read(&records).unwrap();
+    bytes[mark - 100..mark + 100].fill(0xff);
+    fs::write(&records, bytes).unwrap();
+    let (log, _running) = network.start().await;
+    assert_eq!(log.offer(&rivals[16..]).await, Ok(17));
+    let refusal = log.offer(&rivals[15..16]).await.unwrap_err();
+    assert!(refusal.is(RequestCode::Rival), "{refusal:?}");
+    assert_eq!(log.status().await.damaged, [Epoch(15)]);
 }
 
 #[tokio::test]

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tidemark_types::api::{AnchorState, BatchReply, Progress, RequestCode, RollCallAnswer};
 use tidemark_types::files::write_genesis;
 use tidemark_types::{
-    Charter, Domain, Edition, Epoch, Hash, Quorum, RefusalCode, Rescue, SecretKey, ValidatorId,
-    encode,
+    Charter, Domain, Edition, Epoch, Genesis, Hash, Quorum, RefusalCode, Rescue, SecretKey,
+    ValidatorId, encode,
 };
 
 use crate::fixture::{Client, Network};
@@ -238,8 +238,9 @@ async fn a_log_that_is_half_refilled_takes_no_rescue_that_was_called_off() {
     assert_eq!(log.offer(&chain).await, Ok(10));
 }
 
+/// The network may be new, or the clock may be wrong.
 #[tokio::test]
-async fn the_log_of_a_network_whose_first_epoch_has_not_ended_is_ready_at_once() {
+async fn an_empty_log_denies_no_batch_although_its_clock_says_that_no_epoch_has_ended() {
     let network = Network::new(4);
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
     let charter = Charter {
@@ -249,6 +250,12 @@ async fn the_log_of_a_network_whose_first_epoch_has_not_ended_is_ready_at_once()
     fs::remove_file(&network.config.genesis).unwrap();
     write_genesis(&network.config.genesis, &charter).unwrap();
     let (log, _running) = network.start_alone().await;
+    let refusal = log.get::<BatchReply>("/v1/batches/0").await.unwrap_err();
+    assert!(refusal.is(RefusalCode::Recovering), "{refusal}");
+    assert_eq!(log.request("/readyz").await.unwrap().status(), 503);
+
+    let eras = Genesis::new(charter).unwrap();
+    network.attend(&log, 0..3, &eras, 0).await;
     assert_eq!(log.request("/readyz").await.unwrap().status(), 200);
 }
 
@@ -345,6 +352,40 @@ async fn a_log_that_hears_of_a_rescue_takes_no_more_batches_and_serves_none_that
     assert!(problem.is(RefusalCode::Recovering));
 }
 
+#[tokio::test]
+async fn nor_does_it_serve_them_after_a_restart_unless_they_have_gone() {
+    let network = Network::new(4);
+    let (chain, data) = (network.chain(10, 3), &network.config.data_dir);
+    let rescue = network.rescue(&chain[4], 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+    let (log, running) = network.start_alone().await;
+    let rescued = eras_after(&network, &rescue);
+    network.attend(&log, 0..2, &rescued, 10).await;
+    running.stop().await;
+
+    let (log, running) = network.start_alone().await;
+    assert!(log.get::<BatchReply>("/v1/batches/4").await.is_ok());
+    let replaced = log.get::<BatchReply>("/v1/batches/5").await;
+    assert!(replaced.is_err(), "it serves a replaced batch again");
+    let metrics = log.request("/metrics").await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("\ntidemark_anchor_log_holds_replaced 1\n"));
+    running.stop().await;
+
+    // A good backup that is copied over the folder leaves the note in place.
+    let note = fs::read(data.join("replaced.records")).unwrap();
+    fs::remove_dir_all(data).unwrap();
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    log.rescue(&rescue).await.unwrap();
+    log.offer(&chain_after(&network, &rescue)).await.unwrap();
+    running.stop().await;
+    fs::write(data.join("replaced.records"), note).unwrap();
+    let (log, _running) = network.start_alone().await;
+    assert!(log.get::<BatchReply>("/v1/batches/5").await.is_ok());
+}
+
 /// The snapshot is from before a rescue, and only the validator that slept through that reaches the log.
 #[tokio::test]
 async fn a_log_from_a_snapshot_takes_nothing_that_a_later_rescue_replaced() {
@@ -381,6 +422,31 @@ async fn nor_do_handovers_that_have_stayed_in_its_settings_since_a_refill_let_it
     assert!(refusal.is(RefusalCode::Recovering));
     network.attend(&log, 0..3, &network.genesis, 10).await;
     assert_eq!(log.offer(&chain).await, Ok(10));
+}
+
+/// The log has lost its disk, and only the validator that slept through the rescue reaches it.
+// Open bug: journal/bug-old-handovers-let-in-replaced-batches.md
+#[tokio::test]
+#[should_panic(expected = "it anchors batches that a rescue replaced")]
+async fn an_emptied_log_with_handovers_from_before_a_rescue_takes_nothing_that_it_replaced() {
+    let mut network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    log.rescue(&network.rescue(&chain[4], 3)).await.unwrap();
+    running.stop().await;
+    fs::remove_dir_all(&network.config.data_dir).unwrap();
+    let saved = network.config.genesis.with_file_name("handovers.json");
+    fs::write(&saved, "[]").unwrap();
+    network.config.handovers = vec![saved];
+
+    let (log, _running) = network.start_alone().await;
+    while log.status().await.state == AnchorState::Starting {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    network.attend(&log, 3..4, &network.genesis, 10).await;
+    let answer = log.offer(&chain).await;
+    assert!(answer.is_err(), "it anchors batches that a rescue replaced");
 }
 
 /// A rescue was signed just after the snapshot, and called off when the log moved on.

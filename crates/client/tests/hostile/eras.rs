@@ -1,7 +1,7 @@
 //! Clients that have missed a rescue or a handover, among servers that exploit that.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -163,15 +163,67 @@ async fn a_receipt_of_a_reopened_epoch_still_binds_and_a_later_one_is_called_rep
     assert_eq!(check(&reopened).await, kept(2, Fate::Late));
 }
 
+/// The rescue has every signature. Only a batch of the rescued mesh shows that it was not called off.
+#[tokio::test]
+async fn a_receipt_is_not_called_replaced_on_the_word_of_a_log_that_one_validator_names() {
+    for (has_happened, verdict) in [(false, Verdict::Pending), (true, Verdict::Replaced)] {
+        let (network, own_url) = (network(), Arc::new(OnceLock::<String>::new()));
+        let submission = CLAIM.sign(&network.genesis, &submitter_key());
+        let receipt = network.receipts(&[submission], Epoch(3)).remove(0);
+        let url = own_url.clone();
+        let mesh = Mesh::start(network, &[], move |old, asked| {
+            match asked.route.split(['/', '?']).next().unwrap() {
+                "genesis" => Reply::json(old.genesis.charter()),
+                "directory" => Reply::json(&api::Addresses {
+                    validators: vec![url.get().cloned().unwrap(); 4],
+                    anchor: url.get().cloned().unwrap(),
+                }),
+                "batches" if !has_happened => honest(old, &LATE[..1], asked),
+                _ => Rescued::new(old).says(asked),
+            }
+        });
+        let url = own_url.get_or_init(|| mesh.client.validator(ValidatorId(0)).url().into());
+        let client = Client::connect(url, mesh.client.genesis().hash()).await;
+        let checked = client.unwrap().check_promise(&receipt).await;
+        assert_eq!(checked.unwrap(), verdict);
+    }
+}
+
+// Open bug: journal/bug-named-log-tells-of-a-called-off-rescue.md
+#[tokio::test]
+#[should_panic(expected = "Invalid(Replaced)")]
+async fn a_log_that_one_validator_names_cannot_void_a_batch_with_a_rescue_that_was_called_off() {
+    let own_url = Arc::new(OnceLock::<String>::new());
+    let url = own_url.clone();
+    let mesh = Mesh::start(network(), &[], move |network, asked| {
+        match asked.route.split(['/', '?']).next().unwrap() {
+            "genesis" => Reply::json(network.genesis.charter()),
+            "directory" => Reply::json(&api::Addresses {
+                validators: vec![url.get().cloned().unwrap(); 4],
+                anchor: url.get().cloned().unwrap(),
+            }),
+            "handovers" => Rescued::new(network).says(asked),
+            _ => honest(network, ON_TIME, asked),
+        }
+    });
+    let url = own_url.get_or_init(|| mesh.client.validator(ValidatorId(0)).url().into());
+    let client = Client::connect(url, mesh.client.genesis().hash()).await;
+    client.unwrap().batch(CLAIM.epoch).await.unwrap();
+}
+
 /// A mesh whose log is down, and whose last batch names project 1000 `real`. Its validators' URLs
 /// say that every project is number 7.
 fn mesh_that_lies_about_names(last: Epoch) -> Mesh {
+    mesh_with_a_name(last, &[ANCHOR])
+}
+
+fn mesh_with_a_name(last: Epoch, dead: &[usize]) -> Mesh {
     let project = |number, name: &str| Project {
         project: ProjectId(number),
         name: Some(name.into()),
         access: Access::Open,
     };
-    Mesh::start(network().later_by(10), &[ANCHOR], move |network, asked| {
+    Mesh::start(network().later_by(10), dead, move |network, asked| {
         let change = Change::Registry(RegistryChange {
             projects: vec![project(1000, "real")],
             submitters: Vec::new(),
@@ -193,6 +245,53 @@ fn mesh_that_lies_about_names(last: Epoch) -> Mesh {
     })
 }
 
+/// What a client makes of the registry, if the only header that it is shown was made up with the
+/// keys of the only committee that it knows. That header names an amendment with this change.
+async fn registry_by_leaked_keys(
+    change: RegistryChange,
+    edit: fn(&mut Schedule),
+) -> Result<Membership, Error> {
+    let mesh = Mesh::start(network(), &[ANCHOR], move |network, asked| {
+        let amendment = network.genesis.draft(Change::Registry(change.clone()), NOW);
+        let mut batch = network.chain(&[&[]]).remove(0);
+        let mut header = batch.header().clone();
+        header.epoch = NOW.minus(1);
+        header.schedule.open[2].editions.registry = Edition {
+            number: 1,
+            hash: amendment.hash(),
+        };
+        edit(&mut header.schedule);
+        batch.signed = network.sign(header).into();
+        match asked.route.split(['/', '?']).next().unwrap() {
+            "batches" => Reply::json(&whole(&batch)),
+            "amendments" => Reply::json(&[amendment.sign(&network.genesis, [])]),
+            _ => Reply::Body(200, "[]".into()),
+        }
+    });
+    Ok(mesh.client.newest_membership().await?.0)
+}
+
+#[tokio::test]
+async fn a_signed_header_that_names_an_impossible_amendment_is_an_error_and_no_panic() {
+    let mut change = RegistryChange::default();
+    registry_by_leaked_keys(change.clone(), |_| {})
+        .await
+        .unwrap();
+    change.projects.push(Project {
+        project: ProjectId(5000),
+        name: None,
+        access: Access::Open,
+    });
+    let outcome = registry_by_leaked_keys(change, |_| {}).await;
+    assert!(matches!(outcome, Err(Error::Invalid(_))));
+}
+
+#[tokio::test]
+async fn so_is_one_that_leaves_no_epoch_open() {
+    let outcome = registry_by_leaked_keys(RegistryChange::default(), |it| it.open.clear()).await;
+    assert!(matches!(outcome, Err(Error::Invalid(_))));
+}
+
 #[tokio::test]
 async fn a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_them_in_office() {
     let retired = mesh_that_lies_about_names(Epoch(7)).client;
@@ -201,6 +300,12 @@ async fn a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_
 
     let in_office = mesh_that_lies_about_names(Epoch(12)).client;
     assert_eq!(in_office.project("other").await.unwrap(), ProjectId(7));
+}
+
+#[tokio::test]
+async fn a_name_is_found_in_the_logs_amendments_if_the_validators_in_office_are_down() {
+    let mesh = mesh_with_a_name(Epoch(12), &[0, 1, 2, 3]);
+    assert_eq!(mesh.client.project("real").await.unwrap(), ProjectId(1000));
 }
 
 /// The batch of epoch 12 may have put others in office from epoch 15, which is in progress.
@@ -234,7 +339,7 @@ fn client_of_leavers(dead: &[usize]) -> (Mesh, Client) {
     (mesh, client)
 }
 
-fn knowing_only(founding: Arc<Genesis>, mesh: &Mesh) -> Client {
+pub fn knowing_only(founding: Arc<Genesis>, mesh: &Mesh) -> Client {
     let directory = Directory {
         genesis: "unused".into(),
         validators: Vec::from_iter(
@@ -259,6 +364,48 @@ async fn a_new_client_does_not_spend_its_retries_on_founders_who_have_left() {
     let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
     let _ = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
     assert_eq!(newest(&client), 1);
+}
+
+/// The founders' machines have been switched off, and the log tells of the handover but gives no batch.
+#[tokio::test]
+async fn a_follower_turns_to_validators_that_it_learns_of_while_it_waits() {
+    let (mut old, mut next) = (network(), Network::new(11, 0));
+    next.dismiss(&old);
+    let line = serde_json::to_string(&whole(&old.chain(ON_TIME)[0])).unwrap() + "\n";
+    let heirs = Mesh::start(Network::new(7, 0), &[], move |_, _| {
+        Reply::Body(200, line.clone())
+    });
+    let contact = |(member, id): (&Member, u8)| Contact {
+        name: member.name.clone(),
+        peer: format!("127.0.0.1:{}", id + 1),
+        api: heirs.client.validator(ValidatorId(id)).url().into(),
+    };
+    let contacts = next
+        .genesis
+        .council()
+        .validators
+        .iter()
+        .zip(0..)
+        .map(contact);
+    let founding = old.genesis.clone();
+    old.hand_over_at(&next, contacts.collect(), Epoch(1), Epoch(4));
+    let mesh = Mesh::start(old, &[], |network, asked| {
+        match asked.server == ANCHOR && asked.route.starts_with("handovers") {
+            true => Reply::json(&[&network.genesis.newest().handover]),
+            false => Reply::Hang,
+        }
+    });
+
+    let client = knowing_only(founding, &mesh);
+    let mut follower = client.follow(Epoch(0));
+    assert!(
+        timeout(Duration::from_millis(100), follower.next())
+            .await
+            .is_err()
+    );
+    client.find_committee().await;
+    let batch = timeout(Duration::from_secs(20), follower.next()).await;
+    assert_eq!(batch.expect("it still waits").unwrap().epoch, Epoch(0));
 }
 
 #[tokio::test]
@@ -380,4 +527,92 @@ fn in_office(network: &Network) -> Reply {
     }
     batch.signed = network.sign(header).into();
     Reply::json(&whole(&batch))
+}
+
+/// A new client of a mesh whose founders left long ago. The log was cut off after batch 0, so it
+/// knows of no handover. Whoever has the founders' URLs agrees with it, and refuses every submission.
+fn mesh_whose_log_missed_the_handover(dead: &[usize]) -> Mesh {
+    Mesh::start(network(), dead, |network, asked| match &*asked.route {
+        "submissions" => Reply::answers([Err(RefusalCode::Revoked.into())]),
+        _ => honest(network, &ON_TIME[..1], asked),
+    })
+}
+
+#[tokio::test]
+async fn a_log_that_lags_does_not_vouch_for_whoever_has_the_urls_of_leavers() {
+    let mesh = mesh_whose_log_missed_the_handover(&[]);
+    let (client, submitter) = (&mesh.client, mesh.submitter());
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let is_believed = tokio::join!(
+        async { submitter.submit(&submissions).await != [Err(Failure::Unanswered)] },
+        async { client.fate(&CLAIM).await.is_ok() },
+        async { client.batch(CLAIM.epoch).await.is_ok() },
+        async { client.membership().await.is_ok() },
+    );
+    assert_eq!(is_believed, (false, false, false, false));
+}
+
+#[tokio::test]
+async fn a_log_that_lags_shows_a_receipt_to_be_forged_only_in_the_epochs_that_it_knows() {
+    let mesh = mesh_whose_log_missed_the_handover(&[0, 1, 2, 3]);
+    let check = async |epoch| {
+        let submission = Claim { epoch, ..CLAIM }.sign(mesh.client.genesis(), &submitter_key());
+        let receipt = Network::new(7, 0).receipts(&[submission], epoch).remove(0);
+        mesh.client.check_promise(&receipt).await
+    };
+    let (old, recent) = (check(Epoch(1)).await, check(NOW).await);
+    assert!(matches!(old, Err(Error::Invalid(_))), "{old:?}");
+    assert!(matches!(recent, Err(Error::NotInOffice)), "{recent:?}");
+}
+
+/// What a log says that is in touch with the founders.
+pub fn log_in_touch(network: &Network, asked: &Asked) -> Reply {
+    match asked.route.starts_with("handovers") {
+        true => Reply::Body(200, "[]".into()),
+        false => in_office(network),
+    }
+}
+
+/// A rescue undid the amendment that made the key number 1. The registrar then made it number 2.
+#[tokio::test]
+async fn a_submitter_whose_number_a_rescue_has_undone_looks_it_up_again() {
+    let key = || SecretKey::from_seed([99; 32]);
+    let mesh = Mesh::start(network(), &[], move |old, asked| {
+        let (rescued, sent) = (Rescued::new(old), &asked.submit.submissions);
+        let reply = match asked.route.split(['/', '?']).next().unwrap() {
+            "batches" => in_office(&rescued.network),
+            "submitters" => Reply::json(&Registration {
+                submitter: SubmitterId(2),
+                key: Some(key().public()),
+                projects: [].into(),
+            }),
+            "submissions" if sent[0].claim.submitter == SubmitterId(2) => {
+                Reply::answers(rescued.network.receipts(sent, NOW).into_iter().map(Ok))
+            }
+            "submissions" => Reply::answers([Err(RefusalCode::BadSignature.into())]),
+            _ => return rescued.says(asked),
+        };
+        Reply::InEra(Rescue::STRIDE, reply.into())
+    });
+    let submitter = mesh.client.numbered_submitter(SubmitterId(1), key());
+    let vote = async || {
+        let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+        submitter.submit(&submissions).await.remove(0).map(drop)
+    };
+    let refused = Failure::Refused(RefusalCode::BadSignature.into());
+    assert_eq!([vote().await, vote().await], [Err(refused), Ok(())]);
+}
+
+#[tokio::test]
+async fn a_liar_cannot_answer_a_submission_with_an_old_receipt_that_a_rescue_has_voided() {
+    let network = network();
+    let submissions = [CLAIM.sign(&network.genesis, &submitter_key())];
+    let void = network.receipts(&submissions, Epoch(3)).remove(0);
+    let replayed = void.clone();
+    let mesh = Mesh::start(network, &[], move |old, asked| match asked.server {
+        ANCHOR => Rescued::new(old).says(asked),
+        _ => Reply::answers([Ok(replayed.clone())]),
+    });
+    let answer = mesh.submitter().submit(&submissions).await.remove(0);
+    assert_ne!(answer.ok(), Some(void));
 }

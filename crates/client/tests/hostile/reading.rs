@@ -5,6 +5,7 @@ use tidemark_types::api::{BatchReply, FateReply, Problem, RequestCode, ResultRep
 use tidemark_types::*;
 use tokio::time::timeout;
 
+use crate::eras::log_in_touch;
 use crate::mesh::{ANCHOR, Asked, Mesh, Network, Reply, submitter_key};
 
 pub const CLAIM: Claim = Claim {
@@ -88,6 +89,7 @@ async fn a_batch_is_read_past_servers_that_hang_doctor_it_or_give_another() {
             }),
             3 => Reply::json(&whole(&chain[2])),
             4..6 => honest(network, &[], asked),
+            _ if asked.route.starts_with("batches/latest") => log_in_touch(network, asked),
             _ => honest(network, ON_TIME, asked),
         }
     });
@@ -319,4 +321,21 @@ async fn a_long_reply_is_read_only_if_its_header_is_final_and_needs_the_room() {
         let streamed = server.stream(epoch).await.unwrap().next().await;
         assert_eq!(streamed.is_ok(), is_read);
     }
+}
+
+/// Validators say that for a moment after a stall, and on one machine they all stall at once.
+#[tokio::test]
+async fn a_wait_for_a_fate_outlasts_a_moment_in_which_every_validator_is_recovering() {
+    let mesh = Mesh::start(network(), &[ANCHOR], |network, asked| {
+        if asked.turn < 7 || asked.route != "outcomes" {
+            return Reply::problem(&RefusalCode::Recovering.retry_after(1000).into());
+        }
+        let batch = &network.chain(ON_TIME)[1];
+        Reply::Binary(encode(&api::OutcomesReply {
+            batches: vec![batch.signed.clone()],
+            proofs: vec![vec![api::ClaimProof::new(batch, &CLAIM).unwrap().0]],
+        }))
+    });
+    let fates = mesh.client.outcomes(&[CLAIM], ValidatorId(0)).await;
+    assert_eq!(fates.unwrap(), [Fate::Backed]);
 }

@@ -48,6 +48,16 @@ pub fn violations(record: &RunRecord) -> Vec<Violation> {
     findings.into_violations()
 }
 
+/// Every epoch that was anchored, but only after a sound quorum had had two epoch lengths for it.
+///
+/// These are not among the [`violations`], since a record does not tell whether the mesh was
+/// overloaded or its links were slow, and then no bound on lag is promised.
+pub fn stalls_that_ended(record: &RunRecord) -> Vec<Violation> {
+    let mut findings = Findings::default();
+    outage::check_every_epoch(record, &Timeline::of(record), &mut findings);
+    findings.into_violations()
+}
+
 /// The benchmark's figures, as far as clients and readers can see them.
 pub fn figures(record: &RunRecord) -> Figures {
     Figures::of(record, &Timeline::of(record))

@@ -160,6 +160,21 @@ fn wait_for_batches(record: &RunRecord, span: &Range<u64>) -> u64 {
     seen.map_or(span.end, |seen| seen.at_ms.clamp(span.start, span.end)) - span.start
 }
 
+pub(super) fn check_every_epoch(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
+    for span in timeline.spans(can_anchor) {
+        for seen in &record.anchored {
+            let due_ms = span.start.max(record.genesis.cutoff_ms(seen.epoch));
+            let (epoch, waited_ms) = (seen.epoch, span.end.min(seen.at_ms).saturating_sub(due_ms));
+            if waited_ms > allowed_ms(record) {
+                findings.add(
+                    Kind::Stalled,
+                    format_args!("epoch {epoch} was not anchored for {waited_ms} ms with a quorum"),
+                );
+            }
+        }
+    }
+}
+
 /// Every measured epoch, and every epoch that a receipt names, must be anchored in the end.
 fn check_not_stalled(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     let deadlines = record

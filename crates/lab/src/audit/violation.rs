@@ -55,7 +55,7 @@ pub enum Kind {
     BatchWithoutQuorum,
     /// Receipts or batches took more than two epoch lengths to resume.
     SlowResume,
-    /// An epoch was never anchored, though a quorum and the anchor log were there for it.
+    /// An epoch was not anchored, though a quorum and the anchor log were there for it.
     Stalled,
 }
 

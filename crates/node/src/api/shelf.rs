@@ -84,9 +84,12 @@ impl BatchLender {
             };
             validator.recent(epoch).or_else(kept).or_else(|| {
                 let batch = validator.batch(epoch)?;
-                let mut expanded = expanded.lock();
-                expanded.push_front(batch.clone());
-                expanded.truncate(KEPT);
+                // A hollow batch may get its entries back.
+                if !batch.is_hollow() {
+                    let mut expanded = expanded.lock();
+                    expanded.push_front(batch.clone());
+                    expanded.truncate(KEPT);
+                }
                 Some(batch)
             })
         };

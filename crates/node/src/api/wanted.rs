@@ -1,6 +1,7 @@
 //! The routes through which anyone can give this server old batches that it cannot find. Nobody
 //! knows every observer, and an observer may have the last copy.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -9,10 +10,12 @@ use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tidemark_http::{Account, Format, Json, Line, Result, Turn, malformed};
 use tidemark_protocol::ShellInput;
 use tidemark_types::api::{Problem, Wanted};
-use tidemark_types::decode;
+use tidemark_types::{Epoch, decode};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -23,6 +26,8 @@ use super::uploads::{MOST_IDLE, Uploads};
 const PACE: Duration = Duration::from_millis(100);
 /// How long the next offer waits at most for the check of the one before.
 const LONGEST_CHECK: Duration = Duration::from_secs(30);
+/// How many runs of epochs a reply lists.
+const MOST_LISTED: usize = 64;
 
 /// The offers of old batches that are waiting or unfinished.
 pub(super) struct Offers {
@@ -62,9 +67,8 @@ impl Api {
     ) -> Result<Json> {
         let turn = self.offers.line.wait(account, 1).await;
         let turn = turn.inspect_err(|_| self.offers.are_crowded.store(true, SeqCst))?;
-        let wanted = self.wanted();
-        let (run, reply) = match read(&wanted) {
-            Ok(run) => (run.filter(|_| !wanted.is_empty()), Ok(Json::of(&wanted))),
+        let (run, reply) = match read(&[self.missing(), self.given_up()].concat()) {
+            Ok(run) => (run, Ok(Json::of(&self.listed()))),
             Err(error) => (None, Err(error)),
         };
         // The turn lasts as long even if the caller hangs up.
@@ -77,12 +81,16 @@ impl Api {
     async fn finish_turn(self: Arc<Self>, _turn: Turn, run: Option<Vec<Vec<u8>>>) {
         let (inbox, report) = (&self.validator.inbox, &self.validator.report);
         let mut due = report.offers_done.load(SeqCst);
+        let late = run
+            .as_ref()
+            .filter(|_| !self.given_up().is_empty())
+            .cloned();
         // A driver that is stuck would let offers pile up.
         if report.is_awake() {
             if self.offers.are_under_way.swap(false, SeqCst) {
                 inbox.news(ShellInput::OfferUnderWay);
             }
-            if self.offers.were_turned_away() && !self.wanted().is_empty() {
+            if self.offers.were_turned_away() && !self.missing().is_empty() {
                 inbox.news(ShellInput::OfferTurnedAway);
                 self.offers.warning.call_once(|| {
                     warn!(
@@ -91,10 +99,14 @@ impl Api {
                     );
                 });
             }
-            if let Some(run) = run {
+            if let Some(run) = run.filter(|_| !self.missing().is_empty()) {
                 inbox.news(ShellInput::Offer(run));
                 due += 1;
             }
+        }
+        if let Some(run) = late {
+            let history = self.validator.history.clone();
+            drop(spawn_blocking(move || history.take_entries(&run)).await);
         }
         sleep(PACE).await;
         let checked = async {
@@ -105,23 +117,40 @@ impl Api {
         drop(timeout(LONGEST_CHECK, checked).await);
     }
 
-    fn wanted(&self) -> Vec<Wanted> {
-        let holes = self.validator.report.wanted.lock();
-        let runs = holes.iter().map(|hole| Wanted {
-            from: hole.start,
-            to: hole.end.minus(1),
-        });
-        runs.collect()
+    /// The batches that the protocol lacks, and has not been able to fetch.
+    fn missing(&self) -> Vec<Wanted> {
+        as_wanted(&self.validator.report.wanted.lock())
+    }
+
+    fn given_up(&self) -> Vec<Wanted> {
+        as_wanted(&self.validator.history.given_up())
+    }
+
+    /// What was given up is drawn by lot if it does not all fit, or runs that nobody has would hide the rest.
+    fn listed(&self) -> Vec<Wanted> {
+        let missing = self.missing();
+        let room = MOST_LISTED.saturating_sub(missing.len());
+        let given_up = self.given_up().into_iter().rev();
+        [missing, given_up.sample(&mut rand::rng(), room)].concat()
     }
 }
 
-/// Some of the old batches that this server lacks and has not been able to fetch, newest first.
+fn as_wanted(runs: &[Range<Epoch>]) -> Vec<Wanted> {
+    let wanted = runs.iter().map(|run| Wanted {
+        from: run.start,
+        to: run.end.minus(1),
+    });
+    wanted.collect()
+}
+
+/// Some of the old batches that this server lacks and has not been able to fetch, newest first, and then
+/// some of those whose entries it has given up.
 #[utoipa::path(get, path = "/v1/wanted", responses(
     (status = 200, description = "Up to 64 runs of epochs.", body = Vec<Wanted>),
     (status = "default", description = "`busy`.", body = Problem),
 ))]
 pub(super) async fn wanted(State(api): State<Arc<Api>>) -> Result<Json> {
-    Ok(Json::of(&api.wanted()))
+    Ok(Json::of(&api.listed()))
 }
 
 /// Offers consecutive batches that are wanted, each in its compact binary form.

@@ -11,6 +11,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,10 +39,12 @@ const _: () = assert!(TURN.as_millis() * (SLOTS as u128) < HANDSHAKE.as_millis()
 /// Introductions wait for this in the order in which they came.
 pub type Line = tokio::sync::Mutex<()>;
 
-/// The process to which others introduce themselves. Neither method may block.
+/// The process to which others introduce themselves. No method may block.
 pub trait Host: Send + Sync + 'static {
     /// The newest era that it knows of.
     fn newest_era(&self) -> u64;
+    /// The genesis, with every era that it knows of by now.
+    fn eras(&self) -> Arc<Genesis>;
     /// Takes in news from anyone, not yet decoded.
     fn hear(&self, news: &[u8]);
 }
@@ -54,9 +57,9 @@ pub struct Introductions {
     /// The addresses that we are calling.
     calling: Mutex<HashSet<String>>,
     /// The line of addresses, which holds one introduction from each.
-    line: Line,
-    /// A line for each validator of the eras that we knew at our start.
-    known: HashMap<PublicKey, Line>,
+    pub(super) line: Line,
+    /// A line for each caller that is a validator in some era that we know.
+    known: Mutex<HashMap<PublicKey, Arc<Line>>>,
     /// The line of those validators, which holds one introduction from each.
     known_line: Line,
 }
@@ -64,8 +67,6 @@ pub struct Introductions {
 impl Introductions {
     pub(super) fn new(endpoint: Endpoint, genesis: &Genesis, tls: &Tls, host: impl Host) -> Self {
         let protocol = tls::introductions_in(genesis);
-        let eras = genesis.eras().iter();
-        let validators = eras.flat_map(|era| &era.membership.council().validators);
         Self {
             client: quic::client(tls, protocol.clone()),
             protocol,
@@ -73,7 +74,7 @@ impl Introductions {
             host: Box::new(host),
             calling: Mutex::default(),
             line: Line::default(),
-            known: validators.map(|it| (it.key, Line::default())).collect(),
+            known: Mutex::default(),
             known_line: Line::default(),
         }
     }
@@ -118,14 +119,25 @@ impl Introductions {
         writer.write_u64_le(self.host.newest_era()).await?;
         let mut news = Vec::new();
         reader.take(MOST_NEWS as u64).read_to_end(&mut news).await?;
-        let known = tls::key_of(&connection).and_then(|key| self.known.get(&key));
+        let known = tls::key_of(&connection).and_then(|key| self.line_of(key));
         drop((writer, connection));
 
-        let (own, shared) = known.map_or((line, &self.line), |own| (own, &self.known_line));
+        let (own, shared) = match &known {
+            Some(own) => (&**own, &self.known_line),
+            None => (line, &self.line),
+        };
         let _turn = (own.lock().await, shared.lock().await);
         // The pause comes first, so that a caller cannot skip it by being evicted.
         sleep(TURN).await;
         self.host.hear(&news);
         Ok(())
+    }
+
+    /// The line of a validator's key. A stranger's has none.
+    fn line_of(&self, key: PublicKey) -> Option<Arc<Line>> {
+        let genesis = self.host.eras();
+        let mut eras = genesis.eras().iter();
+        eras.any(|era| era.membership.validator_with(&key).is_some())
+            .then(|| self.known.lock().entry(key).or_default().clone())
     }
 }

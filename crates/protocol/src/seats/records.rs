@@ -127,6 +127,16 @@ impl SeatRecords {
     }
 }
 
+/// Whether this is the mark that an operator wrote, on signing a rescue during a handover, for a second
+/// era that the rescue did not begin in the end. It would pass for the last seat's state.
+pub(super) fn is_void_mark(genesis: &Genesis, record: &Record) -> bool {
+    let Record::InEra(era, inner) = record else {
+        return false;
+    };
+    let is_rescued = |era| genesis.numbered(era).is_some_and(|it| it.restart.is_some());
+    **inner == Record::first_start() && is_rescued(era - era % Rescue::STRIDE) && !is_rescued(*era)
+}
+
 /// Whether a seat had forgotten nothing, or was due to finish sitting out by this many agreements.
 fn was_whole(restart_state: &RestartState, agreements: u64) -> bool {
     restart_state.archived != Archived::Forgotten && restart_state.sit_out <= agreements

@@ -1,6 +1,6 @@
 //! A rescue keeps what it can, and nothing that it replaced can be used again.
 
-use tidemark_protocol::{Input, Message, Packet, Phase, Recalled};
+use tidemark_protocol::{Input, Message, Packet, Phase, Recalled, Record};
 use tidemark_types::{Hash, Receipt, Rescue, ValidatorId};
 
 use crate::world::{FOUNDERS, World};
@@ -200,4 +200,22 @@ fn a_liar_cannot_keep_the_others_from_pulling_a_parcel_that_survived() {
     world.tamper = Box::new(|_, _, _| true);
     world.assert_resumes(&HONEST);
     assert_honoured(&world, &second);
+}
+
+/// Validator 0 first signed while the anchor log was in the middle of a handover, and so for two eras.
+/// The log then moved on, and the rescue that it took begins only one.
+#[test]
+fn one_who_had_signed_for_an_era_that_never_began_still_records_its_final_batches() {
+    let mut world = World::new();
+    world.run_for(3);
+    world.stop(&FOUNDERS);
+    let marks = [0, 1].map(|it| Record::first_start().in_era(Rescue::STRIDE + it));
+    world.hosts[0].data.wal.extend(marks);
+    world.rescue(&FOUNDERS);
+    let rescued_at = world.hosts[0].secrets.final_before;
+    world.start(&FOUNDERS);
+    world.run_for(8);
+    let host = &world.hosts[0];
+    assert!(host.data.next() > rescued_at.next());
+    assert_eq!(host.secrets.final_before, host.data.next());
 }

@@ -62,6 +62,27 @@ fn a_bulk_append_that_landed_out_of_order_is_cut_at_its_hole() {
 }
 
 #[test]
+fn damage_across_the_last_mark_cuts_nothing_before_it_however_often_the_archive_is_opened() {
+    let (dir, folder) = scratch();
+    let archive = open(&folder);
+    archive.append(&records(0..16)).unwrap();
+    let mark = archive.bytes() as usize;
+    archive.append(&records(16..32)).unwrap();
+    edit(&dir.path().join("a.records"), |bytes| {
+        bytes[mark - 4..mark + 12].fill(0xff)
+    });
+    for _ in 0..3 {
+        assert_eq!(open(&folder).count(), 16);
+    }
+    open(&folder).append(&records(16..40)).unwrap();
+    let archive = open(&folder);
+    assert!(matches!(archive.read(15), Err(Error::Damaged { .. })));
+    for (number, record) in (16..).zip(records(16..40)) {
+        assert_eq!(archive.read(number).unwrap(), Some(record));
+    }
+}
+
+#[test]
 fn lost_or_damaged_marks_lose_no_record() {
     let (dir, folder) = scratch();
     open(&folder).append(&records(0..100)).unwrap();

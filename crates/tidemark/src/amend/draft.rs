@@ -74,8 +74,9 @@ impl DraftCommand {
         );
 
         let expires = known.epoch_at(unix_ms().saturating_add(self.expires_in.as_millis() as u64));
-        let amendment = present.draft(Change::Committee(next), expires);
+        let amendment = present.draft(Change::Committee(next.clone()), expires);
         present.apply(&amendment)?;
+        super::check_newcomers(&super::councils(&known), &next)?;
         let unsigned = SignedAmendment {
             amendment,
             signatures: Vec::new(),

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidemark_types::files::{read_key, write_whole};
-use tidemark_types::{Change, Council, Era, SignedAmendment};
+use tidemark_types::{Change, Council, Era, Genesis, Member, SignedAmendment};
 
 use self::draft::DraftCommand;
 use self::ready::Bench;
@@ -41,7 +41,7 @@ pub enum Amend {
         // can bear. Turn it on if the change cannot wait for an operator who is away. The gain was
         // not measured. See journal/bugs.md, on submitting with the fewest signatures.
         /// Go on although some validators of the next committee could not take their seats, for want
-        /// of their disk, their new coin share or a newer program.
+        /// of their disk, their new coin share or a newer program, or do not answer.
         #[arg(long)]
         allow_benching: bool,
     },
@@ -132,6 +132,11 @@ impl Copies {
         } else {
             let present = &known.newest().membership;
             present.judge(&signed, client.current_epoch())?;
+            ensure!(
+                allow_benching || !client.urls_are_hearsay(),
+                "one validator named the others, and could hide that some are not ready: give \
+                 --mesh a mesh.json, or add --allow-benching"
+            );
             if !allow_benching && let Some(warning) = Bench::of(&client, &signed).await?.warning() {
                 bail!("{warning}: wait until they are ready, or add --allow-benching");
             }
@@ -171,6 +176,7 @@ impl Sign {
         let known = client.eras();
         let (present, next) = (&known.newest().membership, council_of(&signed)?);
         let future = present.apply(&signed.amendment)?;
+        check_newcomers(&councils(&known), next)?;
         if future.validator_with(&key.public()).is_some() {
             ready::keep_share(&config, (present.council(), next), self.ceremony.as_deref())?;
             ready::check(&client, &config, &key, &future)
@@ -221,5 +227,48 @@ fn council_of(signed: &SignedAmendment) -> Result<&Council> {
         Change::Registry(_) => {
             bail!("this amendment changes the registry: see `tidemark registry`")
         }
+    }
+}
+
+fn councils(known: &Genesis) -> Vec<&Council> {
+    Vec::from_iter(known.eras().iter().map(|it| it.membership.council()))
+}
+
+/// Refuses a newcomer that has a former validator's name with another key. The validators compare it
+/// only with the present council, which is the last of these.
+fn check_newcomers(councils: &[&Council], next: &Council) -> Result<()> {
+    let present = councils.last().expect("the founders are a council");
+    for Member { name, key } in next.missing_from(present) {
+        let mut namesakes = councils.iter().filter_map(|it| it.member(name));
+        ensure!(
+            namesakes.all(|it| it.key == *key),
+            "the newcomer {name} needs a new name, since an earlier validator had that one"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+    use tidemark_types::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn a_former_validators_name_does_not_pass_to_another_key() {
+        let vectors: Value = include_str!("../../../../docs/vectors.json")
+            .parse()
+            .unwrap();
+        let charter = serde_json::from_value(vectors["genesis"][0]["value"].clone()).unwrap();
+        let founders = Genesis::new(charter).unwrap().council().clone();
+        let (mut present, mut next) = (founders.clone(), founders.clone());
+        present.validators.remove(0);
+        next.validators[0].key = SecretKey::from_seed([77; 32]).public();
+        assert!(check_newcomers(&[&founders, &present], &next).is_err());
+        // A network in which that has happened already can still be amended.
+        check_newcomers(&[&founders, &present, &next], &next).unwrap();
+        next.validators[0].name = "a new name".into();
+        check_newcomers(&[&founders, &present], &next).unwrap();
     }
 }

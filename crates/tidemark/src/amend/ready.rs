@@ -3,6 +3,7 @@
 
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,7 +14,7 @@ use tidemark_client::{Client, Server};
 use tidemark_node::Config;
 use tidemark_types::api::{State, Status};
 use tidemark_types::{
-    Committee, Council, Member, Membership, PublicKey, SecretKey, SignedAmendment,
+    Committee, Council, Era, Member, Membership, PublicKey, SecretKey, SignedAmendment,
 };
 use tokio::time::{Instant, sleep};
 
@@ -79,10 +80,13 @@ pub async fn check(
             Some(why) => bail!("your validator {why}: upgrade it"),
         }
     };
+    // A validator on an empty disk may not know that it has had a seat, so its status cannot say.
+    let had_a_seat = |era: &Arc<Era>| era.membership.validator_with(&key.public()).is_some();
     match status.state {
-        State::Recovering if status.name.is_empty() => {
-            bail!("a newcomer needs a data folder on which `tidemark init` has been run")
-        }
+        State::Recovering if !client.eras().eras().iter().any(had_a_seat) => bail!(
+            "a newcomer must begin with `tidemark init`: stop it, delete its data folder, run \
+             `tidemark init` and start it again"
+        ),
         state if state == State::Recovering || is_out_of_touch(&status) => {
             bail!("your validator is not ready: see `tidemark status`")
         }
@@ -112,6 +116,8 @@ enum Obstacle {
     Recovering,
     #[error("has not signed, and does not answer")]
     Silent,
+    #[error("has signed, but does not answer now")]
+    Gone,
 }
 
 fn obstacle(status: &Status, next: &Council, key: &PublicKey) -> Option<Obstacle> {
@@ -141,17 +147,22 @@ impl Bench {
         let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
         let ask = async |member: &Member| {
             let stays = roster.validators().find(|it| it.0 == member);
-            let server = match stays {
-                Some((_, server)) => server.clone(),
-                None => Server::at(&next.contact(&member.name)?.api).ok()?,
+            let status = async {
+                let server = match stays {
+                    Some((_, server)) => server.clone(),
+                    None => Server::at(&next.contact(&member.name).context("no address")?.api)?,
+                };
+                crate::status::validator(client, member, &server).await
             };
-            let why = match crate::status::validator(client, member, &server).await {
+            let why = match status.await {
                 Ok(status) if status.state == State::Recovering => Obstacle::Recovering,
                 // A newcomer that has yet to sign holds the amendment back anyway.
                 _ if stays.is_none() && !signed.is_signed_by(&member.key) => return None,
                 Ok(status) => obstacle(&status, next, &member.key)?,
-                Err(_) if needs_more && !signed.is_signed_by(&member.key) => Obstacle::Silent,
-                Err(_) => return None,
+                // The same validators go on as they were, so one that is down is no new fault.
+                Err(_) if !needs_more => return None,
+                Err(_) if signed.is_signed_by(&member.key) => Obstacle::Gone,
+                Err(_) => Obstacle::Silent,
             };
             Some((member.name.clone(), why.to_string()))
         };

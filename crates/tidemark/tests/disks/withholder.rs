@@ -17,7 +17,7 @@ use tidemark_protocol::{
     Disk, Input, Machine, MachineStatus, Message, Now, Step, Unsynced, VERSION, Validator, Writes,
 };
 use tidemark_types::api::{BatchReply, State};
-use tidemark_types::{Claim, Evidence, FinalBatch};
+use tidemark_types::{Claim, Epoch, Evidence, FinalBatch};
 use tokio::sync::oneshot;
 
 use crate::rig::{Rig, VALIDATORS, until};
@@ -34,7 +34,8 @@ pub struct Liar {
 #[derive(Default)]
 struct Orders {
     withholds: AtomicBool,
-    /// It will begin to withhold when it first signs a long run of gaps.
+    /// It keeps its signatures on a long run of gaps to itself, and all else once those are final here.
+    /// By then its peers have signed the gaps too, so they lack no earlier batch.
     waits_for_gaps: AtomicBool,
 }
 
@@ -58,6 +59,7 @@ impl Liar {
         let make = move |setup, recent, records| Withholder {
             validator: Validator::new(setup, recent, records),
             orders: shared.clone(),
+            next_epoch: Epoch(0),
         };
         let thread = std::thread::spawn(move || {
             tidemark_node::run_machine(&config, VERSION, make, async { _ = stopped.await }).unwrap()
@@ -116,6 +118,8 @@ pub fn serve_only(address: SocketAddr, handovers: String, batches: Arc<[FinalBat
 struct Withholder {
     validator: Validator,
     orders: Arc<Orders>,
+    /// The first epoch that was not final after the last step.
+    next_epoch: Epoch,
 }
 
 /// Catches a step's writes, so that its output can be changed.
@@ -138,23 +142,21 @@ impl Machine for Withholder {
     fn step(&mut self, now: Now) -> Step {
         let (step, mut pocket) = (self.validator.step(now), Pocket(Writes::default()));
         let Ok(mut output) = step.unsynced.sync(&mut pocket);
-        let Orders {
-            withholds,
-            waits_for_gaps,
-        } = &*self.orders;
+        let waits_for_gaps = self.orders.waits_for_gaps.load(SeqCst);
+        let before = std::mem::replace(&mut self.next_epoch, self.validator.status(now).next_epoch);
+        if waits_for_gaps && self.next_epoch >= before.plus(LONG_RUN as u32) {
+            self.orders.withholds.store(true, SeqCst);
+        }
+        let withholds = self.orders.withholds.load(SeqCst);
         for envelope in &mut output.packets {
             envelope.packet.messages.retain(|message| {
                 let Message::BatchSignatures(signatures) = message else {
                     return true;
                 };
-                withholds.fetch_or(
-                    signatures.len() >= LONG_RUN && waits_for_gaps.load(SeqCst),
-                    SeqCst,
-                );
-                !withholds.load(SeqCst)
+                !(withholds || waits_for_gaps && signatures.len() >= LONG_RUN)
             });
         }
-        output.serves.retain(|_| !withholds.load(SeqCst));
+        output.serves.retain(|_| !withholds);
         Step {
             unsynced: Unsynced::new(pocket.0, output),
             ..step

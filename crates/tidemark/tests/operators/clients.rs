@@ -221,7 +221,8 @@ fn a_mesh_file_may_give_the_urls_by_name_and_says_whose_is_missing() {
     let url = |(seat, desk): (_, &Desk)| (desk.name, format!("http://{}", network.ports.api(seat)));
     mesh["validators"] = network.operators.iter().enumerate().map(url).collect();
     desk.write("mesh.json", mesh.to_string());
-    assert_eq!(desk.json("status")["ready"], 4);
+    // A validator passes `/readyz` while it is only `voting`, too.
+    eventually("all four are ready", || desk.json("status")["ready"] == 4);
 
     mesh["validators"].as_object_mut().unwrap().remove("cedar");
     desk.write("mesh.json", mesh.to_string());

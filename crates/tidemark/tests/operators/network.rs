@@ -171,6 +171,9 @@ impl Network {
                 get(self.ports.api(seat), "/readyz").is_some()
             });
         }
+        eventually("the log is ready", || {
+            get(self.ports.anchor(), "/readyz").is_some()
+        });
         processes
     }
 }

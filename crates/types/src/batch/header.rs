@@ -171,7 +171,9 @@ impl SignedHeader {
     /// Checks that a quorum of its epoch's committee signed the header.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
         let (epoch, hash) = (self.header.epoch, self.header.hash());
-        let named = self.header.schedule.open.first().map_or(0, Terms::era);
+        // Readers count on an open epoch, and a retired committee's keys could sign anything.
+        let first_open = self.header.schedule.open.first();
+        let named = first_open.ok_or(Invalid::Contents)?.era();
         let verdict = genesis.check_signed(epoch, &genesis.at(epoch).membership, |signers| {
             self.signatures.verify(signers, Domain::Batch, hash)
         });

@@ -170,6 +170,12 @@ impl FinalBatch {
         BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)
     }
 
+    /// Whether this is the compact form of a hollow batch. It expands no entries, and checks nothing.
+    pub fn is_hollow_form(mut bytes: &[u8]) -> bool {
+        let outline = <(SignedHeader, Vec<ProjectResult>)>::deserialize(&mut bytes);
+        outline.is_ok_and(|(signed, _)| bytes.is_empty() && signed.header.entries.count > 0)
+    }
+
     /// Decodes the compact form, and checks its contents against its header, but not the header's
     /// signatures. Use it only for a trusted source. The batch may be hollow.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {

@@ -216,6 +216,22 @@ fn a_mesh_that_stops_anchoring_is_caught_unless_it_ends_without_a_quorum() {
 }
 
 #[test]
+fn a_stall_that_ends_is_caught_unless_there_was_no_quorum() {
+    let stalls = |doctor: fn(&mut RunRecord)| {
+        let mut record = honest();
+        doctor(&mut record);
+        let stalls = crate::audit::stalls_that_ended(&record);
+        Vec::from_iter(stalls.iter().map(|it| it.kind))
+    };
+    assert_eq!(stalls(|it| anchor_nothing_until(it, at(6, 0))), []);
+    assert_eq!(
+        stalls(|it| anchor_nothing_until(it, at(6, 1))),
+        [Kind::Stalled]
+    );
+    assert_eq!(stalls(honest_outage), []);
+}
+
+#[test]
 fn a_receipt_for_an_epoch_that_is_never_anchored_is_caught() {
     let straggler = receipted(claim(9, 0, 7, RED), at(10, 100));
     let kinds = found(|record| {

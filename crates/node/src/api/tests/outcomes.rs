@@ -1,5 +1,5 @@
 use tidemark_client::{Client, Directory, Options};
-use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
+use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, RequestCode};
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -180,4 +180,22 @@ async fn one_request_cannot_ask_about_many_claims_or_several_epochs() {
         )
         .await;
     assert!(mixed.unwrap_err().is(RefusalCode::Malformed));
+}
+
+/// Proofs that stop short are how this route says that the next batch is not final.
+#[tokio::test]
+async fn a_batch_whose_entries_are_lost_does_not_pass_for_one_that_is_not_final() {
+    let (api, claims) = (Fixture::start(), [claim(0, 0, 1)]);
+    api.archive(api.batch(&[], &[]));
+    let batch = api.batch(&[(claims[0], Listing::Late)], &[]);
+    api.archive(FinalBatch::hollow(
+        SignedHeader::clone(&batch.signed),
+        Vec::new(),
+    ));
+    for wait_for in [None, Some(Epoch(1))] {
+        let refusal = api.outcomes(&claims, wait_for).await.map(drop).unwrap_err();
+        assert!(refusal.is(RequestCode::EntriesLost));
+    }
+    let earlier = api.outcomes(&claims, Some(Epoch(0))).await.unwrap();
+    assert_eq!(earlier.batches.len(), 1);
 }

@@ -38,3 +38,16 @@ async fn a_validator_is_not_ready_while_the_chain_is_ahead_of_the_clocks() {
     assert_eq!(api.readiness(1, none).await, ("ready".into(), 200));
     assert_eq!(api.readiness(25, none).await, ("early".into(), 503));
 }
+
+/// The others' clocks are ahead, so one of them may have anchored that batch.
+#[tokio::test]
+async fn a_roll_call_is_told_of_a_signed_batch_whose_cutoff_our_own_clock_has_not_reached() {
+    let api = Fixture::start();
+    let now_ms = api.genesis().cutoff_ms(Epoch(0)) - 1;
+    let told = || crate::anchoring::progress(&api.handle, (0, Epoch(0)), now_ms).next;
+    assert_eq!(told(), Epoch(0));
+    let mut process = api.process(Phase::Serving, true, Vec::new());
+    process.seat.as_mut().unwrap().1.has_signed = true;
+    api.handle.report.stands(api.genesis(), &process);
+    assert_eq!(told(), Epoch(1));
+}

@@ -102,6 +102,27 @@ async fn an_offer_waits_until_the_one_before_it_has_been_checked() {
     assert!(matches!(&news[..], [Offer(_), OfferTurnedAway, Offer(last)] if last[0] == [3]));
 }
 
+/// An open bug: see journal/bug-one-stranger-holds-validators-at-voting.md.
+#[tokio::test]
+#[should_panic(expected = "junk began the wait for entries again")]
+async fn junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries() {
+    let api = Fixture::start();
+    let report = &api.handle.report;
+    report.wanted.lock().push(Epoch(0)..Epoch(1));
+    let stranger = Server::at(&api.url).unwrap();
+    stranger.offer_wanted(&[vec![1]]).await.unwrap();
+    api.post("/v1/wanted", serde_json::json!("x")).await;
+    report.offers_done.store(1, SeqCst);
+    stranger.offer_wanted(&[vec![2]]).await.unwrap();
+
+    let mut news = Vec::new();
+    while !matches!(news.last(), Some(ShellInput::Offer(run)) if run[0] == [2]) {
+        news.extend(api.turn().await.news);
+    }
+    let has_begun_again = (news.iter()).any(|it| matches!(it, ShellInput::OfferTurnedAway));
+    assert!(!has_begun_again, "junk began the wait for entries again");
+}
+
 /// The first connection stalls after 600 kB.
 #[tokio::test]
 async fn a_sender_says_that_entries_are_coming_and_sends_less_at_a_time_if_they_do_not_arrive() {

@@ -1,0 +1,78 @@
+//! A change of committee that the anchor log missed, and of which every batch is then lost.
+//! Open bug: journal/bug-rescue-cannot-give-up-a-handover.md
+
+use std::fs;
+use std::path::PathBuf;
+
+use tidemark_lab::mesh::Node;
+use tidemark_types::Change;
+use tidemark_types::files::read_key;
+
+use crate::rig::{Rig, VALIDATORS, until};
+
+/// Changes a limit while the log is down, and then wipes every validator's data folder. Returns the
+/// file of the handovers that were saved just before that.
+async fn lose_a_handover(rig: &Rig) -> PathBuf {
+    rig.save().await;
+    rig.mesh.kill(&[Node::Anchor]);
+    let key_file = |node| {
+        let config = rig.mesh.network.config(node);
+        config.with_file_name("validator.key")
+    };
+    let keys = VALIDATORS.map(|it| read_key(&key_file(it)).unwrap());
+    let genesis = rig.client.genesis();
+    let mut council = genesis.council().clone();
+    council.limits.bar_epochs += 1;
+    let expires = rig.client.current_epoch().plus(1000);
+    let amendment = genesis.draft(Change::Committee(council), expires);
+    let signed = amendment.sign(genesis, &keys);
+    let is_applied = async || match rig.client.amend(&signed).await {
+        Ok(_) => Some(()),
+        Err(_) => rig.server(0).handovers(0).await.ok()?.pop().map(drop),
+    };
+    until("the handover", is_applied).await;
+    for node in VALIDATORS {
+        let has_ended = async || {
+            let mut files = fs::read_dir(key_file(node).parent()?).ok()?.flatten();
+            files.find(|it| it.path().to_string_lossy().ends_with(".ended-before-1"))
+        };
+        until("the era to end", has_ended).await;
+    }
+    let handovers = async || rig.mesh.get(VALIDATORS[0], "/v1/handovers").await.ok();
+    let saved = rig.folder.path().join("handovers.json");
+    fs::write(&saved, until("the handovers", handovers).await).unwrap();
+    rig.wipe(&VALIDATORS);
+    saved
+}
+
+fn assert_can_be_given_up(rig: &Rig) {
+    let flags = ["--accept-the-risk", "--give-up-before=1000000"];
+    let round = || VALIDATORS.map(|node| rig.sign_rescue(node, &flags));
+    let [.., signed] = [round(), round(), round()];
+    let submitted = rig.submit_rescue(&VALIDATORS, &[]);
+    assert!(
+        submitted.status.success(),
+        "the rescue is refused: {signed:?} {submitted:?}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rescue is refused")]
+async fn a_rescue_gives_up_a_lost_handover_after_a_plain_restart_of_the_log() {
+    let rig = Rig::start().await;
+    lose_a_handover(&rig).await;
+    rig.resume_anchor().await;
+    assert_can_be_given_up(&rig);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rescue is refused")]
+async fn a_rescue_gives_up_a_lost_handover_that_the_log_has_been_told_of() {
+    let rig = Rig::start().await;
+    let saved = lose_a_handover(&rig).await;
+    rig.wipe(&[Node::Anchor]);
+    let settings = [("TIDEMARK_HANDOVERS", saved.as_os_str())];
+    rig.mesh.launch_with(Node::Anchor, &settings).unwrap();
+    rig.until_anchor_has_started().await;
+    assert_can_be_given_up(&rig);
+}
