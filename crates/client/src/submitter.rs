@@ -7,7 +7,7 @@ use tidemark_types::{
     ValidatorId, ValidatorSet,
 };
 
-use crate::{Client, EraRoster, Error, Failure, Suspects};
+use crate::{Client, EraRoster, Error, Failure, SignError, Suspects};
 
 /// One snapshotter: its key, and what it has learned of the validators.
 pub struct Submitter {
@@ -65,15 +65,46 @@ impl Submitter {
             .map_or(drawn, |founder| roster.successor(founder))
     }
 
-    /// Signs a snapshot's hash.
-    pub fn sign(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Submission {
+    /// Signs a snapshot's hash for an epoch, which should be [its block's](Client::epoch_at).
+    ///
+    /// The same hash may be signed again. Another for the same project and epoch is refused, since
+    /// the submitter would then back neither. That holds across all the clones of one [`Client`].
+    pub fn sign(
+        &self,
+        project: ProjectId,
+        epoch: Epoch,
+        hash: Hash,
+    ) -> Result<Submission, SignError> {
+        let claim = self.claim(project, epoch, hash);
+        self.record(&claim)?;
+        Ok(claim.sign(self.client.genesis(), &self.key))
+    }
+
+    /// Like [`sign`](Self::sign), but signs even a second hash. If the batch of their epoch lists
+    /// both, it marks them as a conflict, and counts neither.
+    pub fn sign_another(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Submission {
+        let claim = self.claim(project, epoch, hash);
+        // The caller has overruled any objection, but a first hash must still be remembered.
+        let _ = self.record(&claim);
+        claim.sign(self.client.genesis(), &self.key)
+    }
+
+    fn claim(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Claim {
         Claim {
             project,
             epoch,
             submitter: self.id(),
             hash,
         }
-        .sign(self.client.genesis(), &self.key)
+    }
+
+    fn record(&self, claim: &Claim) -> Result<(), SignError> {
+        let client = &self.client;
+        let (now, late_window) = (
+            client.current_epoch(),
+            client.genesis().limits().late_window,
+        );
+        client.signed.lock().record(claim, now, late_window)
     }
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.

@@ -361,7 +361,7 @@ async fn whoever_has_the_urls_of_leavers_cannot_call_a_recent_submission_pending
 async fn a_new_client_does_not_spend_its_retries_on_founders_who_have_left() {
     let (_mesh, client) = client_of_leavers(&[0, 1, 2, 3]);
     let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
-    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let _ = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
     assert_eq!(newest(&client), 1);
 }
@@ -434,7 +434,7 @@ async fn a_client_learns_the_committee_from_the_validator_that_it_starts_from() 
 async fn whoever_has_the_urls_of_leavers_cannot_refuse_a_submission_for_good() {
     let (_mesh, client) = client_of_leavers(&[]);
     let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
-    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let answers = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
     assert_eq!(newest(&client), 1, "{answers:?}");
 }
@@ -458,7 +458,7 @@ async fn nor_can_they_while_the_log_is_down_if_one_founder_has_stayed() {
     });
     let client = knowing_only(founding, &mesh);
     let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
-    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let answers = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
     assert_eq!(newest(&client), 1, "{answers:?}");
 }
@@ -467,7 +467,7 @@ async fn nor_can_they_while_the_log_is_down_if_one_founder_has_stayed() {
 async fn nor_can_they_while_the_log_is_down_although_every_founder_has_left() {
     let (_mesh, client) = client_of_leavers(&[ANCHOR]);
     let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
-    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let answer = submitter.submit(&submissions).await.remove(0);
     let is_revoked = matches!(answer, Err(Failure::Refused(it)) if it.code == RefusalCode::Revoked);
     assert!(!is_revoked, "the leavers were believed");
@@ -496,7 +496,7 @@ async fn but_validators_that_a_batch_shows_in_office_are_believed_while_the_log_
         _ => honest(network, &ON_TIME[..1], asked),
     });
     let submitter = mesh.submitter();
-    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let revoked = Failure::Refused(RefusalCode::Revoked.into());
     assert_eq!(submitter.submit(&submissions).await, [Err(revoked)]);
     assert!(mesh.client.batch(NOW).await.unwrap().is_none());
@@ -512,7 +512,7 @@ async fn even_if_they_do_not_call_that_batch_the_latest() {
         _ => Reply::problem(&RefusalCode::Recovering.retry_after(1000).into()),
     });
     let submitter = mesh.submitter();
-    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let revoked = Failure::Refused(RefusalCode::Revoked.into());
     assert_eq!(submitter.submit(&submissions).await, [Err(revoked)]);
 }
@@ -542,7 +542,7 @@ fn mesh_whose_log_missed_the_handover(dead: &[usize]) -> Mesh {
 async fn a_log_that_lags_does_not_vouch_for_whoever_has_the_urls_of_leavers() {
     let mesh = mesh_whose_log_missed_the_handover(&[]);
     let (client, submitter) = (&mesh.client, mesh.submitter());
-    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let is_believed = tokio::join!(
         async { submitter.submit(&submissions).await != [Err(Failure::Unanswered)] },
         async { client.fate(&CLAIM).await.is_ok() },
@@ -596,7 +596,7 @@ async fn a_submitter_whose_number_a_rescue_has_undone_looks_it_up_again() {
     });
     let submitter = mesh.client.numbered_submitter(SubmitterId(1), key());
     let vote = async || {
-        let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+        let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
         submitter.submit(&submissions).await.remove(0).map(drop)
     };
     let refused = Failure::Refused(RefusalCode::BadSignature.into());

@@ -19,7 +19,7 @@ use crate::traffic::Traffic;
 fn fresh(rig: &Rig, key: SecretKey) -> Submission {
     let submitter = rig.client.numbered_submitter(SubmitterId(0), key);
     let hash = Hash(rand::random());
-    submitter.sign(ProjectId(0), rig.client.current_epoch(), hash)
+    submitter.sign_another(ProjectId(0), rig.client.current_epoch(), hash)
 }
 
 /// One validator's answer, or none if it is not listening.

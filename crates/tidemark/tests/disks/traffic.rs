@@ -42,7 +42,8 @@ impl Traffic {
             traffic.clients.spawn(async move {
                 loop {
                     let hash = Hash(rand::random());
-                    let submission = submitter.sign(ProjectId(0), client.current_epoch(), hash);
+                    let submission =
+                        submitter.sign_another(ProjectId(0), client.current_epoch(), hash);
                     let answers = submitter.submit(&[submission]).await;
                     receipts
                         .lock()

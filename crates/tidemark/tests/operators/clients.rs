@@ -234,7 +234,7 @@ async fn the_rust_clients_example_gets_a_receipt_and_learns_its_fate() {
     let network = Network::founded();
     let (folder, _processes) = (&network.outsider.folder, network.start());
     let (mesh, key) = (folder.join("mesh.json"), folder.join("0.key"));
-    let fate = crate::example::snapshot(&mesh, &key, b"my snapshot")
+    let fate = crate::example::snapshot(&mesh, &key, std::time::SystemTime::now(), b"my snapshot")
         .await
         .unwrap();
     // It is late if the epoch happened to end just then.

@@ -136,7 +136,8 @@ async fn use_honestly(client: Client, server: Server, waits: Arc<Waits>) {
         client.validator(ValidatorId(0)).url()
     );
     loop {
-        let submission = submitter.sign(ProjectId(0), client.current_epoch(), Hash(rand::random()));
+        let submission =
+            submitter.sign_another(ProjectId(0), client.current_epoch(), Hash(rand::random()));
         let requests = [
             http.post(&submit)
                 .body(serde_json::to_vec(&submission).unwrap()),

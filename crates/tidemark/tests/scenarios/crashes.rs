@@ -51,7 +51,7 @@ async fn a_day_long_outage_is_anchored_as_gaps_and_receipts_flow_within_two_epoc
         .await
         .unwrap();
 
-    let submission = submitter.sign(
+    let submission = submitter.sign_another(
         ProjectId(0),
         client.current_epoch(),
         client.genesis().hash(),

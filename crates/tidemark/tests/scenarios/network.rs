@@ -69,7 +69,7 @@ async fn a_client_that_asks_just_as_the_quorum_is_lost_is_refused_within_two_sec
         .change(|now| now.sides = vec![vec![0, 1, 2, 3]]);
     let cut = Instant::now();
     let ask = async |url: &String| {
-        let submission = submitter.sign(
+        let submission = submitter.sign_another(
             ProjectId(0),
             client.current_epoch(),
             client.genesis().hash(),

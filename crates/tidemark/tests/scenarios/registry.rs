@@ -83,7 +83,7 @@ async fn until_begun(client: &Client, epoch: Epoch) {
 async fn vote(client: &Client, submitter: &Submitter, project: &str) -> Result<Fate, RefusalCode> {
     until_begun(client, client.current_epoch().next()).await;
     let project = client.project(project).await.unwrap();
-    let submission = submitter.sign(project, client.current_epoch(), Hash::ZERO);
+    let submission = submitter.sign_another(project, client.current_epoch(), Hash::ZERO);
     match submitter.submit(&[submission]).await.remove(0) {
         Ok(_) => Ok(submitter.outcomes(&[submission.claim]).await.unwrap()[0]),
         Err(Failure::Refused(refusal)) => Err(refusal.code),

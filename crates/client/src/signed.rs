@@ -1,0 +1,115 @@
+//! Remembers what a client has signed, so that it never signs two hashes for one vote by accident.
+//!
+//! A submitter that sends two hashes for one project and epoch backs neither. That happens to an
+//! honest one when two blocks fall in one epoch, or when it computes a snapshot again.
+
+use std::collections::BTreeMap;
+
+use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
+
+/// How many claims are remembered, in about 6 MB. Those near the present are kept even if there
+/// are more, so a fleet's memory is bounded by what it signs in a few epochs.
+const REMEMBERED_CLAIMS: usize = 1 << 16;
+
+/// Why [`Submitter::sign`](crate::Submitter::sign) signed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum SignError {
+    #[error(
+        "this submitter has already signed {signed} for project {project} in epoch {epoch}, and a second hash would cancel both: take each epoch from its block's time"
+    )]
+    SecondHash {
+        project: ProjectId,
+        epoch: Epoch,
+        signed: Hash,
+    },
+    #[error("epoch {0} ended too long ago, and this client has forgotten what it signed for it")]
+    Forgotten(Epoch),
+    #[error("epoch {0} is far ahead of this machine's clock, and too much is signed already")]
+    TooFarAhead(Epoch),
+}
+
+/// The first hash that was signed for each vote. A vote belongs to a submitter's number, as in a
+/// batch, so a key and its replacement share it.
+#[derive(Default)]
+pub(crate) struct Signed {
+    hashes: BTreeMap<(Epoch, SubmitterId, ProjectId), Hash>,
+    /// The latest epoch of which a claim has been forgotten.
+    forgotten: Option<Epoch>,
+}
+
+impl Signed {
+    /// Records a claim that is about to be signed, unless it may contradict an earlier one.
+    pub fn record(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
+        let (project, epoch) = (claim.project, claim.epoch);
+        let vote = (epoch, claim.submitter, project);
+        match self.hashes.get(&vote) {
+            Some(&signed) if signed == claim.hash => return Ok(()),
+            Some(&signed) => {
+                return Err(SignError::SecondHash {
+                    project,
+                    epoch,
+                    signed,
+                });
+            }
+            None => {}
+        }
+        while self.is_full()
+            && let Some(oldest) = self.hashes.first_entry()
+            && oldest.key().0.plus(late_window) < now
+        {
+            self.forgotten = Some(oldest.remove_entry().0.0);
+        }
+        if Some(epoch) <= self.forgotten {
+            return Err(SignError::Forgotten(epoch));
+        }
+        if self.is_full() && epoch > now.plus(late_window) {
+            return Err(SignError::TooFarAhead(epoch));
+        }
+        self.hashes.insert(vote, claim.hash);
+        Ok(())
+    }
+
+    fn is_full(&self) -> bool {
+        self.hashes.len() >= REMEMBERED_CLAIMS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MANY: u64 = REMEMBERED_CLAIMS as u64;
+
+    fn claim(epoch: u64, project: u32, hash: u8) -> Claim {
+        Claim {
+            project: ProjectId(project),
+            epoch: Epoch(epoch),
+            submitter: SubmitterId(0),
+            hash: Hash([hash; 32]),
+        }
+    }
+
+    #[test]
+    fn old_claims_are_forgotten_and_their_epochs_are_then_refused() {
+        let mut signed = Signed::default();
+        for epoch in 0..2 * MANY {
+            signed.record(&claim(epoch, 0, 1), Epoch(epoch), 4).unwrap();
+        }
+        assert_eq!(signed.hashes.len(), REMEMBERED_CLAIMS);
+        // Even if the clock is set back.
+        let again = signed.record(&claim(7, 0, 2), Epoch(7), 4);
+        assert_eq!(again, Err(SignError::Forgotten(Epoch(7))));
+    }
+
+    #[test]
+    fn claims_for_the_far_future_neither_grow_without_bound_nor_displace_the_present() {
+        let (mut signed, now) = (Signed::default(), Epoch(10));
+        signed.record(&claim(6, 0, 1), now, 4).unwrap();
+        let taken = (100..2 * MANY).filter(|&it| signed.record(&claim(it, 0, 1), now, 4).is_ok());
+        assert_eq!(taken.count(), REMEMBERED_CLAIMS - 1);
+        signed.record(&claim(10, 1, 1), now, 4).unwrap();
+        let second = signed.record(&claim(6, 0, 2), now, 4);
+        assert!(matches!(second, Err(SignError::SecondHash { .. })));
+    }
+}

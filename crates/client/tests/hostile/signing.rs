@@ -1,0 +1,48 @@
+//! What a client agrees to sign, and for which epoch.
+
+use std::time::{Duration, SystemTime};
+
+use tidemark_client::{Error, SignError};
+use tidemark_types::{Hash, ProjectId, SubmitterId};
+
+use crate::mesh::{Mesh, NOW, Network, Reply, submitter_key};
+
+fn mesh() -> Mesh {
+    Mesh::start(Network::new(4, 300_000), &[], |_, _| Reply::Hang)
+}
+
+#[tokio::test]
+async fn one_client_signs_no_second_hash_for_a_project_and_epoch_unless_told_to() {
+    let mesh = mesh();
+    let (project, epoch, signed, other) = (ProjectId(0), NOW, Hash([1; 32]), Hash([2; 32]));
+    let first = mesh.submitter().sign(project, epoch, signed).unwrap();
+
+    let of_clone = |id| (mesh.client.clone()).numbered_submitter(SubmitterId(id), submitter_key());
+    let twin = of_clone(0);
+    let refusal = SignError::SecondHash {
+        project,
+        epoch,
+        signed,
+    };
+    assert_eq!(twin.sign(project, epoch, other), Err(refusal));
+    assert_eq!(twin.sign(project, epoch, signed), Ok(first));
+    assert!(twin.sign(ProjectId(1), epoch, other).is_ok());
+    assert!(twin.sign(project, epoch.next(), other).is_ok());
+    assert!(of_clone(1).sign(project, epoch, other).is_ok());
+
+    assert_eq!(twin.sign_another(project, epoch, other).claim.hash, other);
+    twin.sign_another(ProjectId(2), epoch, signed);
+    assert!(twin.sign(ProjectId(2), epoch, other).is_err());
+}
+
+#[tokio::test]
+async fn a_blocks_time_gives_its_epoch_and_a_time_in_the_wrong_unit_is_refused() {
+    let client = mesh().client;
+    let epoch_at = |ms| client.epoch_at(SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
+    let start_ms = client.genesis().start_ms(NOW);
+    assert_eq!(epoch_at(start_ms - 1).unwrap(), NOW.minus(1));
+    assert_eq!(epoch_at(start_ms).unwrap(), NOW);
+    for wrong in [start_ms / 1000, start_ms * 1000] {
+        assert!(matches!(epoch_at(wrong), Err(Error::BlockTime(_))));
+    }
+}
