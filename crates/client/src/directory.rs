@@ -44,12 +44,12 @@ impl Directory {
     /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the
     /// genesis.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let json = fs::read(path).map_err(|error| unusable(path, error))?;
+        let json = files::read_text(path)?;
         let MeshFile {
             genesis,
             validators,
             anchor,
-        } = serde_json::from_slice(&json).map_err(|error| unusable(path, error))?;
+        } = serde_json::from_str(&json).map_err(|error| unusable(path, error))?;
         let genesis = path.with_file_name("").join(genesis);
         let validators = match validators {
             Urls::InOrder(urls) => urls,
