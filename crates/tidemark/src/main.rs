@@ -20,6 +20,7 @@ use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tidemark_types::files::{holds_a_secret, without_secrets};
 
 /// We use jemalloc because it returns freed memory to the operating system. The system's allocator
@@ -103,6 +104,10 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    // A core dump would hold our keys. A limit on its size would not do, since the kernel ignores
+    // that when it pipes dumps to a program.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)
+        .expect("any process may give up its dumps");
     // The parser of arguments would quote the secret in its error, or a command might publish it.
     if std::env::args_os().any(|it| holds_a_secret(&it.to_string_lossy())) {
         eprintln!("error: an argument is a secret itself: give its file's path, or the public key");
