@@ -11,7 +11,7 @@ use axum::body::{Body, Bytes};
 use axum::response::IntoResponse;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
-use hyper::header::EXPECT;
+use hyper::header::{CACHE_CONTROL, EXPECT, HeaderValue};
 use hyper::{Request, Response};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{BusyReason, RefusalCode};
@@ -76,7 +76,7 @@ impl Exchange {
         // The future is boxed, so that its memory is freed before the handler runs, which may take
         // long.
         let reading = Box::pin(self.read(*request, limits, backlog));
-        let response = match reading.await {
+        let mut response = match reading.await {
             Ok(request) => {
                 let handling = Box::pin(router.clone().call(*request));
                 let Ok(response) = handling.await;
@@ -84,6 +84,7 @@ impl Exchange {
             }
             Err(problem) => Error(problem).into_response(),
         };
+        instruct_proxies(&mut response);
         response.map(|body| ResponseBody::new(body, self))
     }
 
@@ -148,6 +149,23 @@ impl Exchange {
             more = frame.into_data().unwrap_or_default();
         }
     }
+}
+
+/// Tells caches to keep no reply, and proxies to pass a stream on as it comes.
+///
+/// A cache that is told nothing may keep a reply for minutes, and so turn "not final" or "latest"
+/// into a wrong answer. Not even a batch may be kept, since a rescue can replace it.
+fn instruct_proxies(response: &mut Response<Body>) {
+    let is_stream = response.body().size_hint().exact().is_none();
+    let headers = response.headers_mut();
+    // A proxy that compresses a stream holds its lines back, like one that buffers it.
+    let rule = if is_stream {
+        headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+        "no-store, no-transform"
+    } else {
+        "no-store"
+    };
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static(rule));
 }
 
 /// Reads the rest of a body that is too large, and throws it away.

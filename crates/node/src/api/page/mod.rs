@@ -2,7 +2,7 @@
 //! from anywhere else.
 
 use axum::Router;
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
 const FILES: [(&str, &str, &str); 3] = [
@@ -26,11 +26,7 @@ pub(super) fn routes() -> Router {
     FILES
         .into_iter()
         .fold(Router::new(), |router, (path, kind, text)| {
-            let headers = [
-                (CONTENT_TYPE, kind),
-                (CONTENT_SECURITY_POLICY, POLICY),
-                (CACHE_CONTROL, "no-cache"),
-            ];
+            let headers = [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY)];
             router.route(path, get(move || async move { (headers, text) }))
         })
 }
