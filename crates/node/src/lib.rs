@@ -45,6 +45,7 @@ mod upkeep;
 
 pub use config::Config;
 pub use copies::anchor_copies;
+pub use disk::FORMAT;
 pub use handle::Handle;
 pub use observer::{ObserverConfig, observe, recall_network};
 pub use peers::Port as PeerPort;

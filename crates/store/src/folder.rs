@@ -33,6 +33,13 @@ impl Folder {
     /// Locks the folder and checks its label. A missing or empty folder is given the label. A
     /// folder that has other files and not this label is refused, and left as it was.
     pub fn open(path: &Path, label: Label) -> Result<Self> {
+        Self::upgrade(path, label, &[])
+    }
+
+    /// Like [`Self::open`], but also takes a folder in one of the `earlier` formats, whose files
+    /// must all be valid in the new one. Its label is raised before anything else is written, so
+    /// that an earlier program refuses the folder and does not misread it.
+    pub fn upgrade(path: &Path, label: Label, earlier: &[&'static str]) -> Result<Self> {
         file::create_dir(path)?;
         // The directory itself is locked, so that a refusal leaves no lock file behind.
         let lock = fs::File::open(path).map_err(failed("open", path))?;
@@ -45,7 +52,15 @@ impl Folder {
             _lock: lock,
         };
         match fs::read(path.join(LABEL)) {
-            Ok(found) => folder.check(&String::from_utf8_lossy(&found), label)?,
+            Ok(found) => {
+                let found = String::from_utf8_lossy(&found);
+                let mut earlier = earlier.iter().map(|format| Label { format, ..label });
+                let earlier = earlier.find(|it| found.starts_with(&it.lines()[0]));
+                folder.check(&found, earlier.unwrap_or(label))?;
+                if earlier.is_some() {
+                    folder.write_label(label)?;
+                }
+            }
             Err(cause) if cause.kind() == ErrorKind::NotFound => folder.claim(label)?,
             Err(cause) => return Err(failed("read", &path.join(LABEL))(cause)),
         }
@@ -73,6 +88,10 @@ impl Folder {
         if !file::list(&self.path)?.iter().all(harmless) {
             return Err(Error::UnknownFormat(self.path.clone()));
         }
+        self.write_label(label)
+    }
+
+    fn write_label(&self, label: Label) -> Result<()> {
         let new = File::open(self.path.join(NEW_LABEL))?;
         new.cut(0)?;
         new.append(0, label.lines().concat().as_bytes())?;

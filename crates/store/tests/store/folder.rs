@@ -63,3 +63,27 @@ fn a_crash_while_labelling_leaves_a_usable_folder() {
     drop(Folder::open(dir.path(), LABEL).unwrap());
     Folder::open(dir.path(), LABEL).unwrap();
 }
+
+#[test]
+fn an_upgrade_keeps_the_files_and_shuts_out_the_earlier_program() {
+    let (dir, folder) = scratch();
+    drop(folder);
+    fs::write(dir.path().join("kept"), "this").unwrap();
+    let next = Label {
+        format: "test 2",
+        ..LABEL
+    };
+    let upgrade = |label| Folder::upgrade(dir.path(), label, &[LABEL.format]);
+    let strangers = upgrade(Label {
+        key: Some([9; 32]),
+        ..next
+    });
+    assert!(matches!(strangers, Err(Error::WrongKey(_))));
+    Folder::open(dir.path(), LABEL).unwrap();
+
+    upgrade(next).unwrap();
+    upgrade(next).unwrap();
+    assert_eq!(fs::read(dir.path().join("kept")).unwrap(), b"this");
+    let earlier = Folder::open(dir.path(), LABEL);
+    assert!(matches!(earlier, Err(Error::UnknownFormat(_))));
+}

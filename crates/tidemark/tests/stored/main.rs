@@ -1,0 +1,56 @@
+//! A data folder's label rises with its format.
+//!
+//! If a fingerprint below has changed, a program that has been released would open the folder and
+//! then fail to read it. Raise the label's number, have the folders of the old format upgraded, and
+//! put both the new label and the new fingerprint here.
+
+mod shape;
+
+use shape::shape;
+use tidemark_protocol::Record;
+use tidemark_types::api::{Offer, Rival};
+use tidemark_types::{Handover, Hash, Parcel, SignedAmendment};
+
+/// The fingerprint of a folder that holds these, besides batches, amendments and handovers.
+fn fingerprint(own: &[Vec<u8>]) -> String {
+    let common = [
+        shape::<Offer>(),
+        shape::<SignedAmendment>(),
+        shape::<Handover>(),
+    ];
+    Hash::tagged("shapes", &(common, own)).to_string()[..16].into()
+}
+
+#[test]
+fn a_validators_label_rises_with_its_encodings() {
+    assert_eq!(
+        (tidemark_node::FORMAT, &*fingerprint(&[shape::<Record>()])),
+        ("validator 4", "0f23cdacb8236581")
+    );
+}
+
+#[test]
+fn the_anchor_logs_label_rises_with_its_encodings() {
+    assert_eq!(
+        fingerprint(&[shape::<Rival>(), shape::<Parcel>()]),
+        "b14085d0909c36ac"
+    );
+}
+
+#[test]
+fn a_new_variant_or_field_is_noticed_deep_inside_a_record() {
+    #[derive(borsh::BorshDeserialize)]
+    enum Two {
+        A,
+        B,
+    }
+    #[derive(borsh::BorshDeserialize)]
+    enum Three {
+        A,
+        B,
+        C,
+    }
+    type Deep<T> = (u8, Option<Vec<(Hash, Option<Vec<T>>)>>);
+    assert_ne!(shape::<Deep<Two>>(), shape::<Deep<Three>>());
+    assert_ne!(shape::<Deep<Two>>(), shape::<Deep<(Two, u8)>>());
+}
