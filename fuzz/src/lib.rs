@@ -20,9 +20,7 @@ pub static HEAP: Cap<System> = Cap::new(System, 64 << 20);
 
 /// Writes a target's seeds into its corpus. They are made at each start, so they never go stale.
 pub fn sow(target: &str, seeds: impl IntoIterator<Item = Vec<u8>>) {
-    let corpus = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("corpus")
-        .join(target);
+    let corpus = Path::new("corpus").join(target);
     fs::create_dir_all(&corpus).unwrap();
     for seed in seeds {
         fs::write(corpus.join(Hash::of(&seed).to_string()), seed).unwrap();

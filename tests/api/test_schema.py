@@ -1,9 +1,11 @@
 """Schemathesis makes requests from each server's own description, valid and not.
 
 Any status of 500 or more fails, and so does any reply that the description does not allow.
+The requests are drawn from a fixed seed. To try others, set SCHEMA_SEED.
 """
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -29,6 +31,7 @@ def fuzz(url: str, folder: Path, parameters: dict[str, object], examples: int) -
     command = [sys.executable, "-m", "schemathesis.cli", "--config-file", str(config), "run"]
     # The stream never ends, so a fuzzer cannot read it. The anchor log's own tests do.
     options = ["--checks", CHECKS, "--max-examples", str(examples), "--exclude-path", "/v1/stream"]
+    options += ["--seed", os.environ.get("SCHEMA_SEED", "1"), "--generation-database", "none"]
     subprocess.run([*command, f"{url}/openapi.json", *options], cwd=folder, check=True)
 
 
