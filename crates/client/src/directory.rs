@@ -1,17 +1,17 @@
 //! Reads and writes `mesh.json`, the file that tells a client where a network's servers are.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
-use tidemark_types::api::Addresses;
+use tidemark_types::api::{Addresses, Url};
 use tidemark_types::{Genesis, Member, files};
 
 use crate::Error;
 
 /// Where to find a mesh: the content of `mesh.json`. Only the genesis has to be trusted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct Directory {
     /// The genesis file. In `mesh.json`, a relative path starts from that file's folder.
     pub genesis: PathBuf,
@@ -83,6 +83,17 @@ impl Directory {
     /// Reads and checks the genesis.
     pub fn read_genesis(&self) -> Result<Genesis, Error> {
         Ok(files::read_genesis(&self.genesis)?)
+    }
+}
+
+impl fmt::Debug for Directory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let validators = Vec::from_iter(self.validators.iter().map(Url::from));
+        f.debug_struct("Directory")
+            .field("genesis", &self.genesis)
+            .field("validators", &validators)
+            .field("anchor", &Url::from(&self.anchor))
+            .finish()
     }
 }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use tidemark_types::api::Url;
 
 /// Where one validator finds its files, its peers and the anchor log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +42,7 @@ pub struct Config {
     /// Where to listen for clients.
     pub api_listen: SocketAddr,
     /// The anchor log's URL.
-    pub anchor: String,
+    pub anchor: Url,
     /// A `mesh.json` whose URLs this validator publishes, so that a client needs only this
     /// validator's URL to find the rest.
     #[serde(skip_serializing_if = "Option::is_none")]

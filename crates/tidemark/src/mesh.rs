@@ -13,6 +13,7 @@ pub struct MeshArgs {
     #[arg(
         long,
         env = "TIDEMARK_MESH",
+        hide_env_values = true,
         value_name = "FILE|URL",
         default_value = "mesh.json"
     )]
@@ -65,7 +66,12 @@ impl MeshArgs {
     }
 
     fn url(&self) -> Option<&str> {
-        self.mesh.to_str().filter(|mesh| mesh.contains("://"))
+        // One that lacks its scheme must not be printed as a missing file, with its password.
+        let has_login =
+            |mesh: &str| mesh.contains(':') && mesh.contains('@') && !self.mesh.exists();
+        self.mesh
+            .to_str()
+            .filter(|mesh| mesh.contains("://") || has_login(mesh))
     }
 }
 

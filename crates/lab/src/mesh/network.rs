@@ -209,7 +209,7 @@ impl Network {
                 .any(|(peer, _)| index.max(*peer) >= self.size()),
             peer_listen: addresses.peer_listen,
             api_listen: addresses.api_listen,
-            anchor: url(&addresses.anchor),
+            anchor: url(&addresses.anchor).into(),
             directory: addresses.publishes_directory.then(|| "../mesh.json".into()),
             peers: addresses.peers.into_iter().map(named).collect(),
             ..Default::default()

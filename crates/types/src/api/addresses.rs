@@ -1,12 +1,24 @@
-use super::json;
+use serde::Serializer;
+
+use super::{Url, json};
 
 json! {
     /// The URLs of a network's servers. They need not be trusted: a wrong URL can keep a client
-    /// from getting an answer, but cannot make it accept a false one.
+    /// from getting an answer, but cannot make it accept a false one. Their JSON has no passwords.
     pub struct Addresses {
         /// Each validator's base URL, in the order of the genesis.
+        #[serde(serialize_with = "each_without_password")]
         pub validators: Vec<String>,
         /// The anchor log's base URL.
+        #[serde(serialize_with = "without_password")]
         pub anchor: String,
     }
+}
+
+fn each_without_password<S: Serializer>(urls: &[String], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(urls.iter().map(Url::from))
+}
+
+fn without_password<S: Serializer>(url: &str, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_str(&Url::from(url))
 }

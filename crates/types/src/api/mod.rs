@@ -13,6 +13,7 @@ mod registry;
 mod roll_call;
 mod status;
 mod submit;
+mod url;
 
 pub use addresses::Addresses;
 pub use compact::CompactReply;
@@ -29,6 +30,8 @@ pub use status::{
     AnchorState, AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status,
 };
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
+pub use url::Url;
+pub(crate) use url::without_passwords;
 
 /// The header that carries a [`JamProof`](crate::JamProof) in the replies to submissions.
 pub const JAM_HEADER: &str = "tidemark-jam";

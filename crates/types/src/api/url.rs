@@ -1,0 +1,169 @@
+//! [`Url`], which keeps the password in a server's URL out of everything that is shown.
+
+use std::fmt;
+
+use data_encoding::BASE64;
+use percent_encoding::percent_decode_str;
+
+/// A server's URL as a person gave it, such as `https://user:password@host`.
+///
+/// The user and the password are only for that server. Printing or serializing a `Url` leaves both
+/// out, since a token often stands in the user's place.
+#[derive(Clone, PartialEq, Eq, serde::Deserialize)]
+#[serde(from = "String")]
+pub struct Url(String);
+
+impl Url {
+    /// The whole text, for making another `Url`. Never show it.
+    pub fn with_password(&self) -> &str {
+        &self.0
+    }
+
+    /// The value of the `Authorization` header, if the URL has a user or a password.
+    pub fn authorization(&self) -> Option<String> {
+        let login = self.parts().login?;
+        let mut bytes = Vec::from_iter(percent_decode_str(login));
+        bytes.extend((!login.contains(':')).then_some(b':'));
+        Some(format!("Basic {}", BASE64.encode(&bytes)))
+    }
+
+    /// Whether its last `@` may either end a password or be part of a path. Such a URL must not be
+    /// called, since a wrong guess would send part of a password to the wrong host.
+    pub fn is_ambiguous(&self) -> bool {
+        self.parts()
+            .login
+            .is_some_and(|it| it.contains(['/', '?', '#']))
+    }
+
+    /// Another URL, with this one's password if it has the same scheme, host and port.
+    #[must_use]
+    pub fn lend_password_to(&self, other: Self) -> Self {
+        let (ours, theirs) = (self.parts(), other.parts());
+        match (ours.login, theirs.login) {
+            (Some(login), None) if ours.origin() == theirs.origin() => {
+                Self(format!("{}{login}@{}", theirs.scheme, theirs.rest))
+            }
+            _ => other,
+        }
+    }
+
+    /// A URL parser would not do, because a password must be hidden even in a mistyped URL.
+    fn parts(&self) -> Parts<'_> {
+        let is_scheme = |&end: &usize| !self.0[..end].contains([':', '@']);
+        let end = self.0.find("://").filter(is_scheme);
+        let (scheme, rest) = self.0.split_at(end.map_or(0, |end| end + "://".len()));
+        let (login, after) = rest.rsplit_once('@').unzip();
+        Parts {
+            scheme,
+            login,
+            rest: after.unwrap_or(rest),
+        }
+    }
+}
+
+struct Parts<'a> {
+    /// With its `://`, or else empty.
+    scheme: &'a str,
+    login: Option<&'a str>,
+    rest: &'a str,
+}
+
+impl Parts<'_> {
+    fn origin(&self) -> (&str, Option<&str>) {
+        (self.scheme, self.rest.split('/').next())
+    }
+}
+
+/// Some text, such as a parser's error, less the passwords of the URLs that it quotes.
+pub(crate) fn without_passwords(text: &str) -> String {
+    let shown = |word: &str| match word.find("://") {
+        Some(place) => format!("{}{}", &word[..place], Url::from(&word[place..])),
+        None => word.into(),
+    };
+    text.split_inclusive(char::is_whitespace)
+        .map(shown)
+        .collect()
+}
+
+impl<T: Into<String>> From<T> for Url {
+    fn from(text: T) -> Self {
+        Self(text.into())
+    }
+}
+
+impl From<&Url> for Url {
+    fn from(url: &Url) -> Self {
+        url.clone()
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Parts { scheme, rest, .. } = self.parts();
+        write!(f, "{scheme}{rest}")
+    }
+}
+
+impl fmt::Debug for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}", self.to_string())
+    }
+}
+
+impl serde::Serialize for Url {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_form_of_a_url_shows_its_password_however_it_is_mistyped() {
+        for text in [
+            "https://me:hidden@host",
+            "https://hidden@host",
+            "https://me:a@hidden@host",
+            "https://me:a/hidden#?@host",
+            "https:/me:hidden@host",
+            "me:hidden://@host",
+        ] {
+            let url = Url::from(text);
+            let shown = format!("{url} {url:?} {}", serde_json::json!(url));
+            assert!(
+                !shown.contains("hidden") && shown.contains("host"),
+                "{shown}"
+            );
+        }
+    }
+
+    #[test]
+    fn the_password_is_sent_decoded() {
+        let header = |text: &str| Url::from(text).authorization();
+        // The example of RFC 7617.
+        let sesame = header("https://Aladdin:open%20sesame@host").unwrap();
+        assert_eq!(sesame, "Basic QWxhZGRpbjpvcGVuIHNlc2FtZQ==");
+        assert_eq!(header("https://token@host"), header("https://token:@host"));
+        assert_eq!(header("https://host:443"), None);
+    }
+
+    #[test]
+    fn a_password_is_lent_only_to_its_own_origin() {
+        let lent = |text: &str| {
+            Url::from("https://me:pw@host/a")
+                .lend_password_to(text.into())
+                .0
+        };
+        assert_eq!(lent("https://host/b"), "https://me:pw@host/b");
+        for other in [
+            "http://host",
+            "https://host:8",
+            "https://host.example",
+            "https://host/@other",
+        ] {
+            assert_eq!(lent(other), other);
+        }
+    }
+}
