@@ -180,7 +180,7 @@ fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>])
         return Some(
             "WARNING: the anchor log's folder may be old or empty. It takes no batch until a quorum \
              of validators reaches it, or it is started with --trust-folder if it has merely \
-             restarted, and with --handovers if not."
+             restarted."
                 .into(),
         );
     }
