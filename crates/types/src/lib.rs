@@ -9,6 +9,7 @@ mod ack;
 mod amendment;
 mod amendment_log;
 pub mod api;
+pub mod attestation;
 mod batch;
 mod council;
 mod equation;

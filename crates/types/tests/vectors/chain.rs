@@ -13,7 +13,7 @@ pub struct Chain(pub Genesis);
 
 /// The keys of a council's validators, in order.
 pub fn keys(council: &Council) -> Vec<SecretKey> {
-    let all = (0xa0..0xd0).map(|seed| SecretKey::from_seed([seed; 32]));
+    let all = (0..=u8::MAX).map(|seed| SecretKey::from_seed([seed; 32]));
     let is_member = |key: &SecretKey| council.validators.iter().any(|it| it.key == key.public());
     let mut keys: Vec<_> = all.filter(is_member).collect();
     keys.sort_by_key(SecretKey::public);
@@ -115,6 +115,12 @@ impl Chain {
             ..present.council().clone()
         };
         council.validators.sort_by_key(|member| member.key);
+        self.hand_over_to(council, epoch)
+    }
+
+    /// Has the batch of `epoch` put this council in office, from three epochs later.
+    pub fn hand_over_to(&mut self, council: Council, epoch: u64) -> Arc<SignedHeader> {
+        let present = &self.0.newest().membership;
         let amendment = present.draft(Change::Committee(council.clone()), Epoch(epoch));
         let mut header = BatchHeader {
             handover: Some(Arc::new(council)),

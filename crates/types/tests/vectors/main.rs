@@ -3,7 +3,10 @@
 //! Each case states its verdict by hand, and is written only if this crate agrees. After a
 //! deliberate change of format, run with `UPDATE_VECTORS=1` and update `docs/formats.md`.
 
+mod attestations;
+mod attested;
 mod chain;
+mod contract;
 mod eras;
 mod forgers;
 mod network;
@@ -94,6 +97,7 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
         ("eras", eras::vectors(&network)),
         ("rescue_records", rescues::records()),
         ("rescues", rescues::vectors()),
+        ("attestations", attestations::vectors()),
     ]
 }
 
