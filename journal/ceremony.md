@@ -1,5 +1,7 @@
 # The coin's key: a ceremony of files, with everyone present
 
+This is the ceremony by hand. [A later one](ceremony-by-proposal.md) runs by itself, and tolerates absence.
+
 ## The problem
 
 Whoever deals the coin's key knows every coin in advance, and could stall agreement for ever. So

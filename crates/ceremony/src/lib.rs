@@ -1,6 +1,9 @@
 //! The key ceremony: a distributed key generation (DKG) that gives each validator a share of the
 //! coin's key, while nobody ever learns the whole key.
 //!
+//! There are two ways to hold it. [`proposed`] runs by itself, and tolerates f operators who cheat or
+//! are away. The rest of this crate is the way by hand, which is cheaper but needs everyone.
+//!
 //! Each operator publishes a [`Card`]. Together the cards form a [`Roster`], whose members run
 //! commonware's Joint-Feldman DKG. In it every operator deals shares of a random polynomial, and
 //! the key is the sum of all the polynomials. The operators need only a way to exchange public
@@ -25,6 +28,7 @@ mod card;
 mod fingerprint;
 mod letter;
 mod operator;
+pub mod proposed;
 mod roster;
 mod secrets;
 
@@ -45,6 +49,12 @@ pub enum Error {
     Name(String),
     #[error(transparent)]
     Size(#[from] GenesisError),
+    #[error("{0} is listed twice, or has the key of another validator")]
+    Repeated(String),
+    #[error("{0}'s enrolment is missing, or is not as they signed it")]
+    Enrolment(String),
+    #[error("it brings a coin or named projects of its own")]
+    Smuggled,
     #[error("this key is on none of the cards")]
     Stranger,
     #[error("your card was made with another secret")]

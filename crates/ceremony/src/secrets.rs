@@ -26,18 +26,14 @@ pub(crate) struct Secrets {
 impl Secrets {
     pub(crate) fn of(key: &SecretKey, CeremonySecret(secret): &CeremonySecret) -> Self {
         Self {
-            signer: DecodeExt::decode(Copying(&key.seed())).expect("any 32 bytes are a seed"),
+            signer: signer(key),
             sealing: Hash::tagged("tidemark/v1/sealing-secret", secret).0.into(),
             dealing: Hash::tagged("tidemark/v1/dealing-secret", secret),
         }
     }
 
     pub(crate) fn sign(&self, tag: &str, payload: &impl BorshSerialize) -> Signature {
-        Signature(
-            self.signer
-                .sign(tag.as_bytes(), &encode(payload))
-                .encode_fixed(),
-        )
+        signature(&self.signer, tag, payload)
     }
 
     pub(crate) fn sealing_key(&self) -> PublicKey {
@@ -63,6 +59,27 @@ impl Secrets {
         let key = Hash::tagged("tidemark/v1/seal", &(shared.as_bytes(), commitment, player));
         ChaCha20Poly1305::new(&key.0.into())
     }
+}
+
+fn signer(key: &SecretKey) -> ed25519::PrivateKey {
+    DecodeExt::decode(Copying(&key.seed())).expect("any 32 bytes are a seed")
+}
+
+fn signature(signer: &ed25519::PrivateKey, tag: &str, payload: &impl BorshSerialize) -> Signature {
+    Signature(signer.sign(tag.as_bytes(), &encode(payload)).encode_fixed())
+}
+
+pub(crate) fn sign(key: &SecretKey, tag: &str, payload: &impl BorshSerialize) -> Signature {
+    signature(&signer(key), tag, payload)
+}
+
+pub(crate) fn is_signed_by(
+    key: &PublicKey,
+    tag: &str,
+    payload: &impl BorshSerialize,
+    signature: &Signature,
+) -> bool {
+    identity(key).is_some_and(|key| verify(&key, tag, payload, signature))
 }
 
 /// Converts a key to the DKG library's type. Returns `None` for a weak key, for which anyone could

@@ -1,19 +1,27 @@
 //! The files of a ceremony: the public ones that operators exchange, and the secrets that each keeps
 //! beside its key.
 
+use std::fmt::Display;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidemark_ceremony::proposed::Outcome;
 use tidemark_ceremony::{Card, CeremonySecret, LetterBody, Operator, Roster};
+use tidemark_client::printable;
 use tidemark_types::files::{
-    FileError, erase_secret, folder_of, is_written, read_key, read_secret, sync_folder_of,
-    write_secret,
+    FileError, erase_secret, folder_of, is_written, read_key, read_secret, read_text,
+    sync_folder_of, write_secret, write_whole,
 };
-use tidemark_types::{Member, SecretKey};
+use tidemark_types::{Hash, Member, SecretKey};
 
 use crate::output::read;
+
+const SECRET: &str = "secret";
+const ENDORSED: &str = "endorsed";
 
 /// The folder of a ceremony's public files.
 #[derive(Clone, Copy)]
@@ -25,7 +33,7 @@ impl PublicFiles<'_> {
         for entry in fs::read_dir(self.0).with_context(|| format!("cannot read {dir}"))? {
             let path = entry?.path();
             if path.extension().is_some_and(|it| it == "card") {
-                cards.push(read_card(&path)?);
+                cards.push(read_json(&path, "a card")?);
             }
         }
         Roster::new(cards).with_context(|| format!("cannot use the cards in {dir}"))
@@ -51,9 +59,22 @@ impl PublicFiles<'_> {
     }
 }
 
-fn read_card(path: &Path) -> Result<Card> {
-    serde_json::from_slice(&read(path)?)
-        .with_context(|| format!("{} is not a card", path.display()))
+/// Reads a file that should hold `what`, such as "a card".
+pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    // The parser's error may quote what another operator wrote.
+    serde_json::from_str(&read_text(path)?).map_err(|why| {
+        anyhow!(
+            "{} is not {what}: {}",
+            path.display(),
+            printable(&why.to_string())
+        )
+    })
+}
+
+/// Writes a file so that a crash leaves all of it, or what was there before.
+pub fn write_json_whole(path: &Path, value: &impl Serialize) -> Result<()> {
+    let json = serde_json::to_string_pretty(value)? + "\n";
+    Ok(write_whole(path, json.as_bytes())?)
 }
 
 /// One operator's key, and the secrets that lie beside it.
@@ -75,7 +96,7 @@ impl<'a> PrivateFiles<'a> {
         let card = Card::new(name, &self.key, &secret)?;
         let (dir, file) = (public.0.display(), public.file(name, "card"));
         if is_written(&file) {
-            let card = read_card(&file)?;
+            let card: Card = read_json(&file, "a card")?;
             ensure!(
                 card.key == self.key.public(),
                 "another key has the name {name} in {dir}"
@@ -84,14 +105,21 @@ impl<'a> PrivateFiles<'a> {
             return Ok(card);
         }
         fs::create_dir_all(public.0).with_context(|| format!("cannot make {dir}"))?;
+        self.check_apart_from(public.0)?;
+        self.write(&self.file(card.sealing_key, SECRET), &secret.0)?;
+        Ok(card)
+    }
+
+    /// Refuses a folder that will be passed to others, if our secrets would go with it.
+    pub fn check_apart_from(&self, public: &Path) -> Result<()> {
         ensure!(
             !folder_of(self.key_file)
                 .canonicalize()?
-                .starts_with(public.0.canonicalize()?),
-            "{dir} is for public files, and your key is in it: choose another --dir"
+                .starts_with(public.canonicalize()?),
+            "{} is for public files, and your key is in it: choose another folder",
+            public.display()
         );
-        self.write(&self.secret_file(&card), &secret.0)?;
-        Ok(card)
+        Ok(())
     }
 
     pub fn operator<'r>(&self, roster: &'r Roster) -> Result<Operator<'r>> {
@@ -99,24 +127,75 @@ impl<'a> PrivateFiles<'a> {
         Ok(Operator::new(roster, &self.key, &self.secret(card)?)?)
     }
 
-    /// Writes this operator's share of a closed ceremony's coin to `file`, and erases the secret that
-    /// it came from. It can be repeated, even after a crash.
-    ///
-    /// The share gets its name only when the secret is gone. So whenever a validator erases a share,
-    /// nothing is left from which to compute it again.
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+
+    /// This operator's secret for a proposal's ceremony, which is made if there is none.
+    pub fn secret_for(&self, proposal: Hash) -> Result<CeremonySecret> {
+        let file = self.file(proposal, SECRET);
+        if !is_written(&file) {
+            self.write(&file, &rand::random::<[u8; 32]>())?;
+        }
+        Ok(CeremonySecret(read_32_bytes(&file)?))
+    }
+
+    /// The hash of the transcript that this operator has endorsed for a proposal.
+    pub fn promised(&self, proposal: Hash) -> Result<Option<Hash>> {
+        Ok(self.read_if_written(proposal, ENDORSED)?.map(Hash))
+    }
+
+    /// Records that hash for good. Like a secret, it is never written over another.
+    pub fn promise(&self, proposal: Hash, transcript: Hash) -> Result<()> {
+        self.write(&self.file(proposal, ENDORSED), &transcript.0)
+    }
+
+    /// Writes this operator's share of a proposal's coin to `file`, in place of its secret.
+    pub fn keep_share_of(&self, proposal: Hash, outcome: &Outcome, file: &Path) -> Result<()> {
+        let written = || {
+            let share = read_secret(file).ok();
+            share.filter(|it| outcome.is_share_of(&self.key.public(), it))
+        };
+        let secret_file = self.file(proposal, SECRET);
+        self.exchange_for_share(&secret_file, file, || {
+            let secret = self.read_if_written(proposal, SECRET)?.map(CeremonySecret);
+            let share = written().map_or_else(|| outcome.share(&self.key, secret.as_ref()), Ok);
+            share.ok().with_context(|| secret_is_gone(&secret_file))
+        })?;
+        ensure!(written().is_some(), FileError::Taken(file.into()));
+        Ok(())
+    }
+
+    /// The same for a ceremony by hand, in which everyone has taken the `close` step.
     pub fn keep_share(&self, public: PublicFiles, file: &Path) -> Result<()> {
         let roster = public.roster()?;
         let (_, card) = roster.card_of(&self.key.public())?;
-        let (secret, unfinished) = (self.secret_file(card), file.with_extension("unfinished"));
-        if secret.exists() || !(unfinished.exists() || file.exists()) {
+        self.exchange_for_share(&self.file(card.sealing_key, SECRET), file, || {
             let operator = self.operator(&roster)?;
-            let share = operator.finish(&public.letters(&roster)?, &public.letters(&roster)?)?;
+            Ok(operator.finish(&public.letters(&roster)?, &public.letters(&roster)?)?)
+        })
+    }
+
+    /// Writes a share to `file`, and erases the secret that it came from. It can be repeated, even
+    /// after a crash.
+    ///
+    /// The share gets its name only when the secret is gone. So whenever a validator erases a share,
+    /// no secret is left from which to compute it again.
+    fn exchange_for_share(
+        &self,
+        secret: &Path,
+        file: &Path,
+        compute: impl FnOnce() -> Result<Vec<u8>>,
+    ) -> Result<()> {
+        let unfinished = file.with_extension("unfinished");
+        if secret.exists() || !(is_written(&unfinished) || file.exists()) {
+            let share = compute()?;
             if file.exists() && read_secret(file)? != share {
                 return Err(FileError::Taken(file.into()).into());
             }
             erase_secret(&unfinished)?;
             self.write(&unfinished, &share)?;
-            erase_secret(&secret)?;
+            erase_secret(secret)?;
         }
         if unfinished.exists() {
             let renamed = fs::rename(&unfinished, file).and_then(|()| sync_folder_of(file));
@@ -126,23 +205,20 @@ impl<'a> PrivateFiles<'a> {
     }
 
     fn secret(&self, card: &Card) -> Result<CeremonySecret> {
-        let file = self.secret_file(card);
-        ensure!(
-            file.exists(),
-            "your card's secret, {}, is gone, as it is once your share has been written: restore \
-             the share from your backup, or hold a new ceremony in a new folder",
-            file.display()
-        );
-        let secret = read_secret(&file)?.try_into();
-        Ok(CeremonySecret(
-            secret.map_err(|_| FileError::NotSecret(file))?,
-        ))
+        let file = self.file(card.sealing_key, SECRET);
+        ensure!(file.exists(), secret_is_gone(&file));
+        Ok(CeremonySecret(read_32_bytes(&file)?))
     }
 
-    fn secret_file(&self, card: &Card) -> PathBuf {
-        let name = card.sealing_key.to_string();
+    /// A file beside the key, for the ceremony that a card's key or a proposal's hash identifies.
+    fn file(&self, ceremony: impl Display, kind: &str) -> PathBuf {
         self.key_file
-            .with_file_name(format!("ceremony-{}.secret", &name[..8]))
+            .with_file_name(format!("ceremony-{ceremony:.8}.{kind}"))
+    }
+
+    fn read_if_written(&self, proposal: Hash, kind: &str) -> Result<Option<[u8; 32]>> {
+        let file = self.file(proposal, kind);
+        is_written(&file).then(|| read_32_bytes(&file)).transpose()
     }
 
     fn write(&self, file: &Path, secret: &[u8]) -> Result<()> {
@@ -155,4 +231,17 @@ impl<'a> PrivateFiles<'a> {
         lchown(file, Some(self.key_file.metadata()?.uid()), None)
             .with_context(|| format!("cannot give {} to the key's owner", file.display()))
     }
+}
+
+fn read_32_bytes(file: &Path) -> Result<[u8; 32]> {
+    let bytes = read_secret(file)?.try_into();
+    Ok(bytes.map_err(|_| FileError::NotSecret(file.into()))?)
+}
+
+fn secret_is_gone(file: &Path) -> String {
+    format!(
+        "your card's secret, {}, is gone, as it is once your share has been written: restore the \
+         share from your backup, or hold a new ceremony in a new folder",
+        file.display()
+    )
 }

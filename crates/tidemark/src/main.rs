@@ -3,6 +3,7 @@
 
 mod amend;
 mod batch;
+mod ceremony;
 mod ceremony_files;
 mod config;
 mod found;
@@ -50,7 +51,7 @@ enum Command {
 
     Keygen(found::Keygen),
     #[command(subcommand)]
-    Ceremony(found::Ceremony),
+    Ceremony(ceremony::Ceremony),
     Genesis(found::ShowGenesis),
     Init(serve::Init),
     Validator(serve::ValidatorCommand),
@@ -83,7 +84,7 @@ impl Command {
             Self::Status(args) => mesh::block_on(args.run()),
             Self::Registry(command) => mesh::block_on(command.run()),
             Self::Keygen(args) => args.run().map(success),
-            Self::Ceremony(step) => step.run().map(success),
+            Self::Ceremony(command) => command.run(),
             Self::Genesis(args) => args.run().map(success),
             Self::Init(args) => args.run().map(success),
             Self::Validator(args) => args.run().map(success),

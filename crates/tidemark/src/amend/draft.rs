@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidemark_client::unix_ms;
-use tidemark_types::{Change, Contact, Council, Limits, PublicKey, SignedAmendment};
+use tidemark_types::{
+    Amendment, Change, Contact, Council, Genesis, Limits, PublicKey, SignedAmendment,
+};
 
 use super::report::AmendmentReport;
+use crate::ceremony::address;
 use crate::ceremony_files::PublicFiles;
 use crate::found::check_registrar;
 use crate::mesh::MeshArgs;
@@ -23,13 +26,23 @@ pub struct DraftCommand {
     /// its `close` step. The next committee is those who have a card in that folder.
     #[arg(long, value_name = "DIR")]
     ceremony: Option<PathBuf>,
+    #[command(flatten)]
+    change: ChangeArgs,
+    #[command(flatten)]
+    mesh: MeshArgs,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+/// The options for all that an amendment can change besides the validators and their coin.
+#[derive(clap::Args)]
+pub struct ChangeArgs {
     /// A validator's name, its address for other validators, and its URL for clients. Give this
-    /// once for each new validator, and for any that has moved.
+    /// for any that has moved, and with `draft` also for each new one.
     #[arg(long, value_name = "NAME=HOST:PORT,URL", value_parser = contact)]
     address: Vec<Contact>,
-    /// A new value for one of the limits in the genesis, such as submitter_quota=16.
-    #[arg(long, value_name = "NAME=N", value_parser = limit)]
-    limit: Vec<(String, u32)>,
+    #[command(flatten)]
+    limits: LimitArgs,
     /// The public key of a new registrar.
     #[arg(long, value_name = "KEY")]
     registrar: Option<PublicKey>,
@@ -44,39 +57,26 @@ pub struct DraftCommand {
     protocol: Option<u32>,
     /// How long the amendment stays valid. A signature on it cannot be withdrawn before then.
     #[arg(long, value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
-    expires_in: Duration,
-    #[command(flatten)]
-    mesh: MeshArgs,
-    #[command(flatten)]
-    output: OutputArgs,
+    pub expires_in: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct LimitArgs {
+    /// A new value for one of the limits in the genesis, such as submitter_quota=16.
+    #[arg(long, value_name = "NAME=N", value_parser = limit)]
+    limit: Vec<(String, u32)>,
 }
 
 impl DraftCommand {
     pub async fn run(self) -> Result<()> {
-        self.registrar.as_ref().map_or(Ok(()), check_registrar)?;
+        self.change.check()?;
         let client = self.mesh.client().await?;
         let known = client.eras();
-        let present = &known.newest().membership;
-        if let Some(new) = self.registrar {
-            let mut old = known
-                .eras()
-                .iter()
-                .filter_map(|it| it.membership.council().registrar);
-            ensure!(
-                !old.any(|old| old.if_it_were_secret() == new || new.if_it_were_secret() == old),
-                "one of this key and an earlier registrar's is the other's secret: make a new key"
-            );
+        let mut council = known.newest().membership.council().clone();
+        if let Some(folder) = &self.ceremony {
+            (council.validators, council.coin) = PublicFiles(folder).outcome()?;
         }
-        let next = self.changed(present.council().clone())?;
-        ensure!(
-            next != *present.council(),
-            "this would change nothing: see --help"
-        );
-
-        let expires = known.epoch_at(unix_ms().saturating_add(self.expires_in.as_millis() as u64));
-        let amendment = present.draft(Change::Committee(next.clone()), expires);
-        present.apply(&amendment)?;
-        super::check_newcomers(&super::councils(&known), &next)?;
+        let (_, amendment) = self.change.draft(&known, council)?;
         let unsigned = SignedAmendment {
             amendment,
             signatures: Vec::new(),
@@ -89,11 +89,42 @@ impl DraftCommand {
         );
         self.output.show(&report, format!("{report}\n{advice}"))
     }
+}
+
+impl ChangeArgs {
+    /// Checks what can be checked before any server is asked.
+    pub fn check(&self) -> Result<()> {
+        self.registrar.as_ref().map_or(Ok(()), check_registrar)
+    }
+
+    /// Applies the options to a council that has the next validators and coin. Returns the result,
+    /// and the amendment that would put it in office.
+    pub fn draft(&self, known: &Genesis, council: Council) -> Result<(Council, Amendment)> {
+        let present = &known.newest().membership;
+        if let Some(new) = self.registrar {
+            let mut old = known
+                .eras()
+                .iter()
+                .filter_map(|it| it.membership.council().registrar);
+            ensure!(
+                !old.any(|old| old.if_it_were_secret() == new || new.if_it_were_secret() == old),
+                "one of this key and an earlier registrar's is the other's secret: make a new key"
+            );
+        }
+        let next = self.changed(council)?;
+        ensure!(
+            next != *present.council(),
+            "this would change nothing: see --help"
+        );
+
+        let expires = known.epoch_at(unix_ms().saturating_add(self.expires_in.as_millis() as u64));
+        let amendment = present.draft(Change::Committee(next.clone()), expires);
+        present.apply(&amendment)?;
+        super::check_newcomers(&super::councils(known), &next)?;
+        Ok((next, amendment))
+    }
 
     fn changed(&self, mut council: Council) -> Result<Council> {
-        if let Some(folder) = &self.ceremony {
-            (council.validators, council.coin) = PublicFiles(folder).outcome()?;
-        }
         let Council {
             validators,
             contacts,
@@ -104,15 +135,21 @@ impl DraftCommand {
                 && self.address.iter().all(|new| new.name != old.name)
         });
         contacts.extend(self.address.iter().cloned());
-        for (name, value) in &self.limit {
-            council.limits = with_limit(council.limits, name, *value)?;
-        }
+        council.limits = self.limits.applied_to(council.limits)?;
         council.registrar = self
             .registrar
             .or(council.registrar)
             .filter(|_| !self.no_registrar);
         council.version = self.protocol.unwrap_or(council.version);
         Ok(council)
+    }
+}
+
+impl LimitArgs {
+    pub fn applied_to(&self, limits: Limits) -> Result<Limits> {
+        self.limit.iter().try_fold(limits, |limits, (name, value)| {
+            with_limit(limits, name, *value)
+        })
     }
 }
 
@@ -129,13 +166,10 @@ fn contact(text: &str) -> Result<Contact> {
         .split_once('=')
         .and_then(|(name, rest)| Some((name, rest.split_once(',')?)));
     let (name, (peer, api)) = parts.ok_or_else(|| anyhow!("expected NAME=HOST:PORT,URL"))?;
-    let port = peer.rsplit_once(':').map(|(_, port)| port.parse::<u16>());
-    ensure!(matches!(port, Some(Ok(_))), "{peer} is not a HOST:PORT");
-    tidemark_client::Server::at(api)?;
     Ok(Contact {
         name: name.into(),
-        peer: peer.into(),
-        api: api.into(),
+        peer: address::peer(peer)?,
+        api: address::url(api)?,
     })
 }
 

@@ -1,7 +1,9 @@
 //! `tidemark amend`: the commands with which operators change the council, which is the validators,
 //! the limits, the registrar and the protocol's version. See `docs/committee.md`.
 
+mod approver;
 mod draft;
+mod propose;
 mod ready;
 mod report;
 
@@ -10,23 +12,29 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidemark_types::files::{read_key, write_whole};
-use tidemark_types::{Change, Council, Era, Genesis, Member, SignedAmendment};
+use tidemark_types::files::read_key;
+use tidemark_types::{Change, Council, Epoch, Era, Genesis, Member, SignedAmendment};
 
+pub use self::approver::Approver;
 use self::draft::DraftCommand;
+pub use self::draft::LimitArgs;
+use self::propose::ProposeCommand;
 use self::ready::Bench;
 use self::report::AmendmentReport;
-use crate::ceremony_files::{PrivateFiles, PublicFiles};
+pub use self::report::changes;
+use crate::ceremony_files::{PrivateFiles, PublicFiles, read_json, write_json_whole};
 use crate::config::ValidatorFlags;
 use crate::mesh::MeshArgs;
-use crate::output::{OutputArgs, read};
+use crate::output::OutputArgs;
 
 /// Change the validators, the limits, the registrar or the protocol's version.
 ///
-/// Such a change is called an amendment. One operator drafts it, each operator signs it on their
-/// own machine, and then anyone submits it.
+/// Such a change is called an amendment. One operator runs `propose`, and then each runs `tidemark
+/// ceremony join`. The other commands do the same by hand: one operator drafts it, each signs it on
+/// their own machine, and then anyone submits it.
 #[derive(clap::Subcommand)]
 pub enum Amend {
+    Propose(Box<ProposeCommand>),
     Draft(DraftCommand),
     /// Show what an amendment does, whose signatures it still lacks, and whom it would bench.
     ///
@@ -96,6 +104,7 @@ pub struct ShareCommand {
 impl Amend {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Propose(propose) => propose.run().await?,
             Self::Draft(draft) => draft.run().await?,
             Self::Show(copies) => return copies.show().await,
             Self::Sign(sign) => sign.run().await?,
@@ -142,12 +151,7 @@ impl Copies {
             }
             client.amend(&signed).await?
         };
-        let text = format!(
-            "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
-             once that epoch is anchored."
-        );
-        self.output
-            .show(&json!({ "era": era, "in_force": first }), text)
+        show_applied(&self.output, era, first)
     }
 
     fn merged(&self) -> Result<SignedAmendment> {
@@ -195,10 +199,13 @@ impl Sign {
             .signatures
             .extend(signed.amendment.clone().sign(present, [&key]).signatures);
         // The file may be the only copy of the draft, and of the others' signatures.
-        let json = serde_json::to_string_pretty(&signed)? + "\n";
-        write_whole(&self.file.canonicalize()?, json.as_bytes())?;
+        write_json_whole(&self.file.canonicalize()?, &signed)?;
         let report = AmendmentReport::of(&client, &signed)?;
-        self.output.show(&report, &report)
+        let text = format!(
+            "{report}\nYour signature is now in {}.",
+            self.file.display()
+        );
+        self.output.show(&report, text)
     }
 }
 
@@ -216,9 +223,16 @@ impl ShareCommand {
     }
 }
 
+pub fn show_applied(output: &OutputArgs, era: u64, first: Epoch) -> Result<()> {
+    let text = format!(
+        "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
+         once that epoch is anchored."
+    );
+    output.show(&json!({ "era": era, "in_force": first }), text)
+}
+
 fn open(file: &Path) -> Result<SignedAmendment> {
-    let signed = serde_json::from_slice(&read(file)?);
-    signed.with_context(|| format!("{} is not an amendment", file.display()))
+    read_json(file, "an amendment")
 }
 
 fn council_of(signed: &SignedAmendment) -> Result<&Council> {

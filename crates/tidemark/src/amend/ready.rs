@@ -176,6 +176,11 @@ impl Bench {
         })
     }
 
+    /// How many would be benched.
+    pub fn count(&self) -> usize {
+        self.benched.len()
+    }
+
     /// A sentence that says who would be benched and what that would cost, if anyone would.
     pub fn warning(&self) -> Option<String> {
         let named = |(name, why): &(String, String)| {

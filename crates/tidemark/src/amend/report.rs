@@ -6,6 +6,7 @@ use std::fmt;
 use anyhow::Result;
 use serde::Serialize;
 use tidemark_client::Client;
+use tidemark_types::AmendmentError::{NotReady, TooFewSignatures};
 use tidemark_types::{Committee, Council, Epoch, Hash, Member, PublicKey, SignedAmendment};
 
 use super::ready::Bench;
@@ -29,6 +30,9 @@ pub struct AmendmentReport {
     newcomers_not_ready: Vec<String>,
     /// Why the validators would refuse the amendment if it were submitted now.
     pub obstacle: Option<String>,
+    /// Whether that obstacle is only that some have yet to sign.
+    #[serde(skip)]
+    lacks_signatures: bool,
     /// Whom it would bench, if the validators have been asked.
     #[serde(flatten)]
     pub bench: Option<Bench>,
@@ -47,6 +51,7 @@ impl AmendmentReport {
         };
         let (newcomers, readiness_needed) = present.unready(signed);
         let not_agreed = silent(present.council());
+        let obstacle = present.judge(signed, client.current_epoch()).err();
         Ok(Self {
             hash: signed.amendment.hash(),
             number: signed.amendment.number,
@@ -59,16 +64,15 @@ impl AmendmentReport {
             not_ready: silent(next),
             readiness_needed,
             newcomers_not_ready: newcomers.iter().map(|member| member.name.clone()).collect(),
-            obstacle: present
-                .judge(signed, client.current_epoch())
-                .err()
-                .map(|it| it.to_string()),
+            lacks_signatures: matches!(obstacle, Some(TooFewSignatures { .. } | NotReady(_))),
+            obstacle: obstacle.map(|it| it.to_string()),
             bench: None,
         })
     }
 }
 
-fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
+/// One line for each difference between two councils.
+pub fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
     let mut changes = Vec::new();
     let named = |Member { name, key }: &Member| format!("{name} ({key})");
     changes.extend(
@@ -158,6 +162,9 @@ impl fmt::Display for AmendmentReport {
         let warning = self.bench.as_ref().and_then(Bench::warning);
         lines.extend(warning.map(|it| format!("For now, {it}.")));
         lines.push(match &self.obstacle {
+            Some(obstacle) if self.lacks_signatures => {
+                format!("It can be submitted once more operators have signed. For now, {obstacle}.")
+            }
             Some(obstacle) => format!("It cannot be submitted: {obstacle}."),
             None => "It has all that it needs. Next: tidemark amend submit".into(),
         });

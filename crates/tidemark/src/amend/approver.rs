@@ -1,0 +1,112 @@
+//! The part of `ceremony join` that concerns a running network: it signs the proposed amendment, as
+//! `amend sign` does, and submits it once enough others have.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidemark_ceremony::proposed::{Board, Body, Letter, Succession};
+use tidemark_client::{Client, Directory, unix_ms};
+use tidemark_node::Config;
+use tidemark_types::{Epoch, SecretKey};
+
+use super::ready::{self, Bench};
+
+pub struct Approver<'a> {
+    client: Client,
+    config: Config,
+    succession: &'a Succession,
+}
+
+impl<'a> Approver<'a> {
+    pub fn new(
+        mesh: &Path,
+        config: Config,
+        board: &Board,
+        succession: &'a Succession,
+    ) -> Result<Self> {
+        let client = Client::open(&Directory::load(mesh)?)?;
+        ensure!(
+            client.genesis().hash() == board.genesis().hash(),
+            "{} is for another network than the proposal's",
+            mesh.display()
+        );
+        Ok(Self {
+            client,
+            config,
+            succession,
+        })
+    }
+
+    /// The new era and its first epoch, if the amendment has been applied. Fails if it never can be.
+    pub async fn applied(&self) -> Result<Option<(u64, Epoch)>> {
+        self.client.find_committee().await;
+        let (known, proposed) = (self.client.eras(), self.succession);
+        let draft = proposed.amendment(proposed.next.coin.clone());
+        if let Some(era) = known.numbered(draft.number) {
+            let ours = proposed.amendment(era.membership.council().coin.clone());
+            if era.membership.editions().committee.hash == ours.hash() {
+                return Ok(Some((draft.number, era.first_epoch)));
+            }
+        }
+        // Otherwise no server has told us of the council that it amends, and we ask again.
+        if known.newest().number() >= proposed.follows.number {
+            self.check()
+                .context("the proposal does not fit the network")?;
+        }
+        Ok(None)
+    }
+
+    /// Checks the proposal against the network itself.
+    fn check(&self) -> Result<()> {
+        let (known, proposed) = (self.client.eras(), self.succession);
+        let present = &known.newest().membership;
+        present.apply(&proposed.amendment(proposed.next.coin.clone()))?;
+        // Operators read the differences from this council, so a false one could hide a change.
+        ensure!(
+            *present.council() == proposed.present,
+            "it misstates the present council"
+        );
+        ensure!(
+            self.client.current_epoch() <= proposed.expires,
+            "it expired with epoch {}",
+            proposed.expires
+        );
+        super::check_newcomers(&super::councils(&known), &proposed.next)
+    }
+
+    /// Returns our approval if that is due, and else submits the amendment if it is time. An error
+    /// says what is in the way for now.
+    pub async fn advance(&self, board: &Board, key: &SecretKey) -> Result<Option<Letter>> {
+        let Some(signed) = board.amendment() else {
+            return Ok(None);
+        };
+        self.check()
+            .context("the proposal cannot be checked against the network")?;
+        let (client, known) = (&self.client, self.client.eras());
+        let present = &known.newest().membership;
+        if !signed.is_signed_by(&key.public()) {
+            let future = present.apply(&signed.amendment)?;
+            if future.validator_with(&key.public()).is_some() {
+                let readiness = ready::check(client, &self.config, key, &future);
+                readiness.await.context("not approved yet")?;
+            }
+            let signature = signed.amendment.sign(present, [key]).signatures[0].signature;
+            return Ok(Some(Letter::new(
+                board.hash(),
+                key,
+                Body::Approval(signature),
+            )));
+        }
+        present
+            .judge(&signed, client.current_epoch())
+            .context("not submitted yet")?;
+        let bench = Bench::of(client, &signed).await?;
+        if let Some(warning) = bench.warning()
+            && !board.may_go_on_without(bench.count(), unix_ms())
+        {
+            bail!("not submitted yet: {warning}");
+        }
+        client.amend(&signed).await.context("not applied yet")?;
+        Ok(None)
+    }
+}

@@ -1,0 +1,121 @@
+//! An operator's side of the mailbox: keeps a board in step with a server, a folder, or both.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tidemark_ceremony::proposed::{Board, Letter, Refusal};
+use tidemark_client::{Error, Server, printable};
+use tidemark_types::encode;
+
+use super::folder::Folder;
+use super::mailbox::Index;
+use super::propose::{MOST_PROPOSAL_BYTES, checked};
+
+/// This is twice what an index takes if every operator of the largest change sends all that it may.
+const MOST_INDEX_BYTES: usize = 160 << 10;
+
+pub struct Post {
+    pub board: Board,
+    pub folder: Option<Folder>,
+    server: Option<Server>,
+}
+
+impl Post {
+    /// Fetches the proposal from a mailbox, given as a URL or as a folder.
+    pub async fn open(mailbox: &str) -> Result<Self> {
+        let (proposal, folder, server) = if mailbox.contains("://") {
+            let server = Server::at(mailbox)?;
+            let json = server
+                .download("ceremony/proposal", MOST_PROPOSAL_BYTES)
+                .await;
+            let proposal = serde_json::from_slice(&json.context("cannot fetch the proposal")?);
+            // The parser's error would quote whatever the mailbox chose.
+            (
+                proposal.ok().context("the mailbox sent no proposal")?,
+                None,
+                Some(server),
+            )
+        } else {
+            let (folder, proposal) = Folder::open(mailbox.as_ref())?;
+            (proposal, Some(folder), None)
+        };
+        let board = checked(proposal)?;
+        Ok(Self {
+            board,
+            folder,
+            server,
+        })
+    }
+
+    /// If the mailbox is a server, keeps a copy of its files, from which anyone can start another.
+    pub fn keep_a_copy_in(&mut self, path: &Path) -> Result<()> {
+        if self.folder.is_none() {
+            self.folder = Some(Folder::create(path, &self.board)?);
+        }
+        Ok(())
+    }
+
+    /// Adds a letter of our own, which the next exchange delivers.
+    pub fn add(&mut self, letter: &Letter) -> Result<()> {
+        let admitted = self.board.admit(&encode(letter));
+        admitted
+            .map(drop)
+            .with_context(|| format!("cannot send your {}", letter.kind()))
+    }
+
+    /// Delivers and collects letters. Returns the troubles that others can cause, which may pass.
+    pub async fn exchange(&mut self) -> Result<Vec<String>> {
+        let (board, mut troubles) = (&mut self.board, Vec::new());
+        if let Some(folder) = &mut self.folder {
+            // The choice is read first, since its dealings were there before it.
+            match folder.read_choice() {
+                Ok(choice) => board.choice = choice,
+                Err(why) => troubles.push(printable(&format!("{why:#}"))),
+            }
+            troubles.extend(folder.read_letters(board)?);
+            folder.write_letters(board)?;
+        }
+        if let Some(server) = &self.server {
+            if let Err(why) = exchange_with(server, board).await {
+                troubles.push(printable(&format!("the mailbox fails: {why:#}")));
+            }
+            if let Some(folder) = &mut self.folder {
+                folder.write_letters(board)?;
+                folder.write_choice(board)?;
+            }
+        }
+        Ok(troubles)
+    }
+}
+
+async fn exchange_with(server: &Server, board: &mut Board) -> Result<()> {
+    let index = server.download("ceremony", MOST_INDEX_BYTES).await?;
+    let index: Index = serde_json::from_slice(&index).context("it sent no index")?;
+    ensure!(
+        index.proposal == board.hash(),
+        "it now holds another proposal"
+    );
+    let ours = BTreeSet::from_iter(board.letters().map(|(hash, _)| hash));
+    let mut refused = Ok(());
+    // Others' letters are delivered too, which refills a mailbox that has lost them.
+    for letter in ours
+        .difference(&index.letters)
+        .filter_map(|it| board.letter(it))
+    {
+        match server.post("ceremony/letters", encode(letter)).await {
+            Err(problem @ Error::Problem(_)) => refused = Err(problem),
+            reply => drop(reply?),
+        }
+    }
+    for hash in index.letters.difference(&ours) {
+        let route = format!("ceremony/letters/{hash}");
+        let letter = server.download(&route, board.most_letter_bytes()).await?;
+        match board.admit(&letter) {
+            Err(Refusal::Surplus) => {}
+            admitted => ensure!(admitted == Ok(*hash), "it sent a false letter"),
+        }
+    }
+    board.choice = index.choice.or(board.choice.take());
+    Ok(refused?)
+}

@@ -1,0 +1,170 @@
+//! Writes a validator's genesis, `mesh.json` and `validator.toml`, from a proposal's addresses.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use axum::http::Uri;
+use serde_json::json;
+use tidemark_ceremony::proposed::Proposal;
+use tidemark_types::files::{is_written, read_genesis, read_text, write_genesis, write_whole};
+use tidemark_types::{Charter, Contact};
+use toml::{Table, Value};
+
+use crate::ceremony_files::write_json_whole;
+
+/// Where those three files are.
+pub struct Settings {
+    pub config: PathBuf,
+    pub genesis: PathBuf,
+    pub mesh: PathBuf,
+}
+
+impl Settings {
+    /// Fails if the genesis of another network is there. An empty coin stands for any.
+    pub fn check_genesis(&self, charter: &Charter) -> Result<()> {
+        if is_written(&self.genesis) {
+            let mut found = read_genesis(&self.genesis)?.charter().clone();
+            if charter.coin.is_empty() {
+                found.coin.clear();
+            }
+            ensure!(
+                found == *charter,
+                "{} holds the genesis of another network than the proposal's: use another folder",
+                self.genesis.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Writes the genesis and `mesh.json`, unless they are there.
+    pub fn write_public(&self, proposal: &Proposal, charter: &Charter) -> Result<()> {
+        self.check_genesis(charter)?;
+        if !is_written(&self.genesis) {
+            write_genesis(&self.genesis, charter)?;
+        }
+        if is_written(&self.mesh) {
+            return Ok(());
+        }
+        let urls = match &proposal.succession {
+            Some(succession) => Vec::from_iter(&succession.urls),
+            None => proposal
+                .enrolments
+                .iter()
+                .map(|it| &it.contact.api)
+                .collect(),
+        };
+        let mesh = json!({
+            "genesis": as_seen_from(&self.mesh, &self.genesis)?,
+            "validators": BTreeMap::from_iter(charter.validators.iter().map(|it| &it.name).zip(urls)),
+            "anchor": proposal.anchor,
+        });
+        write_json_whole(&self.mesh, &mesh)
+    }
+
+    /// Adds to a new validator's settings those that it lacks. All that its operator wrote stays.
+    pub fn complete(&self, proposal: &Proposal, own: &Contact) -> Result<()> {
+        let peers = match &proposal.succession {
+            Some(succession) => succession.peers.clone(),
+            None => {
+                let contacts = proposal.enrolments.iter().map(|it| it.contact.clone());
+                contacts.map(|it| (it.name, it.peer)).collect()
+            }
+        };
+        let has_ipv6 = peers
+            .values()
+            .chain([&own.peer])
+            .any(|it| it.starts_with('['));
+        let mut wanted = Table::new();
+        let mut set = |name: &str, value: Value| wanted.insert(name.into(), value);
+        set("anchor", proposal.anchor.clone().into());
+        set("directory", as_seen_from(&self.config, &self.mesh)?.into());
+        set("peer_listen", listener(&own.peer.parse()?, has_ipv6).into());
+        // Any other URL must be a proxy's, and says nothing of the port behind it.
+        let api: Uri = own.api.parse()?;
+        if api.scheme_str() == Some("http") && api.port().is_some() && api.path() == "/" {
+            set("api_listen", listener(&api, own.api.contains('[')).into());
+        }
+        if proposal.succession.is_some() {
+            set("newcomer", true.into());
+        }
+        set("peers", peers.into());
+
+        let old = is_written(&self.config).then(|| read_text(&self.config));
+        let old = old.transpose()?.unwrap_or_default();
+        let new = with_missing(&old, wanted)?;
+        if new != old {
+            write_whole(&self.config, new.as_bytes())?;
+        }
+        Ok(())
+    }
+}
+
+/// Adds settings to a file's text. Plain ones go first, since at the end they would fall in a table.
+fn with_missing(text: &str, wanted: Table) -> Result<String> {
+    let present: Table = text.parse()?;
+    let missing = wanted
+        .into_iter()
+        .filter(|(name, _)| !present.contains_key(name));
+    let (tables, plain): (Table, Table) = missing.partition(|(_, value)| value.is_table());
+    let gap = if tables.is_empty() { "" } else { "\n" };
+    Ok(format!("{plain}{text}{gap}{tables}"))
+}
+
+/// Where to listen so as to be reached at this address, which may be a router's.
+fn listener(address: &Uri, has_ipv6: bool) -> String {
+    let host = address.host().unwrap_or_default().trim_matches(['[', ']']);
+    let ip = match host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ if has_ipv6 => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, address.port_u16().unwrap_or_default()).to_string()
+}
+
+/// How one file names another: from its own folder if the other is inside that, and else in full.
+fn as_seen_from(file: &Path, other: &Path) -> Result<String> {
+    let (file, other) = (std::path::absolute(file)?, std::path::absolute(other)?);
+    let path = other
+        .strip_prefix(file.with_file_name(""))
+        .unwrap_or(&other);
+    let text = path
+        .to_str()
+        .with_context(|| format!("{} is not UTF-8", path.display()))?;
+    Ok(text.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_an_operator_wrote_stays_and_what_it_lacks_is_added() {
+        let wanted = || {
+            "anchor = 'new'\nnewcomer = true\n[peers]\nash = 'a:1'"
+                .parse()
+                .unwrap()
+        };
+        let whole = with_missing("anchor = 'mine' # no line end", wanted()).unwrap();
+        assert_eq!(
+            whole,
+            "newcomer = true\nanchor = 'mine' # no line end\n[peers]\nash = \"a:1\"\n"
+        );
+        assert_eq!(with_missing(&whole, wanted()).unwrap(), whole);
+        assert_eq!(
+            with_missing("[peers]\nash = 'b:2'\n", wanted()).unwrap(),
+            "anchor = \"new\"\nnewcomer = true\n[peers]\nash = 'b:2'\n"
+        );
+    }
+
+    #[test]
+    fn a_validator_listens_beyond_its_machine_only_if_its_address_is_there() {
+        let at = |address: &str, has_ipv6| listener(&address.parse().unwrap(), has_ipv6);
+        assert_eq!(at("ash.example.org:7400", false), "0.0.0.0:7400");
+        assert_eq!(at("192.0.2.7:7400", true), "[::]:7400");
+        assert_eq!(at("http://localhost:1", false), "127.0.0.1:1");
+        assert_eq!(at("[::1]:1", true), "[::1]:1");
+    }
+}

@@ -1,0 +1,65 @@
+//! Changing a network that was founded by hand, with one command for each operator.
+
+use tidemark_lab::mesh::Tether;
+
+use crate::company::{MAILBOX_SEAT, enrol, patiently, printed, spawn, succeeds};
+use crate::desk::{Desk, error_of};
+use crate::network::{Network, get, terminate};
+
+#[test]
+fn a_validator_is_replaced_while_an_operator_is_away_who_takes_its_seat_later() {
+    let (network, tether) = (Network::founded(), Tether::new().unwrap());
+    let ([ash, birch, cedar, elm], ports) = (&network.operators, &network.ports);
+    let mut servers = network.start();
+    let fir = &Desk::new(ash.folder.parent().unwrap(), "fir");
+    enrol(fir, ports, 4, ash);
+    ash.write("mesh.json", network.outsider.read("mesh.json"));
+    let propose = |mailbox: &str, flags: &str| {
+        let proposed = ash.json(&format!("amend propose {flags}"));
+        format!(
+            "ceremony join {mailbox} --proposal {}",
+            proposed["proposal"].as_str().unwrap()
+        )
+    };
+    let says =
+        |seat, words| get(ports.api(seat), "/v1/status").is_some_and(|it| it.contains(words));
+
+    let address = ports.api(MAILBOX_SEAT);
+    let overtaken = propose("../ash/rival", "--new-coin --dir rival");
+    let join = propose(
+        &format!("http://{address}"),
+        "--add fir.enrolment --remove elm --wait 0s --dir mail",
+    );
+    let _mailbox = spawn(
+        &tether,
+        &network.outsider,
+        &format!("ceremony mailbox ../ash/mail --listen {address}"),
+    );
+    patiently("the mailbox answers", || {
+        get(address, "/v1/ceremony").is_some()
+    });
+    let mut joins = [ash, birch, elm, fir].map(|desk| (desk, spawn(&tether, desk, &join)));
+
+    // The newcomer approves only once its validator runs, on the settings that `join` wrote.
+    let waiting = "Approvals: 3 of 5. Missing: cedar, fir.";
+    patiently(waiting, || printed(fir).contains(waiting));
+    fir.run("init");
+    servers.push(network.spawn(fir, "validator"));
+    for (desk, process) in &mut joins {
+        succeeds(desk, process);
+        assert!(printed(desk).contains("Applied. Era 1"));
+    }
+
+    patiently("cedar is benched", || says(2, "\"state\":\"benched\""));
+    assert!(cedar.run(&join).contains("Applied. Era 1"));
+    patiently("cedar votes", || get(ports.api(2), "/readyz").is_some());
+    assert!(error_of(&mut birch.command(&overtaken)).contains("does not fit the network"));
+
+    // A change of limits needs no coin. Without birch, it needs the votes of both cedar and fir.
+    terminate(&mut servers[2]);
+    let join = propose("../ash/limit", "--limit submitter_quota=9 --dir limit");
+    for (desk, mut process) in [ash, cedar, fir].map(|desk| (desk, spawn(&tether, desk, &join))) {
+        succeeds(desk, &mut process);
+        assert!(printed(desk).contains("Applied. Era 2"));
+    }
+}

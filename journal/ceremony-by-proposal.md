@@ -1,0 +1,66 @@
+# A ceremony that runs by itself, without f of its operators
+
+## The problem
+
+[The first ceremony](ceremony.md) needs every operator in each of four rounds. Replacing one validator of 25 took about 181 commands
+and 2,400 deliveries of files, and one operator on holiday blocked it.
+
+Its library can do without an operator, by publishing that operator's share. That is unsafe if the files pass through an untrusted
+mailbox: one that hides 8 honest operators, helped by 8 liars, would hold 16 of the 17 shares that make the key. So a dealer must encrypt each
+piece and prove to everyone that it is right, and nobody has to be there to complain.
+
+## How to encrypt verifiably
+
+Processor time on one thread of an AMD EPYC, in the development build, on a busy machine. Golden ran once, and ours three times at 25 and once at 100.
+
+| | to set up | to deal | to check one dealing | a dealing |
+|---|---|---|---|---|
+| commonware's `dkg::golden`, 25 operators | 9.5 s | 44 s | 4.8 s | 11 kB |
+| **cut and choose,** 25 operators | none | 0.21 to 0.26 s | 0.11 to 0.16 s | 186 kB |
+| cut and choose, 100 operators | none | 0.79 s | 0.53 s | 710 kB |
+
+Golden's trial is `crates/ceremony/examples/golden.rs` in commit `GOLDEN`. We expected to use it, since it is a library. It checks many dealings in one batch, which
+we did not time, so an operator pays 58 s or more, against at most 4 s. A real operator would not mind. Three things decided against it:
+
+- It commits in G1 only, and our coin's key is in G2. Converting would take another round, in which a quorum publishes its shares' public halves, and code of our own to check and interpolate them.
+- One test of 25 operators would cost 1,460 processor-seconds or more, so the full size would not be tested on each change.
+- It is marked alpha.
+
+Cut and choose needs only hashed ElGamal and a hash, in about 200 lines, and its argument fits at the head of its file. The price is files that are 17 times
+as large, and that the code is ours and unaudited. Committing to every blinding polynomial would take 17 × 128 multiplications in G2. Committing only to its
+value at a hashed point takes 128.
+
+Chunked ElGamal with range proofs would be smaller, but is far more code to get right. We did not build it.
+
+## Who chooses the dealings
+
+Everyone must add up the same dealings. Safety is easy: each operator endorses one list, and it takes a quorum. The question is who names the list. These were
+weighed on paper:
+
+| who | why not |
+|---|---|
+| the proposer | It may be one of the f, and would then block everyone. |
+| nobody: the first 17 to arrive | A folder has no order, and two copies of one differ. |
+| the first operator to see 17 | An offline machine that adds the 17th to its stale copy wastes its one endorsement. With f away, that stops the ceremony. |
+| leaders in turn | That is a consensus protocol, with timeouts, between people who answer once a day. |
+| **the mailbox** | Chosen. It can stop a ceremony anyway, by delivering nothing. |
+
+A mailbox that chooses twice can split the endorsements, and the operators must then propose again. By choosing, it can also pick among several keys, as the last
+dealer always could, but it knows none of them.
+
+## Whose keys
+
+The first sketch also agreed on a list of cards. That round went when each dealing began to carry the signed cards that it used: a recipient can open its piece
+whichever of its cards that was.
+
+An operator who is away for a whole change of committee has sent no card at all. Its pieces are encrypted to its validator's key, which older key folders have too. Doing so for everyone would
+save a round, but would repeat [an old mistake](ceremony.md): a quorum of retired keys would give the coin. So a dealing needs a quorum of cards, and at most f shares can be
+computed again. The proposal names a time until which everyone is waited for, so that usually none can. It is a date and no timer, so a restart or an offline
+machine needs no memory of it.
+
+## Small decisions
+
+- **The proposal is not signed.** An operator has to compare something with the others anyway, and the hash does that. A proposer who says two things has made two ceremonies.
+- **Letters are named by their hash,** and not by their sender. With one slot each, a cheat could show an operator another dealing than the chosen one, and so deprive it of its share.
+- **What an operator has endorsed is recorded beside its key.** Its letter is not enough, since a shared folder could hide that, and ask again.
+- **A proposal cannot bring a coin.** An empty coin means "make one", and the first draft took any other to mean "keep the present one". A proposer could have put in a coin whose key it knew.
