@@ -51,3 +51,15 @@ async fn a_roll_call_is_told_of_a_signed_batch_whose_cutoff_our_own_clock_has_no
     api.handle.report.stands(api.genesis(), &process);
     assert_eq!(told(), Epoch(1));
 }
+
+#[tokio::test]
+async fn and_of_a_whole_run_of_gaps_since_those_are_signed_at_once() {
+    let api = Fixture::start();
+    let mut batch = api.batch(&[], &[]);
+    let open = &mut Arc::make_mut(&mut batch.signed).header.schedule.open;
+    open.iter_mut().for_each(|it| it.epoch.0 += 50);
+    api.archive(batch);
+    let now_ms = api.genesis().cutoff_ms(Epoch(50));
+    let told = crate::anchoring::progress(&api.handle, (0, Epoch(0)), now_ms);
+    assert_eq!(told.next, Epoch(50));
+}
