@@ -122,6 +122,8 @@ impl Handle {
         Status {
             state,
             history,
+            // A confirmation holds for every later end too, so it is read first.
+            confirmed: self.vouch().is_ok(),
             next: self.history.next(),
             ..status
         }
@@ -130,7 +132,7 @@ impl Handle {
     /// Whether readers may be shown an epoch's batch: it is anchored, or we would have heard of a
     /// rescue that replaced it.
     pub fn may_show(&self, epoch: Epoch) -> bool {
-        self.history.stands(epoch) || self.report.is_informed()
+        self.history.stands(epoch) || self.report.freshness().is_informed
     }
 
     /// The metrics, in Prometheus's text format.

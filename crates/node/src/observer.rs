@@ -70,6 +70,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         ended_before: 0,
         history: HistorySetup {
             founders: addresses.validators.clone(),
+            urls_are_hearsay: config.urls_are_hearsay,
             preferred: config.from.clone(),
             keep_epochs: config.keep_epochs,
             log_tail: tidemark_store::Archive::MOST_UNPROVED,
@@ -83,10 +84,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
     };
     let handle = Handle {
         inbox: Arc::default(),
-        report: Arc::new(Report::for_observer(
-            history.genesis(),
-            config.urls_are_hearsay,
-        )),
+        report: Arc::new(Report::for_observer(history.genesis())),
         history,
     };
     let founders = addresses.validators.clone();
@@ -231,7 +229,7 @@ mod tests {
 
     /// The epochs of the proofs that an observer at epoch 9 keeps of these.
     fn kept(forks: &[&(Genesis, Evidence)]) -> Vec<Epoch> {
-        let report = Report::for_observer(forks[0].0.clone().into(), false);
+        let report = Report::for_observer(forks[0].0.clone().into());
         for (genesis, fork) in forks {
             note_forks(&report, genesis, Epoch(9), vec![*fork]);
         }

@@ -67,6 +67,7 @@ mod validator;
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
+pub use follower::Freshness;
 pub use horizon::Horizon;
 pub use job::{Done, Job};
 pub use machine::{
@@ -79,7 +80,7 @@ pub use message::{
 pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
-pub use query::{HistorySetup, Query, Server};
+pub use query::{Asked, HistorySetup, Query, Server};
 pub use record::{ForkNote, Record};
 pub use reduce::Remains;
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};

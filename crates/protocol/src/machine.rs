@@ -445,12 +445,6 @@ pub struct MachineStatus {
 }
 
 impl MachineStatus {
-    /// The peers whose last heartbeats show how things are now.
-    pub fn recent_peers(&self) -> ValidatorSet {
-        let recent = self.peers.iter().filter(|it| it.is_recent);
-        recent.map(|it| it.validator).collect()
-    }
-
     /// Whether its lane may carry no submissions now, because it has forked.
     pub fn is_barred(&self) -> bool {
         let present = self.open.iter().find(|it| it.epoch >= self.clock_epoch);
@@ -473,8 +467,6 @@ pub struct MachinePeerStatus {
     pub validator: ValidatorId,
     /// Whether we have a recent heartbeat from the peer, which says that the peer hears us too.
     pub reachable: bool,
-    /// Whether that heartbeat was also quick to come, so that it shows how things are now.
-    pub is_recent: bool,
     /// Whether it has lately sent something that no honest validator sends, and is being ignored.
     pub muted: bool,
     /// The usual round trip to it, once that has been measured.

@@ -8,6 +8,8 @@ pub struct HistorySetup {
     /// The API of each validator of the genesis, in its order, if the operator has given them.
     /// Amendments give those of the validators that join later.
     pub founders: Vec<String>,
+    /// Whether one validator gave those URLs. They may then all lead to that one.
+    pub urls_are_hearsay: bool,
     /// The URLs of observers to ask before any validator.
     pub preferred: Vec<String>,
     /// How many of the latest epochs' batches to keep, if not all.
@@ -56,9 +58,31 @@ pub enum Query {
     News {
         /// The newest era that we know.
         after: u64,
+        /// The steady time now, which the answer [brings back](Asked).
+        at: u64,
     },
     /// Its batches from this epoch on, until the answer [is full](crate::Serve::is_full).
     Batches(Epoch),
     /// Amendments that a final header names.
     Amendments(MissingAmendments),
+}
+
+impl Query {
+    /// Whether it asks the same as another, though perhaps later. The shell drops a query that repeats
+    /// one which the server has yet to answer.
+    pub fn repeats(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::News { after, .. }, Self::News { after: same, .. }) => after == same,
+            _ => self == other,
+        }
+    }
+}
+
+/// The [`Query::News`] that some news answers.
+#[derive(Clone, Debug)]
+pub struct Asked {
+    /// Who was asked.
+    pub server: Server,
+    /// When, by the steady clock. The news may be that old.
+    pub at: u64,
 }

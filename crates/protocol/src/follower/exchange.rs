@@ -33,12 +33,6 @@ pub(crate) struct Seating {
     /// Whether a seat in the next epoch's era is voting with a quorum. If not, peers cannot be
     /// relied on: their era may have ended while we were away.
     pub is_voting: bool,
-    /// Whether that seat is also sure that it is not far behind them.
-    pub is_timely: bool,
-    /// Whether that seat has signed no batch for that epoch.
-    pub is_idle: bool,
-    /// Its peers whose last heartbeats were quick to come.
-    pub recent: ValidatorSet,
     /// Whether a seat has lost its disk. It counts among the f until it votes, so it skips at once.
     pub is_recovering: bool,
     /// How long a quorum of peers may take to answer.

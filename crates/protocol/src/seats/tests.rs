@@ -29,6 +29,11 @@ fn start(setup: ProcessSetup, last: Option<Arc<FinalBatch>>) -> Seats<Validator>
     Seats::new(setup, recent, Vec::new(), Box::new(Validator::new))
 }
 
+fn news_of(server: Server, news: News) -> ShellInput {
+    let at = NOW.steady_ms;
+    ShellInput::News(Some(Asked { server, at }), news)
+}
+
 /// A network whose first validator is also its registrar.
 fn with_registrar() -> Network {
     let mut network = Network::new();
@@ -71,12 +76,12 @@ fn observer(
         handovers: Vec::new(),
         latest: None,
     };
-    seats.hear(NOW, ShellInput::News(Some(Server::Log), nothing));
+    seats.hear(NOW, news_of(Server::Log, nothing));
     drop(seats.step(NOW));
     for url in urls {
         let (handovers, latest) = (Vec::new(), latest.clone());
         let news = News { handovers, latest };
-        seats.hear(NOW, ShellInput::News(Some(Server::Url(url)), news));
+        seats.hear(NOW, news_of(Server::Url(url), news));
     }
     drop(seats.step(NOW));
     seats
@@ -87,10 +92,10 @@ fn an_observer_is_not_current_until_it_has_the_registry() {
     let network = with_registrar();
     let (amendments, last) = amended(&network);
     let mut seats = observer(&network, Some(last), None);
-    assert!(!seats.status(NOW).is_current);
+    assert!(!seats.status(NOW).freshness.is_current);
     seats.hear(NOW, ShellInput::Amendments(amendments));
     drop(seats.step(NOW));
-    assert!(seats.status(NOW).is_current && !seats.status(NOW).has_forgotten);
+    assert!(seats.status(NOW).freshness.is_current && !seats.status(NOW).has_forgotten);
 }
 
 #[test]
@@ -129,9 +134,9 @@ fn an_observer_with_no_batch_is_not_current_although_there_is_only_one() {
     let network = Network::new();
     let first = network.batches(1).remove(0);
     let mut seats = observer(&network, None, Some(first.signed.clone()));
-    assert!(!seats.status(NOW).is_current);
+    assert!(!seats.status(NOW).freshness.is_current);
     seats.follower.append([Arc::new(first)]);
-    assert!(seats.status(NOW).is_current);
+    assert!(seats.status(NOW).freshness.is_current);
 }
 
 #[test]
@@ -175,7 +180,7 @@ fn a_seat_is_given_the_amendments_that_another_seat_has_fetched() {
     }
     let (handovers, latest) = (Vec::new(), None);
     let news = News { handovers, latest };
-    seats.hear(NOW, ShellInput::News(Some(Server::Log), news));
+    seats.hear(NOW, news_of(Server::Log, news));
 
     let mut jobs = seats.step(NOW).into_iter().flat_map(|(_, step)| step.jobs);
     assert!(jobs.any(|job| format!("{job:?}") == "apply 2 amendments"));

@@ -18,6 +18,9 @@ json! {
         /// If the server lacks the batch that was asked for, the next epoch whose batch it has.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub next_held: Option<Epoch>,
+        /// If the server cannot tell whether its last batch is the latest, that batch's epoch.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub last_unconfirmed: Option<Epoch>,
         /// For a `busy` refusal, which limit caused it. The server uses this for its metrics, and
         /// never sends it.
         #[serde(skip)]
@@ -129,6 +132,7 @@ impl Problem {
             status: code.status(),
             retry_after_ms: None,
             next_held: None,
+            last_unconfirmed: None,
             busy: None,
         }
     }

@@ -34,6 +34,8 @@ json! {
         pub epoch: Epoch,
         /// The epoch after its last final batch.
         pub next: Epoch,
+        /// Whether a quorum has just confirmed that no later batch is final.
+        pub confirmed: bool,
         /// The first epoch that the anchor log lacked when the log last answered this validator.
         pub anchor_next: Option<Epoch>,
         /// How much of the history it holds.

@@ -1,0 +1,233 @@
+//! What a process may tell readers without proof.
+//!
+//! Signatures prove that a batch is final. Nothing proves that the next one is *not*, and so "not
+//! final", "pending" and "the latest" all rest on one value: when a quorum last confirmed our end of
+//! the chain. A process says those things only for [`Freshness::LASTS_MS`] after that.
+//!
+//! - **A validator** of the committee that makes the next batch is confirmed when a quorum, which may
+//!   include itself, says that it has not signed that batch. Any quorum of signers would share an
+//!   honest validator with those. No smaller number shows anything, whatever the anchor log says.
+//! - **Any other process** is confirmed when f + 1 of those validators, while they are in office,
+//!   name no later batch. One of them is honest, and is confirmed itself.
+//! - **The clock** carries a confirmation on for up to an epoch, until the next batch is nearly due.
+//!
+//! An answer is dated by its question: the ping that a heartbeat echoes, or our request for news. So
+//! one that has waited on a slow link, or in a socket, is as old as it really is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_types::{Epoch, ValidatorId};
+
+use super::Follower;
+use crate::query::Source;
+use crate::{Heartbeat, MachineStatus, Now, Phase};
+
+/// How far our clock may be behind the mesh's.
+const CLOCK_SLACK_MS: u64 = 1500;
+/// How many different ends of the chain are remembered of one validator.
+const MOST_ENDS: usize = 8;
+
+/// How well a process knows the end of the chain. By default, not at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Freshness {
+    /// The last time, by its wall clock, at which it knows that no later batch was final.
+    pub confirmed_ms: Option<u64>,
+    /// Whether it follows the mesh, though perhaps a few seconds or one batch late. That will do for
+    /// the membership, since an amendment is applied epochs before it is in force.
+    pub is_current: bool,
+    /// Whether it would have heard of a rescue by now. If not, its batches that are not known to be
+    /// anchored may have been replaced.
+    pub is_informed: bool,
+}
+
+impl Freshness {
+    /// For how long a confirmation is good.
+    pub const LASTS_MS: u64 = 3000;
+
+    /// Whether, at this time by its wall clock, the process may say that no batch follows its last.
+    pub fn may_deny(&self, unix_ms: u64) -> bool {
+        is_good(self.confirmed_ms, unix_ms)
+    }
+}
+
+fn is_good(confirmed_ms: Option<u64>, unix_ms: u64) -> bool {
+    confirmed_ms.is_some_and(|at| unix_ms.saturating_sub(at) < Freshness::LASTS_MS)
+}
+
+/// The answers to the questions that we have asked since our last pause.
+#[derive(Default)]
+pub(super) struct Answers {
+    /// By era and validator: the epochs from which it said that nothing was final or signed, each
+    /// with the steady time of the last question that it answered so.
+    ends: BTreeMap<(u64, ValidatorId), BTreeMap<Epoch, u64>>,
+    /// All who have answered, whatever they said.
+    from: BTreeSet<Source>,
+    stepped_at: Option<Now>,
+    woke_at: u64,
+}
+
+impl Answers {
+    /// Notes that a source has answered, unless its question is from before our last pause.
+    fn admit(&mut self, source: &Source, asked_at: u64) -> bool {
+        if asked_at >= self.woke_at {
+            self.from.insert(source.clone());
+        }
+        asked_at >= self.woke_at
+    }
+
+    fn note_end(&mut self, validator: (u64, ValidatorId), end: Epoch, asked_at: u64) {
+        let ends = self.ends.entry(validator).or_default();
+        let at = ends.entry(end).or_default();
+        *at = asked_at.max(*at);
+        if ends.len() > MOST_ENDS {
+            ends.pop_first();
+        }
+    }
+
+    /// The last time since which so many of an era's validators have put the end here or sooner.
+    fn agreed_at(&self, era: u64, end: Epoch, count: usize) -> Option<u64> {
+        let of_era = self.ends.iter().filter(|((of, _), _)| *of == era);
+        let times = of_era.filter_map(|(_, ends)| ends.range(..=end).map(|(_, at)| *at).max());
+        let mut times = Vec::from_iter(times);
+        times.sort_unstable();
+        times.into_iter().nth_back(count - 1)
+    }
+}
+
+impl Follower {
+    /// Notes that the process takes a step. After a pause, no answer to an earlier question counts.
+    /// Only the wall clock shows a suspension, since the steady clock stands still through it.
+    pub fn note_step(&mut self, now: Now) {
+        let Some(last) = self.answers.stepped_at.replace(now) else {
+            return;
+        };
+        let by_steady_ms = now.steady_ms.saturating_sub(last.steady_ms);
+        if by_steady_ms.max(now.unix_ms.saturating_sub(last.unix_ms)) > self.tuning.silence_ms {
+            self.answers = Answers {
+                stepped_at: Some(now),
+                woke_at: now.steady_ms.max(last.steady_ms + 1),
+                ..Answers::default()
+            };
+        }
+    }
+
+    /// Notes a validator's heartbeat, or our own, which was sent after the steady time `asked_at`.
+    pub fn note_heartbeat(&mut self, from: (u64, ValidatorId), beat: &Heartbeat, asked_at: u64) {
+        // One that is not serving may have lost its signature with its disk.
+        if !self.answers.admit(&Source::Peer(from.0, from.1), asked_at)
+            || beat.phase != Phase::Serving
+        {
+            return;
+        }
+        if !beat.has_signed {
+            self.answers.note_end(from, beat.next_epoch, asked_at);
+        } else if beat.next_epoch <= self.ledger.next_epoch() {
+            // It has signed one batch, or the gaps before the first open epoch. A mesh that works off
+            // a backlog has nearly always signed, and is confirmed only in this way.
+            let end = beat.next_epoch.next().max(self.ledger.first_open());
+            self.answers.note_end(from, end, asked_at);
+        }
+    }
+
+    /// Notes a server's news, and the end of the chain if the server vouches for that.
+    pub(super) fn note_news(&mut self, now: Now, from: &Source, end: Option<Epoch>, asked_at: u64) {
+        let is_admitted = self.answers.admit(from, asked_at);
+        // A header names the validators only of the epochs that it leaves open. After those, their
+        // URLs may be in anyone's hands.
+        let next = self.ledger.next_epoch();
+        let shown = self.shown.as_ref().filter(|it| it.header.epoch >= next);
+        let schedule = shown.map_or(self.ledger.schedule(), |it| &it.header.schedule);
+        let present = self.genesis.epoch_at(now.unix_ms).max(next);
+        let era = self.genesis.at(present);
+        let place = |key: Option<_>| era.membership.validator_with(&key?);
+        // Members that took each other's word could keep each other confirmed for ever.
+        if is_admitted
+            && present <= schedule.newest().epoch
+            && place(self.key).is_none()
+            && let Some((validator, end)) = place(self.sources.key(from)).zip(end)
+        {
+            self.answers
+                .note_end((era.number(), validator), end, asked_at);
+        }
+    }
+
+    /// When our end of the chain was last confirmed, by our wall clock. The mesh's clock is known to
+    /// be `ahead_ms` ahead of that.
+    fn confirmed_ms(&self, now: Now, ahead_ms: u64) -> Option<u64> {
+        let next = self.ledger.next_epoch();
+        let era = self.genesis.at(next);
+        let committee = era.membership.committee();
+        let count = match self.key.and_then(|it| era.membership.validator_with(&it)) {
+            Some(_) => committee.quorum(),
+            None => committee.faults() + 1,
+        };
+        let asked_at = self.answers.agreed_at(era.number(), next, count)?;
+        let asked_ms = (now.unix_ms).saturating_sub(now.steady_ms.saturating_sub(asked_at));
+
+        let due_ms = (self.genesis.cutoff_ms(next)).saturating_sub(ahead_ms + CLOCK_SLACK_MS);
+        let carried_ms = asked_ms.saturating_add(self.genesis.charter().epoch_ms.into());
+        let by_clock_ms = carried_ms.min(due_ms).min(now.unix_ms);
+        // Servers that may all be one cannot vouch for each other, so only our clock can.
+        if self.urls_are_hearsay {
+            return Some(by_clock_ms);
+        }
+        Some(by_clock_ms.max(asked_ms))
+    }
+
+    pub(super) fn is_confirmed(&self, now: Now) -> bool {
+        is_good(self.confirmed_ms(now, 0), now.unix_ms)
+    }
+
+    /// How fresh the process is. `seat` is the one that acts now, with its era. `is_benched` says
+    /// that it has peers but no seat from which to ping them, and so can never be confirmed.
+    pub fn freshness(
+        &self,
+        now: Now,
+        seat: Option<&(u64, MachineStatus)>,
+        is_benched: bool,
+    ) -> Freshness {
+        let next = self.ledger.next_epoch();
+        let faults = self.genesis.newest().membership.committee().faults();
+        let ahead_ms = seat.map_or(0, |(_, it)| it.clock_correction_ms.max(0).unsigned_abs());
+        let confirmed_ms = self.confirmed_ms(now, ahead_ms);
+        let is_confirmed = is_good(confirmed_ms, now.unix_ms);
+
+        let has_answered = |source: &Source| self.answers.from.contains(source);
+        let hears_quorum = seat.is_some_and(|(era, status)| {
+            let peers = status.peers.iter();
+            let silent = peers.filter(|it| !has_answered(&Source::Peer(*era, it.validator)));
+            let committee = self
+                .genesis
+                .numbered(*era)
+                .map(|it| it.membership.committee());
+            status.quorum && committee.is_some_and(|it| silent.count() <= it.faults())
+        });
+        // While this holds, our next batch has hardly had time to arrive, even if it is final.
+        let since_ms = self.genesis.cutoff_ms(next).max(confirmed_ms.unwrap_or(0));
+        let is_in_time = now.unix_ms < since_ms.saturating_add(self.tuning.silence_ms);
+        let is_in_touch = match seat {
+            // A newcomer's peers cannot tell it how far the committee before them has got.
+            Some((era, status)) => {
+                hears_quorum
+                    && status.phase == Phase::Serving
+                    && !status.behind
+                    && (*era == self.genesis.at(next).number() || is_in_time)
+            }
+            None => {
+                let in_force = self.ledger.schedule().open[0].editions.registry;
+                self.knows_every_ended_era()
+                    && self.registry_held.number >= in_force.number
+                    && (self.shown.is_none() || next > Epoch(0))
+                    && (is_confirmed || is_benched && self.answered(now).len() > faults)
+            }
+        };
+        let is_current =
+            is_in_touch && self.is_near_the_end() && (is_in_time || !self.lacks_a_batch(now));
+        let is_told = || (self.sources).is_informed(now.steady_ms, &self.genesis, has_answered);
+        Freshness {
+            confirmed_ms: confirmed_ms.filter(|_| is_current),
+            is_current,
+            is_informed: !self.horizon.is_disputed && (hears_quorum || is_told()),
+        }
+    }
+}
