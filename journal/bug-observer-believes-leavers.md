@@ -12,4 +12,4 @@ stays `observing` for good, calls its old batch the latest, and denies later one
 **Cost.** Observers also say `behind` while an honest mesh is that late, and `/readyz` then fails. They still serve the batches that they hold. The 20 s, which the clients
 allow too, keep a short stall from doing that, so leavers [can still be believed for so long](bug-leavers-are-believed-for-twenty-seconds.md).
 
-**Test.** `an_observer_is_behind_once_its_last_batch_no_longer_shows_who_is_in_office`, in `crates/node/src/api/tests/behind.rs`.
+**Test.** `leavers_are_not_believed_for_a_while_after_their_last_epoch`, in `crates/protocol/tests/eras/histories.rs`. The 20 s have [since gone](freshness.md).

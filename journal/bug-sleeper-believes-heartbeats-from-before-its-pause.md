@@ -13,4 +13,4 @@ still show one.
 
 **Cost.** A batch that is not in the log is withheld for one more second after a pause.
 
-**Test.** `one_that_wakes_shows_no_unanchored_batch_on_the_word_of_heartbeats_from_before`, in `crates/node/src/api/tests/behind.rs`.
+**Test.** `answers_from_before_a_pause_show_nothing_however_late_they_are_read`, in `crates/protocol/tests/eras/histories.rs`. [A later fix](bug-old-answers-outlast-a-pause.md) replaced this one.

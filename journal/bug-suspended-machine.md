@@ -13,4 +13,4 @@ final unless the submission's epoch is open here.
 **Cost.** A wall clock that steps forward makes a server say `behind` for 1.5 s. It goes on giving receipts.
 
 **Test.** `a_suspended_machine_gives_no_final_refusal_by_its_old_registry`, in `crates/protocol/tests/eras/histories.rs`, and
-`one_that_was_suspended_says_that_it_is_behind_until_it_has_had_time_to_hear_its_peers`, in `crates/node/src/api/tests/behind.rs`.
+`one_that_was_suspended_goes_by_no_status_from_before`, in `crates/node/src/api/tests/behind.rs`.

@@ -1,0 +1,45 @@
+# One owner for "not final"
+
+## The problem
+
+A server can prove that a batch is final, and cannot prove that it is not. Each time that a server had wrongly denied a batch, we added a
+rule: for [signers](bug-signer-denies-the-last-batch.md), [slow peers](bug-slow-peers-word-is-old.md), [a lagging log](bug-slow-quorum-and-a-lagging-log.md),
+[old heartbeats](bug-old-heartbeats-show-a-pause.md) and [newcomers](bug-newcomers-vouch-for-each-other.md). That made about ten predicates in the
+follower, three flags and two timers in the shell, and a third and a fourth copy of how they combine, in the simulator and in the tests of eras.
+The shell's rules for pauses, leavers and hearsay were in neither copy, so no simulated run could test them.
+
+Three wrong answers were still open: [a liar feigns a pause](bug-liar-feigns-a-pause.md), [leavers are believed](bug-leavers-are-believed-for-twenty-seconds.md),
+and [old answers pass for new after a pause](bug-old-answers-outlast-a-pause.md). They had two causes. Some rules accepted less than a quorum's word, and all
+dated a word by its arrival.
+
+## What we chose
+
+`follower/freshness.rs` computes one time, at which no later batch was final. [The protocol](../docs/protocol.md#knowing-that-it-is-up-to-date) has the rule.
+The API compares that time with the clock at each read, so a status that waited for a slow disk gains nothing by it.
+
+The time never has to be taken back when a batch is added: if batch 7 was not final at noon, nor was batch 8.
+
+| option | why not |
+|---|---|
+| Keep the rule for a validator with no quorum, and ask for more peers | Fewer than a quorum can share only liars with the signers. With a quorum it is the general rule |
+| Answer `latest` with status 200 and a mark | A reader that does not know the mark would take an old batch for the latest. The mark is `last_unconfirmed` in the refusal, and `confirmed` in the status |
+| No clock: confirm only by asking | An observer would ask all 25 validators every 1.5 s instead of about once in 12 s, and a validator whose round trips take 3 s would never answer |
+| Date a server's news by the follower's last request | The shell drops a request while the same one is out, so an old answer would get a new date. The request now carries its time, and the answer brings it back |
+| Let a validator take the word of f+1 servers too | Two honest validators and f liars could keep each other confirmed for ever |
+
+None of these was built, and their costs are computed.
+
+## What it costs
+
+In every outage, validators and observers refuse `latest`, `not_final`, `pending` and the registry's routes. They used to answer if the outage
+began between two batches and the anchor log was in reach. Observers then fail `/readyz`. Batches are still served by number, and the log answers as before.
+
+## A wrong guess
+
+The clock first carried a confirmation until 2 s after the cutoff, which was the shell's allowance for hearsay.
+`newcomers_do_not_vouch_for_each_other_about_the_batches_before_their_era` asks at 1.9 s, and failed. The stricter of the two old allowances, 1.5 s, now holds for all.
+
+## What remains
+
+An answer can be 3 s old at a validator. An observer adds its own 3 s to that. One whose clock is more than 1.5 s slow, and that is cut off, can deny
+a batch for as much longer, up to an epoch. A validator goes by the mesh's clock if that is ahead of its own.
