@@ -14,8 +14,6 @@
 //! An answer is dated by its question: the ping that a heartbeat echoes, or our request for news. So
 //! one that has waited on a slow link, or in a socket, is as old as it really is.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use tidemark_types::{Epoch, ValidatorId};
 
 use super::Follower;
@@ -24,8 +22,6 @@ use crate::{Heartbeat, MachineStatus, Now, Phase};
 
 /// How far our clock may be behind the mesh's.
 const CLOCK_SLACK_MS: u64 = 1500;
-/// How many different ends of the chain are remembered of one validator.
-const MOST_ENDS: usize = 8;
 
 /// How well a process knows the end of the chain. By default, not at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,61 +50,10 @@ fn is_good(confirmed_ms: Option<u64>, unix_ms: u64) -> bool {
     confirmed_ms.is_some_and(|at| unix_ms.saturating_sub(at) < Freshness::LASTS_MS)
 }
 
-/// The answers to the questions that we have asked since our last pause.
-#[derive(Default)]
-pub(super) struct Answers {
-    /// By era and validator: the epochs from which it said that nothing was final or signed, each
-    /// with the steady time of the last question that it answered so.
-    ends: BTreeMap<(u64, ValidatorId), BTreeMap<Epoch, u64>>,
-    /// All who have answered, whatever they said.
-    from: BTreeSet<Source>,
-    stepped_at: Option<Now>,
-    woke_at: u64,
-}
-
-impl Answers {
-    /// Notes that a source has answered, unless its question is from before our last pause.
-    fn admit(&mut self, source: &Source, asked_at: u64) -> bool {
-        if asked_at >= self.woke_at {
-            self.from.insert(source.clone());
-        }
-        asked_at >= self.woke_at
-    }
-
-    fn note_end(&mut self, validator: (u64, ValidatorId), end: Epoch, asked_at: u64) {
-        let ends = self.ends.entry(validator).or_default();
-        let at = ends.entry(end).or_default();
-        *at = asked_at.max(*at);
-        if ends.len() > MOST_ENDS {
-            ends.pop_first();
-        }
-    }
-
-    /// The last time since which so many of an era's validators have put the end here or sooner.
-    fn agreed_at(&self, era: u64, end: Epoch, count: usize) -> Option<u64> {
-        let of_era = self.ends.iter().filter(|((of, _), _)| *of == era);
-        let times = of_era.filter_map(|(_, ends)| ends.range(..=end).map(|(_, at)| *at).max());
-        let mut times = Vec::from_iter(times);
-        times.sort_unstable();
-        times.into_iter().nth_back(count - 1)
-    }
-}
-
 impl Follower {
-    /// Notes that the process takes a step. After a pause, no answer to an earlier question counts.
-    /// Only the wall clock shows a suspension, since the steady clock stands still through it.
+    /// Notes that the process takes a step, which shows whether it has been paused.
     pub fn note_step(&mut self, now: Now) {
-        let Some(last) = self.answers.stepped_at.replace(now) else {
-            return;
-        };
-        let by_steady_ms = now.steady_ms.saturating_sub(last.steady_ms);
-        if by_steady_ms.max(now.unix_ms.saturating_sub(last.unix_ms)) > self.tuning.silence_ms {
-            self.answers = Answers {
-                stepped_at: Some(now),
-                woke_at: now.steady_ms.max(last.steady_ms + 1),
-                ..Answers::default()
-            };
-        }
+        self.answers.note_step(now, self.tuning.silence_ms);
     }
 
     /// Notes a validator's heartbeat, or our own, which was sent after the steady time `asked_at`.
@@ -192,7 +137,7 @@ impl Follower {
         let confirmed_ms = self.confirmed_ms(now, ahead_ms);
         let is_confirmed = is_good(confirmed_ms, now.unix_ms);
 
-        let has_answered = |source: &Source| self.answers.from.contains(source);
+        let has_answered = |source: &Source| self.answers.has_answered(source);
         let hears_quorum = seat.is_some_and(|(era, status)| {
             let peers = status.peers.iter();
             let silent = peers.filter(|it| !has_answered(&Source::Peer(*era, it.validator)));
