@@ -91,13 +91,6 @@ impl KnownEras {
         Box::pin(async { timeout(QUICK_LOOK, learn).await.unwrap_or(false) })
     }
 
-    /// The epoch that a header must leave open, for the log's word on handovers to count. A log that
-    /// is cut off from the mesh cannot tell that it is. Its word may be as old as a remembered answer.
-    pub fn epoch_lately(&self) -> Epoch {
-        let ms = unix_ms().saturating_sub(FRESH.as_millis() as u64);
-        self.genesis().epoch_at(ms)
-    }
-
     /// The eras against which to verify what was signed for an epoch.
     pub async fn to_verify(self: &Arc<Self>, epoch: Epoch) -> Arc<Genesis> {
         let age_ms = unix_ms().saturating_sub(self.genesis().cutoff_ms(epoch));

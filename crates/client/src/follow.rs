@@ -71,7 +71,8 @@ impl Client {
 impl Follower {
     /// Waits for the next epoch's batch, for as long as any server answers. After an error or a
     /// cancelled wait it can be called again, and carries on from the same epoch. But after
-    /// [`Error::Replaced`] it goes back to the epoch that the error names.
+    /// [`Error::Replaced`] it goes back to the epoch that the error names. After
+    /// [`Error::MaybeReplaced`] it stays, until a batch of the rescued mesh proves the rescue.
     pub async fn next(&mut self) -> Result<BatchReply, Error> {
         let (server, Delivery { reply, stream }) = loop {
             let era = self.client.roster().era.number();
@@ -82,10 +83,13 @@ impl Follower {
             self.race = None;
             let replaced = |last| self.client.eras().replaced_from(last);
             if let Some(first) = self.previous.as_ref().and_then(replaced) {
+                if self.client.is_rescued_by_hearsay().await {
+                    return Err(Error::MaybeReplaced);
+                }
                 (self.next, self.previous) = (first.max(self.from), None);
                 return Err(Error::Replaced(self.next));
             }
-            if let Some(delivery) = outcome? {
+            if let Some(delivery) = outcome.map_err(|it| self.client.doubting_hearsay(it))? {
                 break delivery;
             }
         };

@@ -163,6 +163,15 @@ async fn a_receipt_of_a_reopened_epoch_still_binds_and_a_later_one_is_called_rep
     assert_eq!(check(&reopened).await, kept(2, Fate::Late));
 }
 
+/// A directory in which every URL leads to the server that gives it.
+fn only_itself(url: &OnceLock<String>) -> Reply {
+    let anchor = url.get().cloned().unwrap();
+    Reply::json(&api::Addresses {
+        validators: vec![anchor.clone(); 4],
+        anchor,
+    })
+}
+
 /// The rescue has every signature. Only a batch of the rescued mesh shows that it was not called off.
 #[tokio::test]
 async fn a_receipt_is_not_called_replaced_on_the_word_of_a_log_that_one_validator_names() {
@@ -174,10 +183,7 @@ async fn a_receipt_is_not_called_replaced_on_the_word_of_a_log_that_one_validato
         let mesh = Mesh::start(network, &[], move |old, asked| {
             match asked.route.split(['/', '?']).next().unwrap() {
                 "genesis" => Reply::json(old.genesis.charter()),
-                "directory" => Reply::json(&api::Addresses {
-                    validators: vec![url.get().cloned().unwrap(); 4],
-                    anchor: url.get().cloned().unwrap(),
-                }),
+                "directory" => only_itself(&url),
                 "batches" if !has_happened => honest(old, &LATE[..1], asked),
                 _ => Rescued::new(old).says(asked),
             }
@@ -189,26 +195,72 @@ async fn a_receipt_is_not_called_replaced_on_the_word_of_a_log_that_one_validato
     }
 }
 
-// Open bug: journal/bug-named-log-tells-of-a-called-off-rescue.md
+/// The client cannot know that the batch is good either. See
+/// journal/bug-named-log-tells-of-a-called-off-rescue.md.
 #[tokio::test]
-#[should_panic(expected = "Invalid(Replaced)")]
 async fn a_log_that_one_validator_names_cannot_void_a_batch_with_a_rescue_that_was_called_off() {
     let own_url = Arc::new(OnceLock::<String>::new());
     let url = own_url.clone();
     let mesh = Mesh::start(network(), &[], move |network, asked| {
         match asked.route.split(['/', '?']).next().unwrap() {
             "genesis" => Reply::json(network.genesis.charter()),
-            "directory" => Reply::json(&api::Addresses {
-                validators: vec![url.get().cloned().unwrap(); 4],
-                anchor: url.get().cloned().unwrap(),
-            }),
+            "directory" => only_itself(&url),
             "handovers" => Rescued::new(network).says(asked),
             _ => honest(network, ON_TIME, asked),
         }
     });
     let url = own_url.get_or_init(|| mesh.client.validator(ValidatorId(0)).url().into());
     let client = Client::connect(url, mesh.client.genesis().hash()).await;
-    client.unwrap().batch(CLAIM.epoch).await.unwrap();
+    let client = client.unwrap();
+    for error in [
+        client.batch(CLAIM.epoch).await.unwrap_err(),
+        client.result(CLAIM.epoch, CLAIM.project).await.unwrap_err(),
+        client.fate(&CLAIM).await.unwrap_err(),
+        client.follow(CLAIM.epoch).next().await.unwrap_err(),
+    ] {
+        assert!(error.to_string().starts_with("cannot tell"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_follower_goes_back_on_such_a_logs_word_only_once_the_rescued_mesh_has_signed() {
+    let own_url = Arc::new(OnceLock::<String>::new());
+    // How many batches the server has after the rescue, once it tells of one.
+    let rescued_batches = Arc::new(Mutex::new(None));
+    let (url, batches) = (own_url.clone(), rescued_batches.clone());
+    let mesh = Mesh::start(network(), &[], move |old, asked| {
+        match (
+            asked.route.split(['/', '?']).next().unwrap(),
+            *batches.lock(),
+        ) {
+            ("genesis", _) => Reply::json(old.genesis.charter()),
+            ("directory", _) => only_itself(&url),
+            (_, None) => honest(old, &ON_TIME[..2], asked),
+            ("handovers", _) => Rescued::new(old).says(asked),
+            (_, Some(count)) => {
+                let rescued = Rescued::new(old).network;
+                let signers = if count > 1 { &rescued } else { old };
+                Reply::InEra(
+                    Rescue::STRIDE,
+                    honest(signers, &LATE[..count], asked).into(),
+                )
+            }
+        }
+    });
+    let url = own_url.get_or_init(|| mesh.client.validator(ValidatorId(0)).url().into());
+    let client = Client::connect(url, mesh.client.genesis().hash()).await;
+    let mut follower = client.unwrap().follow(Epoch(1));
+    follower.next().await.unwrap();
+
+    *rescued_batches.lock() = Some(1);
+    let error = follower.next().await.unwrap_err();
+    assert!(error.to_string().starts_with("cannot tell"), "{error}");
+    *rescued_batches.lock() = Some(4);
+    assert!(matches!(
+        follower.next().await,
+        Err(Error::Replaced(Epoch(1)))
+    ));
+    assert_eq!(follower.next().await.unwrap().results, Some(Vec::new()));
 }
 
 /// A mesh whose log is down, and whose last batch names project 1000 `real`. Its validators' URLs
@@ -320,6 +372,15 @@ const RECENT: Claim = Claim {
     ..CLAIM
 };
 
+fn pending(claim: Claim) -> Reply {
+    Reply::json(&api::FateReply {
+        claim,
+        fate: Fate::Pending,
+        held: false,
+        proofs: Vec::new(),
+    })
+}
+
 /// A new client of a mesh whose founders have all left, which only the log admits.
 fn client_of_leavers(dead: &[usize]) -> (Mesh, Client) {
     let mut network = network();
@@ -328,12 +389,7 @@ fn client_of_leavers(dead: &[usize]) -> (Mesh, Client) {
     let mesh = Mesh::start(network, dead, |network, asked| match asked.server {
         ANCHOR => Reply::json(&[&network.genesis.newest().handover]),
         _ if asked.route == "submissions" => Reply::answers([Err(RefusalCode::Revoked.into())]),
-        _ => Reply::json(&api::FateReply {
-            claim: RECENT,
-            fate: Fate::Pending,
-            held: false,
-            proofs: Vec::new(),
-        }),
+        _ => pending(RECENT),
     });
     let client = knowing_only(founding, &mesh);
     (mesh, client)
@@ -519,9 +575,13 @@ async fn even_if_they_do_not_call_that_batch_the_latest() {
 
 /// The oldest batch that still shows the founders to be in office.
 fn in_office(network: &Network) -> Reply {
+    batch_of(network, NOW.minus(3))
+}
+
+fn batch_of(network: &Network, epoch: Epoch) -> Reply {
     let mut batch = network.chain(&[&[]]).remove(0);
     let mut header = batch.header().clone();
-    header.epoch = NOW.minus(3);
+    header.epoch = epoch;
     for (terms, ahead) in header.schedule.open.iter_mut().zip(1..) {
         terms.epoch = header.epoch.plus(ahead);
     }
@@ -540,13 +600,36 @@ fn mesh_whose_log_missed_the_handover(dead: &[usize]) -> Mesh {
 
 #[tokio::test]
 async fn a_log_that_lags_does_not_vouch_for_whoever_has_the_urls_of_leavers() {
-    let mesh = mesh_whose_log_missed_the_handover(&[]);
+    assert_nobody_is_believed(mesh_whose_log_missed_the_handover(&[]), CLAIM).await;
+}
+
+/// The last batch leaves open only epochs that ended a moment ago, so others may be in office now.
+#[tokio::test]
+async fn not_even_just_after_their_last_epoch() {
+    let claim = Claim {
+        epoch: NOW.minus(3),
+        ..CLAIM
+    };
+    let mesh = Mesh::start(
+        Network::new(4, 599_999),
+        &[],
+        move |network, asked| match &*asked.route {
+            "submissions" => Reply::answers([Err(RefusalCode::Revoked.into())]),
+            route if route.starts_with("submissions/") => pending(claim),
+            route if route.starts_with("batches/latest") => batch_of(network, NOW.minus(4)),
+            _ => honest(network, &ON_TIME[..1], asked),
+        },
+    );
+    assert_nobody_is_believed(mesh, claim).await;
+}
+
+async fn assert_nobody_is_believed(mesh: Mesh, claim: Claim) {
     let (client, submitter) = (&mesh.client, mesh.submitter());
     let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
     let is_believed = tokio::join!(
         async { submitter.submit(&submissions).await != [Err(Failure::Unanswered)] },
-        async { client.fate(&CLAIM).await.is_ok() },
-        async { client.batch(CLAIM.epoch).await.is_ok() },
+        async { client.fate(&claim).await.is_ok() },
+        async { client.batch(claim.epoch).await.is_ok() },
         async { client.membership().await.is_ok() },
     );
     assert_eq!(is_believed, (false, false, false, false));

@@ -178,6 +178,23 @@ impl Network {
     }
 }
 
+/// Serves these routes in a real server's place, until the result is dropped.
+pub fn stand_in(server: SocketAddr, routes: axum::Router) -> tokio::runtime::Runtime {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind(server))
+        .unwrap();
+    let (limits, never) = (Default::default(), std::future::pending());
+    runtime.spawn(tidemark_http::serve(
+        listener,
+        routes,
+        limits,
+        |_| (),
+        never,
+    ));
+    runtime
+}
+
 /// Sends SIGTERM, and waits.
 pub fn terminate(process: &mut Process) -> ExitStatus {
     kill_process(Pid::from_raw(process.id() as i32).unwrap(), Signal::TERM).unwrap();

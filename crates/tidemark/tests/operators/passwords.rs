@@ -6,7 +6,7 @@ use axum::http::{HeaderMap, StatusCode, header::AUTHORIZATION};
 use tidemark_client::Directory;
 
 use crate::desk::eventually;
-use crate::network::{Network, get, whole_reply};
+use crate::network::{Network, get, stand_in, whole_reply};
 
 const LOGIN: &str = "http://Aladdin:open%20sesame@";
 const HEADER: &str = "Basic QWxhZGRpbjpvcGVuIHNlc2FtZQ==";
@@ -39,17 +39,7 @@ fn validators_and_observers_send_a_password_and_neither_log_nor_publish_it() {
             .push(headers.get(AUTHORIZATION).is_some_and(|it| it == HEADER));
         StatusCode::BAD_GATEWAY
     });
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let listener = runtime
-        .block_on(tokio::net::TcpListener::bind(ports.anchor()))
-        .unwrap();
-    runtime.spawn(tidemark_http::serve(
-        listener,
-        proxy,
-        Default::default(),
-        |_| (),
-        std::future::pending(),
-    ));
+    let _proxy = stand_in(ports.anchor(), proxy);
 
     let observer = format!("observer --refill-anchor-log --api-listen {}", ports.api(4));
     for (seat, line) in [(0, "validator --directory mesh.json"), (4, &observer)] {
