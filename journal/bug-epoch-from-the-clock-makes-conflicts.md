@@ -1,0 +1,28 @@
+# Honest snapshotters cancelled their own votes
+
+**Status:** fixed.  **Found by:** a review, on real processes.
+
+**How it showed.** The examples took the epoch from the clock. With blocks near the cutoff, a slow snapshotter voted for one block in the next epoch, and
+then for the next block in that epoch too. Four of 15 honest votes became conflicts, and two blocks' results moved by an epoch.
+
+**Cause.** An epoch is a property of the block, and the clock says only when the work ended. Nothing remembered what had been signed.
+
+**Fix.** `Client::epoch_at` and `submit --block-time` take the block's time, which by itself keeps a block's votes together. A time before the genesis
+or over a day ahead is refused, since it is in the wrong unit. `Submitter::sign` refuses a second hash, which by itself prevents the conflicts, also when
+two blocks fall in one epoch. `sign_another` overrules it.
+
+**Options for the memory.** None was measured, since they differ in what they get right.
+
+| option | why not |
+|---|---|
+| in each `Submitter` | a second `Submitter` of the key goes round it |
+| check in `submit`, and leave `sign` infallible | no caller would change, but the second signature would exist, and can be sent by other means |
+| a cache of recent claims | it forgets in silence, so a backfill lets a second hash through |
+| forget by the clock alone | a clock that is ahead forgets the present, and claims for the far future grow without bound |
+| **65,536 claims, and all near the present; refuse what is forgotten** | chosen |
+
+Claims are kept by the submitter's number, as a batch counts them, so a replaced key and its successor share them.
+
+**Limit.** The memory is one client's, and ends with its process. Each run of `tidemark submit` is a new client, and its help says so.
+
+**Tests.** `crates/client/tests/hostile/signing.rs`, `crates/client/src/signed.rs`, and `crates/tidemark/tests/operators/block_time.rs`.

@@ -1,0 +1,21 @@
+# A password in a URL was shown everywhere, and sent nowhere
+
+**Status:** fixed.  **Found by:** a review, with the anchor log behind a proxy that wanted a password.
+
+**How it showed.** Nothing was anchored, and the password was in each validator's log and in `tidemark status`. Looking for the rest of the kind found it
+in `/v1/directory`, in `--help` (which printed the environment's values), in a parser's errors, and in `amend draft --address`, which would have put it in a batch for ever.
+
+**Cause.** A URL was a string. The HTTP library ignores its user part, and everything else printed it.
+
+**Fix.** The type `Url` leaves the user and the password out of every printed or serialized form, and a `Server` sends them by Basic authentication.
+A client that starts from one URL lends its password to published URLs of the same origin only. An amendment's URL may have none.
+
+**Options.**
+
+- Refusing such URLs is safe, but leaves no way through such a proxy.
+- A URL parser takes `https://me:12/34@host` for the host `me`, and prints the rest as a path. So `Url` hides all before the last `@`, and a URL that can be read both ways is refused.
+- Filtering the log's text misses JSON and whatever is published. It is kept only for a command's last error, where a parser may quote any setting.
+
+**Weak spot.** Between a `Directory` and a `Server`, lists of URLs still travel as strings, also through the protocol's setup. Nothing prints those today.
+
+**Tests.** `crates/tidemark/tests/operators/passwords.rs`, and `crates/types/src/api/url.rs`.
