@@ -14,4 +14,3 @@ So too few digests [said that their owners kept the entries](bug-survivor-listed
 **Cost.** None.
 
 **Test.** `a_second_copy_of_a_batch_that_it_has_just_fetched_does_not_make_it_doubt_the_first`, in `crates/protocol/src/follower/tests.rs`.
-`nothing_is_listed_again_after_a_rescue_while_a_signer_has_the_entries`, in `crates/sim/tests/known_faults.rs`, runs the seed.

@@ -15,4 +15,4 @@ gave it only the batches after the archive's last gap. The driver now also gives
 
 **Test.** `the_protocol_sees_the_batches_just_before_a_rescue_although_the_archive_lacks_the_last` and the test after it, in
 `crates/node/src/history/tests.rs`, run the real driver on a real folder. `validators_that_were_one_batch_behind_at_a_rescue_list_nothing_again`, in
-`crates/sim/tests/known_faults.rs`, shows the protocol's part.
+`crates/protocol/tests/eras/aftermath.rs`, shows the protocol's part.

@@ -1,6 +1,7 @@
 //! The rules that every run must keep, and the log of a run: its failures and, when it is traced,
 //! every event.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use tidemark_lab::audit::Kind;
@@ -57,11 +58,28 @@ impl fmt::Display for BrokenRule {
     }
 }
 
+/// Something that a run put the validators through. A test asserts that its situation arose, since a
+/// run that misses it passes too. What the validators did about it is a [`Mark`](tidemark_protocol::Mark).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Situation {
+    /// A host deleted old batches, and kept those that the anchor log could cut off.
+    DeletedUpToTheLogsTail,
+    /// A host deleted old batches without keeping those.
+    DeletedUpToTheLogsEnd,
+    /// A request named the validators that it was sent to.
+    TrueCrowd,
+    /// A request named validators that it was not sent to.
+    FalseCrowd,
+    /// A validator refused a liar's submitter for having used up its quota, or its share of the lane.
+    LiarWantedMoreRoom,
+}
+
 type LogReader<'a> = &'a mut dyn FnMut(fmt::Arguments<'_>);
 
 pub(crate) struct RunLog<'a> {
     pub now: u64,
     pub failures: Vec<BrokenRule>,
+    pub situations: BTreeSet<Situation>,
     reader: Option<LogReader<'a>>,
 }
 
@@ -70,6 +88,7 @@ impl<'a> RunLog<'a> {
         Self {
             now: 0,
             failures: Vec::new(),
+            situations: BTreeSet::new(),
             reader,
         }
     }
@@ -85,6 +104,12 @@ impl<'a> RunLog<'a> {
                 self.now / 1000,
                 self.now % 1000
             ));
+        }
+    }
+
+    pub fn saw(&mut self, situation: Situation) {
+        if self.situations.insert(situation) {
+            self.note_mesh(format_args!("{situation:?}"));
         }
     }
 

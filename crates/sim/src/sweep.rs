@@ -10,7 +10,7 @@ use std::{fmt, thread};
 use parking_lot::Mutex;
 use tidemark_protocol::Mark;
 
-use crate::{BrokenRule, RescueCount, Rule, RunOutcome, Scenario};
+use crate::{BrokenRule, RescueCount, Rule, RunOutcome, Scenario, Situation};
 
 /// The totals of many runs.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +21,8 @@ pub struct Sweep {
     pub failures: BTreeMap<(u64, usize), BrokenRule>,
     /// For each rare path, how many runs took it.
     pub marks: BTreeMap<Mark, u64>,
+    /// For each situation, in how many runs it arose.
+    pub situations: BTreeMap<Situation, u64>,
     /// How many receipts there were in all.
     pub receipts: usize,
     /// How many batches there were in all.
@@ -93,6 +95,9 @@ impl Sweep {
             .marks
             .into_keys()
             .for_each(|mark| *self.marks.entry(mark).or_default() += 1);
+        for situation in outcome.situations {
+            *self.situations.entry(situation).or_default() += 1;
+        }
         self.receipts += outcome.receipts;
         self.batches += outcome.batches;
         self.handovers += outcome.handovers;
@@ -126,6 +131,9 @@ impl fmt::Display for Sweep {
         )?;
         for (mark, runs) in &self.marks {
             writeln!(f, "{runs:>9} runs reached {mark:?}")?;
+        }
+        for (situation, runs) in &self.situations {
+            writeln!(f, "{runs:>9} runs had {situation:?}")?;
         }
         for ((seed, size), failure) in &self.failures {
             writeln!(f, "FAILED --trace {seed} --validators {size}  {failure}")?;

@@ -35,7 +35,7 @@ impl Scenario {
         let mut scenario = match dice.roll(0..=9) {
             0..=2 if is_small => {
                 let (terms, operators) = terms(dice, size, storm_epochs);
-                Self::draw_storm(dice, (operators, seed), terms, storm_epochs, Attack::ALL)
+                Self::draw_storm(dice, (operators, seed), terms, storm_epochs)
             }
             3 if is_small => {
                 let founders = Term {
@@ -43,15 +43,12 @@ impl Scenario {
                     members: (0..size as u8).map(ValidatorId).collect(),
                     limits: 0,
                 };
-                Self::draw_storm(
-                    dice,
-                    (size + 1, seed),
-                    vec![founders],
-                    storm_epochs,
-                    Attack::ALL,
-                )
+                Self::draw_storm(dice, (size + 1, seed), vec![founders], storm_epochs)
             }
-            _ => Self::draw_among(size, seed, Attack::ALL),
+            _ => {
+                let storm_epochs = dice.pick(&[2, 2, 3, 3, 5]);
+                Self::draw_storm(dice, (size, seed), Vec::new(), storm_epochs)
+            }
         };
         scenario.add_trouble_with_history(dice);
         let needs_registrar = |role: &Role| matches!(role, Role::Liar(attacks) if attacks.contains(&Attack::Trespass) || attacks.contains(&Attack::Invent));
@@ -68,22 +65,12 @@ impl Scenario {
         }
     }
 
-    /// Like `draw`, with no amendments and with only these attacks. Adding an attack changes the
-    /// scenario of every seed, so a regression test for a seed must name the attacks that existed
-    /// when it failed.
-    pub fn draw_among(size: usize, seed: u64, attacks: &[Attack]) -> Self {
-        let dice = &mut Dice::new("scenario", (size as u64, seed));
-        let storm_epochs = dice.pick(&[2, 2, 3, 3, 5]);
-        Self::draw_storm(dice, (size, seed), Vec::new(), storm_epochs, attacks)
-    }
-
     /// Draws the faults of a run with so many operators, and these committees.
     fn draw_storm(
         dice: &mut Dice,
         (size, seed): (usize, u64),
         terms: Vec<Term>,
         storm_epochs: u64,
-        attacks: &[Attack],
     ) -> Self {
         // Blows fall on all the operators, whether or not they are in office.
         let committee = Committee::new(size).expect("a mesh may have this size");
@@ -92,7 +79,7 @@ impl Scenario {
             ..Self::quiet(size, seed, 0)
         };
         let mut scenario = Self {
-            roles: quiet.draw_roles(dice, committee, attacks),
+            roles: quiet.draw_roles(dice, committee),
             limits: dice.roll(0..=Founding::VARIANTS - 1),
             skew_ms: dice.pick(&[0, 0, 100, 2_000]),
             tuning: tuning(dice),
@@ -157,15 +144,15 @@ impl Scenario {
         more
     }
 
-    fn draw_roles(&self, dice: &mut Dice, committee: Committee, attacks: &[Attack]) -> Vec<Role> {
+    fn draw_roles(&self, dice: &mut Dice, committee: Committee) -> Vec<Role> {
         let some = dice.roll(0..=committee.faults() as u64) as usize;
         let most = dice.pick(&[0, some, usize::MAX, usize::MAX]);
-        let (shared, mut roles) = (role(dice, attacks), self.roles.clone());
+        let (shared, mut roles) = (role(dice), self.roles.clone());
         for operator in self.more_faulty(dice, most).iter() {
             roles[operator.index()] = if dice.percent(70) {
                 shared.clone()
             } else {
-                role(dice, attacks)
+                role(dice)
             };
         }
         roles
@@ -242,7 +229,7 @@ impl Scenario {
     }
 }
 
-fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
+fn role(dice: &mut Dice) -> Role {
     match dice.roll(0..=10) {
         0 => Role::WrongClock,
         1 | 2 => Role::Twins,
@@ -255,7 +242,7 @@ fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
         _ => {
             let count = dice.pick(&[1, 2, 2, 3, 4, 8]);
             Role::Liar(
-                dice.shuffled(attacks.iter().copied())
+                dice.shuffled(Attack::ALL.iter().copied())
                     .into_iter()
                     .take(count)
                     .collect(),
@@ -296,6 +283,7 @@ fn traffic(dice: &mut Dice) -> Traffic {
         last_moment: share().max(15),
         early: 0,
         fanned_out: share(),
+        named: share(),
         resent: share(),
         untimely: share(),
         dissenting: share(),

@@ -11,6 +11,7 @@ use tidemark_protocol::{
 };
 use tidemark_types::{Claim, Epoch, Evidence, Genesis, ValidatorId, ValidatorSet};
 
+use super::history::Retention;
 use super::inbox::{Arrival, SimInbox};
 use super::processor::Threads;
 use crate::disk::SimDisk;
@@ -23,8 +24,7 @@ pub(super) struct Host {
     /// If it is a twin, the part of the mesh that it talks to.
     pub reach: Option<ValidatorSet>,
     pub disk: SimDisk,
-    /// How many of the latest batches its operator keeps, if not all.
-    pub keep_epochs: Option<u64>,
+    pub retention: Retention,
     /// Earlier states of the disk, to roll back to.
     pub backups: Vec<SimDisk>,
     /// What its clock showed when epoch 0 began.
@@ -156,12 +156,17 @@ pub(super) enum Local {
 }
 
 impl Host {
-    pub fn new(id: ValidatorId, genesis: &Arc<Genesis>, origin_ms: u64) -> Self {
+    pub fn new(
+        id: ValidatorId,
+        genesis: &Arc<Genesis>,
+        origin_ms: u64,
+        retention: Retention,
+    ) -> Self {
         Self {
             id,
             reach: None,
             disk: SimDisk::first_start(genesis),
-            keep_epochs: None,
+            retention,
             backups: vec![SimDisk::first_start(genesis)],
             origin_ms,
             stepped_ms: 0,

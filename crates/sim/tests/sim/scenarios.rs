@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidemark_protocol::Mark;
 use tidemark_sim::liar::Attack;
 use tidemark_sim::scenario::{Aftermath, Blow, Choke, Harm, Role, Trigger, Weather};
-use tidemark_sim::{EPOCH_MS, RunOutcome, Scenario, all_cores, sweep};
+use tidemark_sim::{EPOCH_MS, RunOutcome, Scenario, Situation, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 const ALL_FOUR: ValidatorSet = ValidatorSet(0b1111);
@@ -198,6 +198,8 @@ fn one_submitter_cannot_fill_the_lanes_under_any_limits() {
         scenario
     });
     assert!(sweep.failures.is_empty(), "\n{sweep}");
+    let greedy = sweep.situations.get(&Situation::LiarWantedMoreRoom);
+    assert!(greedy > Some(&160), "\n{sweep}");
 }
 
 #[test]

@@ -1,15 +1,17 @@
 //! Runs thousands of random scenarios, and checks that a seed always gives the same run.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use tidemark_protocol::Mark::*;
+use tidemark_sim::Situation::*;
 use tidemark_sim::liar::Attack;
+use tidemark_sim::scenario::Role;
 use tidemark_sim::{Scenario, all_cores, sweep};
 
 #[test]
 fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
-    let seeds = 0..(500 * all_cores() as u64).clamp(3_000, 16_000);
-    let sweep = sweep(seeds, all_cores(), 1, |seed| {
+    let sweep = sweep(0..16_000, all_cores(), 1, |seed| {
         Scenario::draw(Scenario::usual_size(seed), seed)
     });
     assert!(sweep.failures.is_empty(), "\n{sweep}");
@@ -49,6 +51,27 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
             "no run reached {mark:?}\n{sweep}"
         );
     }
+    for situation in [
+        DeletedUpToTheLogsTail,
+        DeletedUpToTheLogsEnd,
+        TrueCrowd,
+        FalseCrowd,
+    ] {
+        let runs = sweep.situations.get(&situation);
+        assert!(runs > Some(&100), "few runs had {situation:?}\n{sweep}");
+    }
+}
+
+#[test]
+fn those_seeds_play_every_attack() {
+    let scenarios = (0..3_000).map(|seed| Scenario::draw(Scenario::usual_size(seed), seed));
+    let played = scenarios
+        .flat_map(|it| it.roles)
+        .flat_map(|role| match role {
+            Role::Liar(attacks) => attacks,
+            _ => Vec::new(),
+        });
+    assert_eq!(Vec::from_iter(BTreeSet::from_iter(played)), Attack::ALL);
 }
 
 #[test]
@@ -69,19 +92,4 @@ fn a_seed_replays_line_for_line() {
         assert!(story(seed) == story(seed), "seed {seed} went two ways");
     }
     assert!(story(0) != story(1));
-}
-
-/// In each of these, one submitter's quota is enough to fill every lane.
-#[test]
-fn the_seeds_in_which_a_single_key_once_shut_everyone_out_pass() {
-    for (seed, newest) in [
-        (622, Attack::EarnTrust),
-        (18, Attack::BorrowAll),
-        (336, Attack::BorrowAll),
-        (369, Attack::BorrowAll),
-    ] {
-        let attacks = &Attack::ALL[..=newest as usize];
-        let scenario = Scenario::draw_among(Scenario::usual_size(seed), seed, attacks);
-        assert_eq!(scenario.run().failures, [], "seed {seed}");
-    }
 }

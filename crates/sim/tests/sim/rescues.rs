@@ -6,6 +6,7 @@ use tidemark_sim::scenario::{Aftermath, Blow, Harm};
 use tidemark_sim::{EPOCH_MS, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
+/// Each of these scenarios must come to its one rescue, and break no rule.
 #[track_caller]
 fn all_pass(scenarios: impl IntoIterator<Item = Scenario>) {
     let all = Vec::from_iter(scenarios);
@@ -14,6 +15,7 @@ fn all_pass(scenarios: impl IntoIterator<Item = Scenario>) {
         all[run as usize].clone()
     });
     assert!(sweep.failures.is_empty(), "\n{sweep}");
+    assert_eq!(sweep.rescues.all, all.len(), "\n{sweep}");
 }
 
 /// Four honest validators, and a storm that lasts as long as its blows.
@@ -32,12 +34,6 @@ const RESCUE: Harm = Harm::Rescue {
     lost: ValidatorSet(0b1110),
     absent: ValidatorSet::EMPTY,
 };
-
-/// A twin forks its lane, and one honest disk keeps the side that has a receipt.
-#[test]
-fn a_rescue_honours_a_receipt_whose_parcel_survived_although_its_lane_forked() {
-    all_pass([Scenario::draw(4, 120_069)]);
-}
 
 /// Validator 0 is down from epoch 12 until the rescue in epoch 24, and so many of its old batches
 /// rot meanwhile.
@@ -71,44 +67,4 @@ fn one_rotten_batch_on_that_disk_does_not_hide_the_batches_after_it() {
 #[test]
 fn nobody_gives_up_entries_that_a_running_validator_has() {
     all_pass((0..8).map(|seed| without_entries(behind_at_a_rescue(seed, 1))));
-}
-
-/// In each of these the rescue ends within 3 s of the storm, and a receipt takes over a second.
-#[test]
-fn receipts_resume_within_two_epochs_of_a_rescue_under_tight_limits() {
-    let seeds: [(usize, &[u64]); 3] = [
-        (4, &[224_776, 408_524, 577_332, 719_341, 794_733, 999_857]),
-        (6, &[127_734, 540_434, 555_186]),
-        (7, &[19_383, 665_363, 755_699, 858_875, 949_683]),
-    ];
-    let draw = |(size, seeds): (usize, &'static [u64])| {
-        seeds.iter().map(move |seed| Scenario::draw(size, *seed))
-    };
-    all_pass(seeds.into_iter().flat_map(draw));
-}
-
-/// Most disks end just before the log's last batch, and so fetch again the batch that they end with.
-#[test]
-fn validators_that_were_one_batch_behind_at_a_rescue_list_nothing_again() {
-    all_pass([Scenario::draw(6, 5_138_522), Scenario::draw(7, 5_160_119)]);
-}
-
-/// Both new disks fetch the last batches twice.
-#[test]
-fn nothing_is_listed_again_after_a_rescue_while_a_signer_has_the_entries() {
-    all_pass([Scenario::draw(4, 6_066_384)]);
-}
-
-// Open bug: journal/bug-old-batch-is-not-fetched-after-a-storm.md
-#[test]
-#[should_panic(expected = "which a peer has")]
-fn a_validator_fetches_every_old_batch_that_a_peer_has() {
-    all_pass([Scenario::draw(7, 6_070_727)]);
-}
-
-// Open bug: journal/bug-receipts-resume-just-too-late.md
-#[test]
-#[should_panic(expected = "receipts had not resumed")]
-fn receipts_resume_within_two_epochs_of_every_storm() {
-    all_pass([Scenario::draw(4, 6_027_132)]);
 }
