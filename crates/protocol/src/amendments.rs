@@ -22,7 +22,11 @@
 //!
 //! A validator may find that a final header names amendments that it lacks. It then fetches them by
 //! hash, and until it has them it does not open the epochs in which they are in force. It prefers
-//! copies that are rightly signed, since the anchor log would take no others from it.
+//! copies that are rightly signed, since the anchor log would take no others from it, and
+//! [goes on looking](unsigned) for one if it has had to do without.
+
+mod servers;
+mod unsigned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,6 +36,8 @@ use tidemark_types::{
     SignedAmendment, Terms, ValidatorId, ValidatorSet,
 };
 
+pub(crate) use self::servers::AmendmentSearch;
+use self::unsigned::SignatureSearch;
 use crate::context::Context;
 use crate::fetch::{Fetcher, Urgency};
 use crate::job::Work;
@@ -69,6 +75,9 @@ pub(crate) struct Amendments {
     /// The amendments that must be fetched before the next membership can be computed.
     missing: Option<MissingAmendments>,
     unsigned: Option<UnsignedCopies>,
+    signatures: SignatureSearch,
+    /// The peers that owe that search an answer. Each answer costs us a signature check.
+    asked_for_signature: ValidatorSet,
     /// Whether a worker is computing the next membership.
     applying: bool,
     /// The amendments that may follow `newest`: the valid one of each kind that has the lowest
@@ -86,11 +95,15 @@ pub(crate) struct Amendments {
 
 impl Amendments {
     pub fn new(founding: Membership, log: AmendmentLog) -> Self {
+        let mut signatures = SignatureSearch::default();
+        signatures.check(log.iter());
         Self {
             log,
             newest: Arc::new(founding),
             missing: None,
             unsigned: None,
+            signatures,
+            asked_for_signature: ValidatorSet::EMPTY,
             applying: false,
             pending: BTreeMap::new(),
             judged: BTreeSet::new(),
@@ -154,10 +167,18 @@ impl Amendments {
 
     /// Takes an amendment that a final header names. Such amendments may arrive in any order, and
     /// even before the header.
-    pub fn on_named(&mut self, signed: Arc<SignedAmendment>) {
-        if self.log.get(&signed.amendment.hash()).is_none() {
-            self.log.insert(signed);
-            self.missing = None;
+    pub fn on_named(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
+        match self.log.get(&signed.amendment.hash()) {
+            None => {
+                self.signatures.check([&signed]);
+                self.log.insert(signed);
+                self.missing = None;
+            }
+            // The caller has stored it, but our unsigned copy may still be on its way to the disk.
+            Some(held) if *held != signed && cx.genesis.has_authorized(&signed) => {
+                self.keep(cx, signed)
+            }
+            Some(_) => {}
         }
     }
 
@@ -191,6 +212,12 @@ impl Amendments {
         hash: Hash,
         answer: Vec<Arc<SignedAmendment>>,
     ) {
+        if self.signatures.wanted() == Some(hash) && self.asked_for_signature.contains(from) {
+            self.asked_for_signature.remove(from);
+            if let Some(signed) = self.signatures.take(&cx.genesis, &answer) {
+                self.keep(cx, signed);
+            }
+        }
         if !self.fetcher.admit(&hash, from) {
             return;
         }
@@ -201,7 +228,10 @@ impl Amendments {
             // The sender is not blamed for bad signatures, since an older program may have kept them.
             let is_signed = |it: &&Arc<SignedAmendment>| cx.genesis.has_authorized(it);
             let usable = match answer.iter().take_while(is_signed).count() {
-                0 if self.settles_for_unsigned(cx, from, hash) => answer.len(),
+                0 if self.settles_for_unsigned(cx, from, hash) => {
+                    self.signatures.check(&answer);
+                    answer.len()
+                }
                 signed => signed,
             };
             for signed in answer.into_iter().take(usable) {
@@ -348,6 +378,11 @@ impl Amendments {
             cx.broadcast(Message::Proposals(
                 self.pending.values().map(|it| it.proposal).collect(),
             ));
+        }
+        let (held, everyone) = ((&*cx.genesis, &self.log), || Vec::from(cx.peers()));
+        if let Some((peer, ask)) = self.signatures.step(cx.now, held, everyone) {
+            self.asked_for_signature.insert(peer);
+            cx.send(peer, Message::AskAmendments(ask));
         }
         let wanted = self.wanted();
         let missing = self.missing.map(|missing| missing.last);
