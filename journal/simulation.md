@@ -24,7 +24,7 @@ mix, leaving most kinds of trouble out so that the rest go deep:
 - **eras**: up to three handovers, validators that sleep through one, backups restored after one, and removed liars that go back to their era;
 - **history**: observers, operators who keep little, old batches that rot, an anchor log that is down, servers that lie, and one or two rescues.
   A rescue may replace final batches, even a handover, and liars keep those and replay them with old positions;
-- **clients** that resend, fan out, dissent, come late and forge, against limits as low as one
+- **clients** that resend, fan out, name true and false crowds, dissent, come late and forge, against limits as low as one
   submission a parcel.
 
 Two things judge it. The lab's audit checks the five promises, including the return within two epochs.
@@ -143,6 +143,40 @@ These seeds also have tight limits, under which a receipt takes 1.4 to 6 s, and 
 | **Leave the rule and the wait** | fail | `docs/faults.md` does not promise receipts within two epochs of a rescue |
 
 A receipt that is kept matters more than a second after a disaster. A desk that packed its first parcel without waiting for a beat might cure them at no such cost.
+
+## Checks that had stopped looking
+
+Reading the tests at `81a23fb` showed that several no longer tested anything, and passed for that reason.
+
+| what was wrong | now |
+|---|---|
+| Five attacks were left out of `Attack::ALL`, so that seeds would not shift | The list is derived from the `enum` |
+| Hosts kept none of the 16 batches that the anchor log may cut off | They keep them, except in the quarter of the runs that is there to delete early |
+| No client named a crowd | A third of the runs have false crowds, and a sixth true ones |
+| The number of seeds depended on the machine's cores | Always 16,000 |
+| Regressions were pinned to 22 seeds, and asserted only success | Scripted tests, as below |
+
+We first meant to keep the 16 batches in every run. But a run makes 10 on average: of the 4,000 runs that keep them and have thrifty operators, 199 deleted
+anything, against 3,426 of the 4,000 that do not. So that alone would have ended the testing of deletion. Both kinds are now counted, as `Situation`s, and the sweep fails if either is rare.
+
+Any change to a timer or a draw gives a seed another run, so a pinned seed soon tests nothing. Each of these failed with its bug put back, and each bug is now a planted one.
+
+| seeds | bug | the test that fails |
+|---|---|---|
+| 120069 | a digest lists one branch of a fork | `and_although_that_liar_forks_its_lane_after_the_rescue` |
+| the 14 above | the first client waits for a beat | `the_first_submission_after_a_rescue_does_not_wait_for_the_next_beat` |
+| | the wait for parcels begins late | `receipts_flow_within_two_epochs_of_a_quick_rescue` |
+| | the desk packs only up to the next epoch | `receipts_flow_as_soon_as_the_first_reopened_epoch_is_final` |
+| 5138522, 5160119 | a batch that was read at the start is doubted | `validators_that_were_one_batch_behind_at_a_rescue_list_nothing_again` |
+| 6066384 | a batch that is fetched twice is doubted | `a_second_copy_of_a_batch_that_it_has_just_fetched_does_not_make_it_doubt_the_first` |
+| 18, 336, 369, 622 | one submitter takes a whole lane | `one_submitter_cannot_fill_the_lanes_under_any_limits` |
+
+For the 14 we also wrote a sweep of 192 rescues, with every set of limits and a silent validator. It passed with all three bugs put back, so we dropped it.
+
+We expected the five attacks to find something. With them, seeds 0 to 15,999 all passed at once.
+
+Every run now also checks that no honest process would deny a batch that has been final for 3 s, plus the error of its clock. An observer has 6 s. About three runs
+in ten have a process that is that far behind. With f + 1 answers taken for a confirmation, in place of a quorum's, seed 936 failed.
 
 ## Planted bugs
 

@@ -38,7 +38,8 @@ pub enum Rule {
     /// Only what the registrar signed is applied, in order and in time, and batches list only what
     /// their epoch's registry allows.
     Amendments,
-
+    /// An honest validator or observer never denies a batch that has long been final.
+    NoStaleDenial,
     /// No message makes an honest validator panic.
     NoPanic,
 }
@@ -72,6 +73,8 @@ pub enum Situation {
     FalseCrowd,
     /// A validator refused a liar's submitter for having used up its quota, or its share of the lane.
     LiarWantedMoreRoom,
+    /// An honest process was running without a batch that had long been final.
+    LongBehind,
 }
 
 type LogReader<'a> = &'a mut dyn FnMut(fmt::Arguments<'_>);

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_protocol::{
-    Event, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Query, Seats, Server,
-    ShellInput, Step, Unsynced, Validator, Writes,
+    Event, Freshness, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Query, Seats,
+    Server, ShellInput, Step, Unsynced, Validator, Writes,
 };
 use tidemark_types::{Claim, Epoch, Evidence, Genesis, ValidatorId, ValidatorSet};
 
@@ -60,6 +60,8 @@ pub(super) struct SimProcess {
     pub missing: Vec<Range<u64>>,
     /// When its status is next looked at, by its steady clock, if nothing happens sooner.
     pub status_due: u64,
+    /// From the last status that it published. Its API goes by this until the next.
+    pub freshness: Freshness,
     pub inbox: SimInbox,
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.
