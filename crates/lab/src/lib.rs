@@ -17,4 +17,5 @@ pub mod links;
 pub mod load;
 pub mod mesh;
 pub mod record;
+mod sheet;
 pub mod workload;

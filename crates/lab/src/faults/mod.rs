@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidemark_client::unix_ms;
+use tidemark_types::files::read_text;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 pub use self::chaos::Chaos;
@@ -189,13 +190,8 @@ impl<'a> Player<'a> {
 
 /// Reads a JSON list of faults, and puts it in order of time.
 pub fn read_script(path: &Path) -> Result<Vec<PlannedFault>> {
-    let read = || {
-        anyhow::Ok(serde_json::from_slice::<Vec<PlannedFault>>(
-            &std::fs::read(path)?,
-        )?)
-    };
-    let mut script =
-        read().with_context(|| format!("can't read faults from {}", path.display()))?;
+    let mut script: Vec<PlannedFault> = serde_json::from_str(&read_text(path)?)
+        .with_context(|| format!("can't read faults from {}", path.display()))?;
     script.sort_by_key(|fault| fault.at_ms);
     Ok(script)
 }

@@ -194,8 +194,8 @@ fn find(folders: &[PathBuf], name: &str) -> Result<PathBuf> {
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || -> Result<T> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
-    read().with_context(|| format!("can't read {}", path.display()))
+    serde_json::from_str(&files::read_text(path)?)
+        .with_context(|| format!("can't read {}", path.display()))
 }
 
 fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

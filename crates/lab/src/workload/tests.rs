@@ -177,3 +177,53 @@ fn a_row_out_of_order_is_reported_with_its_line() {
     let error = trace.rows().unwrap().find_map(Result::err).unwrap();
     assert!(error.to_string().starts_with("line 3 of"), "{error}");
 }
+
+#[test]
+fn a_trace_is_the_same_however_an_editor_or_a_spreadsheet_saved_it() {
+    let trace = generated(Workload::Quarry, 1, 0.001, 1);
+    let utf16 = |text: &str| {
+        let marked = format!("\u{feff}{text}");
+        marked.encode_utf16().flat_map(u16::to_le_bytes).collect()
+    };
+    let rearranged = |text: &str| {
+        let reversed = |line: &str| Vec::from_iter(line.rsplit(',')).join(",") + ",,\n,,,\n";
+        let text: String = text.lines().map(reversed).collect();
+        text.to_uppercase().into()
+    };
+    let check = |files: &[&str], save: fn(&str) -> Vec<u8>| {
+        let folder = tempfile::tempdir().unwrap();
+        trace.save(folder.path()).unwrap();
+        for file in files.iter().map(|name| folder.path().join(name)) {
+            fs::write(&file, save(&fs::read_to_string(&file).unwrap())).unwrap();
+        }
+        let opened = Trace::open(folder.path()).unwrap();
+        assert_eq!(opened.spec, trace.spec);
+        assert_eq!(rows_of(&opened), rows_of(&trace));
+    };
+    let both = ["trace.csv", "workload.json"];
+    check(&both, |text| format!("\u{feff}{text}").into());
+    check(&both, |text| text.replace('\n', "\r").into());
+    check(&both, utf16);
+    check(&["trace.csv"], rearranged);
+}
+
+#[test]
+fn a_trace_that_cannot_be_read_is_refused_with_the_cause() {
+    let (folder, _) = written_by_hand("");
+    let header = "at_ms,submitter,project,epoch,variant,validator,forged";
+    for (text, cause) in [
+        (String::new(), "is empty"),
+        (header.replace(',', ";"), "semicolons"),
+        ("0,0,0,0,0,0,1".into(), "two columns"),
+        (header.replace("variant", "hash"), "no column variant"),
+        (
+            format!("{header}\n1E+05,0,0,0,0,0,0"),
+            "\"1E+05\" for at_ms",
+        ),
+        (format!("{header}\n1,000,0,0,0,0,0,0"), "comma in a number"),
+    ] {
+        fs::write(folder.path().join("trace.csv"), text).unwrap();
+        let error = format!("{:#}", Trace::open(folder.path()).unwrap_err());
+        assert!(error.contains(cause), "{error}");
+    }
+}

@@ -1,21 +1,33 @@
 //! A trace is the traffic for one run. It is either generated from a seed, or read from a folder
 //! with `workload.json` and `trace.csv`.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tidemark_types::Charter;
+use tidemark_types::files::read_text;
 
 use super::generate::{Assignments, Generator};
 use super::{Spec, Workload};
+use crate::sheet::Sheet;
 
 const SPEC_FILE: &str = "workload.json";
 const ROWS_FILE: &str = "trace.csv";
+const COLUMNS: [&str; 7] = [
+    "at_ms",
+    "submitter",
+    "project",
+    "epoch",
+    "variant",
+    "validator",
+    "forged",
+];
 
 /// One submission sent to one validator: a line of `trace.csv`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 pub struct Row {
     /// When it is sent, since the start of the trace's epoch 0.
     pub at_ms: u64,
@@ -100,8 +112,9 @@ impl Trace {
     /// The trace kept in `folder`.
     pub fn open(folder: &Path) -> Result<Self> {
         let spec_path = folder.join(SPEC_FILE);
+        let text = read_text(&spec_path)?;
         let read_spec = || -> Result<Spec> {
-            let mut spec: Spec = serde_json::from_slice(&fs::read(&spec_path)?)?;
+            let mut spec: Spec = serde_json::from_str(&text)?;
             spec.check()?;
             spec.faults.sort_by_key(|fault| fault.at_ms);
             Ok(spec)
@@ -179,19 +192,63 @@ impl Trace {
 }
 
 fn read_rows(path: PathBuf) -> Result<impl Iterator<Item = Result<Row>>> {
-    let file = csv::ReaderBuilder::new()
-        .trim(csv::Trim::All)
-        .from_path(&path)
-        .with_context(|| format!("can't read {}", path.display()))?;
+    let unreadable = |path: &Path| format!("can't read {}", path.display());
+    let mut file = RowsFile::open(&path).with_context(|| unreadable(&path))?;
     let mut previous_ms = 0;
-    Ok(file.into_deserialize().zip(2u64..).map(move |(row, line)| {
-        let row: Row = row.with_context(|| format!("can't read {}", path.display()))?;
+    let mut next = move || {
+        let Some(row) = file.next_row().with_context(|| unreadable(&path))? else {
+            return Ok(None);
+        };
         ensure!(
             row.at_ms >= previous_ms,
-            "line {line} of {} goes back in time",
+            "line {} of {} goes back in time: sort it by at_ms",
+            file.sheet.line(),
             path.display()
         );
         previous_ms = row.at_ms;
-        Ok(row)
-    }))
+        Ok(Some(row))
+    };
+    Ok(std::iter::from_fn(move || next().transpose()))
+}
+
+/// An open `trace.csv`.
+struct RowsFile {
+    sheet: Sheet<File>,
+    /// Where it has each of [`COLUMNS`].
+    places: Vec<usize>,
+}
+
+impl RowsFile {
+    fn open(path: &Path) -> Result<Self> {
+        let sheet = Sheet::open(File::open(path)?)?;
+        let place = |name| {
+            let place = sheet.header().iter().position(|it| it == name);
+            place.with_context(|| format!("its first line names no column {name}"))
+        };
+        let places = COLUMNS.into_iter().map(place).collect::<Result<_>>()?;
+        Ok(Self { sheet, places })
+    }
+
+    fn next_row(&mut self) -> Result<Option<Row>> {
+        if !self.sheet.advance()? {
+            return Ok(None);
+        }
+        Ok(Some(Row {
+            at_ms: self.number(0)?,
+            submitter: self.number(1)?,
+            project: self.number(2)?,
+            epoch: self.number(3)?,
+            variant: self.number(4)?,
+            validator: self.number(5)?,
+            forged: self.number(6)?,
+        }))
+    }
+
+    fn number<T: FromStr>(&self, column: usize) -> Result<T> {
+        let (cell, line) = (self.sheet.cell(self.places[column]), self.sheet.line());
+        cell.parse().ok().with_context(|| {
+            let name = COLUMNS[column];
+            format!("line {line} has {cell:?} for {name}, which is not a whole number in its range")
+        })
+    }
 }
