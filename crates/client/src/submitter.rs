@@ -4,10 +4,10 @@
 use parking_lot::RwLock;
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, ProjectId, Receipt, RefusalCode, SecretKey, Submission, SubmitterId,
-    ValidatorId, ValidatorSet,
+    ValidatorId,
 };
 
-use crate::{Client, EraRoster, Error, Failure, SignError, Suspects};
+use crate::{Client, EraRoster, Error, Failure, First, SignError, Suspects};
 
 /// One snapshotter: its key, and what it has learned of the validators.
 pub struct Submitter {
@@ -16,9 +16,6 @@ pub struct Submitter {
     key: SecretKey,
     /// The validator of the genesis that the caller prefers, if any.
     preferred: Option<ValidatorId>,
-    /// A random number that chooses the first validator in a committee of any size, if the caller
-    /// prefers none.
-    lot: u32,
     suspects: Suspects,
 }
 
@@ -31,13 +28,11 @@ impl Client {
     /// Like [`submitter`](Self::submitter), without the lookup, for a caller that knows the
     /// submitter's number.
     pub fn numbered_submitter(&self, id: SubmitterId, key: SecretKey) -> Submitter {
-        let (preferred, lot) = (None, rand::random());
         Submitter {
             client: self.clone(),
             id: RwLock::new(id),
             key,
-            preferred,
-            lot,
+            preferred: None,
             suspects: Suspects::default(),
         }
     }
@@ -60,7 +55,7 @@ impl Submitter {
 
     /// The validator of this committee that the submitter tries first.
     pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
-        let drawn = ValidatorId((self.lot % roster.committee().size() as u32) as u8);
+        let drawn = self.suspects.drawn(roster.committee());
         self.preferred
             .map_or(drawn, |founder| roster.successor(founder))
     }
@@ -113,12 +108,13 @@ impl Submitter {
     /// is then refused, and this looks the key up again. If [`id`](Self::id) has changed, sign afresh.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
         use RefusalCode::{BadSignature, NotAssigned, Revoked, UnknownSubmitter};
-        let first = |roster: &EraRoster| ValidatorSet::of(self.home_in(roster));
+        let first = self.preferred.map_or(First::Any, First::One);
         let signer = Some((self.id(), self.key.public()));
         let answers = self
             .client
-            .submit_to(signer, submissions, &first, &self.suspects)
-            .await;
+            .submit_to(signer, submissions, first, &self.suspects)
+            .await
+            .answers;
         let doubts_number = |answer: &Result<_, _>| {
             matches!(answer, Err(Failure::Refused(it))
                 if matches!(it.code, BadSignature | NotAssigned | Revoked | UnknownSubmitter))

@@ -6,9 +6,10 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use tidemark_client::unix_ms;
+use tidemark_types::LimitSetting;
 
 use crate::mesh::{Addresses, Network};
-use crate::workload::{DEFAULT_SEED, Trace, Workload};
+use crate::workload::{DEFAULT_SEED, Trace, Workload, scale};
 
 /// Write the folders of a test network that runs on several machines, and start nothing.
 ///
@@ -26,8 +27,15 @@ pub struct Args {
     /// Register the submitters and projects of this workload.
     #[arg(long, value_name = "NAME", default_value = "quarry")]
     workload: Workload,
+    /// Register those of the trace in this folder instead, with its length of epoch. Every project
+    /// is then open.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["workload", "scale", "epoch_ms"])]
+    trace: Option<PathBuf>,
+    /// Set one of the limits in the genesis, such as submitter_quota=16. It may be repeated.
+    #[arg(long, value_name = "NAME=N")]
+    limit: Vec<LimitSetting>,
     /// Multiply the numbers of submitters and projects by this factor.
-    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = scale)]
     scale: f64,
     // Off by default, because restricted projects give each key a smaller allowance, and so limit
     // what a stolen one can add. Turn it on to replay a trace, which has no assignments. The gain
@@ -58,19 +66,17 @@ impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let dir = self.dir.display();
         ensure!(!self.dir.exists(), "{dir} exists already");
-        let mut spec = self.workload.spec(self.hosts.len(), 0).scaled(self.scale);
-        spec.epoch_ms = self.epoch_ms;
+        let trace = self.trace()?;
+        let assignments = trace.assignments()?.filter(|_| !self.open_projects);
         let start_ms = || self.start_ms.unwrap_or_else(unix_ms);
-        let network = if self.open_projects {
-            Network::found(&self.dir, &spec, self.seed, start_ms)?
-        } else {
-            Network::found_for(
-                &self.dir,
-                &Trace::generate(self.workload, spec, self.seed),
-                self.seed,
-                start_ms,
-            )?
-        };
+        let network = Network::found_with(
+            &self.dir,
+            &trace.spec,
+            assignments,
+            &self.limit,
+            self.seed,
+            start_ms,
+        )?;
 
         let peer_port = |index: usize| self.port + 2 * index as u16 + 1;
         let api_port = |index| peer_port(index) + 1;
@@ -110,5 +116,21 @@ and give {dir}/mesh.json to `tidemark load` and `tidemark audit`."
             );
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// The traffic that the network is for.
+    fn trace(&self) -> Result<Trace> {
+        let Some(folder) = &self.trace else {
+            let mut spec = self.workload.spec(self.hosts.len(), 0).scaled(self.scale);
+            spec.epoch_ms = self.epoch_ms;
+            return Ok(Trace::generate(self.workload, spec, self.seed));
+        };
+        let trace = Trace::open(folder)?;
+        let validators = trace.spec.validators;
+        ensure!(
+            validators == self.hosts.len(),
+            "the trace is for {validators} validators"
+        );
+        Ok(trace)
     }
 }

@@ -13,6 +13,8 @@ use crate::record::{OutcomeWait, RunRecord, SendOutcome, Sent};
 
 /// A submission sent this long before its cutoff, or longer, is expected to be on time.
 const LAST_MOMENT_MS: u64 = 500;
+/// A submission sent this long before its cutoff has time to fail over, and so must be counted.
+const AMPLE_MS: u64 = 3_000;
 
 /// What a run measured.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -32,6 +34,13 @@ pub struct Figures {
     pub sound: ClientFigures,
     /// How the others fared, if any validator was faulty.
     pub others: Option<ClientFigures>,
+    /// How all clients fared, taken together.
+    pub all_clients: ClientFigures,
+    /// The lowest share, of any epoch, of all clients' submissions that were sent 3 s or more before
+    /// the cutoff and are listed in its batch.
+    pub worst_on_time_share: Option<f64>,
+    /// How many times a validator was asked for each request, on average.
+    pub asks_per_request: Option<f64>,
     /// From the cutoff until a submitter held the verified outcomes of a request, if it asked.
     pub outcome_ms: Option<Spread>,
     /// Requests whose submitter gave up waiting for that. They are in no percentile.
@@ -110,8 +119,19 @@ impl Figures {
             lag_ms: Spread::of_micros(lag_by_epoch.iter().map(|epoch| epoch.lag_ms * 1000)),
             sent: counts.receipted + counts.refusals.values().sum::<u64>(),
             receipted: counts.receipted,
-            sound: counts.clients(record, false),
-            others: (!record.conditions.faulty.is_empty()).then(|| counts.clients(record, true)),
+            sound: counts.clients(record, &[false]),
+            others: (!record.conditions.faulty.is_empty()).then(|| counts.clients(record, &[true])),
+            all_clients: counts.clients(record, &[false, true]),
+            worst_on_time_share: counts
+                .with_ample_time
+                .values()
+                .filter_map(Fraction::value)
+                .reduce(f64::min),
+            asks_per_request: Fraction {
+                some: record.asks.asks,
+                all: record.asks.requests,
+            }
+            .value(),
             resume_ms: outage::resume_ms(record, timeline),
             unsettled: counts.unsettled,
             lateness_ms: Spread::of_micros(record.sends.iter().map(|s| s.lateness_us.into())),
@@ -128,6 +148,8 @@ struct Counts {
     receipted: u64,
     refusals: BTreeMap<&'static str, u64>,
     unsettled: u64,
+    /// By the epoch that they name, how many of those sent with ample time are on time.
+    with_ample_time: BTreeMap<Epoch, Fraction>,
     /// By whether the first validator was faulty.
     with_receipt: [Fraction; 2],
     on_time: [Fraction; 2],
@@ -155,27 +177,44 @@ impl Counts {
         self.with_receipt[group].add(history.deadline.is_some());
 
         let epoch = history.claim.epoch;
-        let shares = match record.genesis.cutoff_ms(epoch).saturating_sub(sent.at_ms) {
+        let left_ms = record.genesis.cutoff_ms(epoch).saturating_sub(sent.at_ms);
+        let shares = match left_ms {
             _ if !record.measured.contains(&epoch) => return,
             0 => return,
             1..LAST_MOMENT_MS => &mut self.last_moment,
             _ => &mut self.on_time,
         };
-        shares[group].add(history.listed == Some(epoch));
+        let is_on_time = history.listed == Some(epoch);
+        shares[group].add(is_on_time);
+        if left_ms >= AMPLE_MS {
+            self.with_ample_time
+                .entry(epoch)
+                .or_default()
+                .add(is_on_time);
+        }
     }
 
-    fn clients(&self, record: &RunRecord, faulty: bool) -> ClientFigures {
+    /// The figures of some groups of clients, each named by whether its first validator was faulty.
+    fn clients(&self, record: &RunRecord, groups: &[bool]) -> ClientFigures {
         let waits = record.sends.iter().filter_map(|sent| match sent.outcome {
-            SendOutcome::Receipt { wait_us, .. } => {
-                (!sent.forged && first_is_faulty(record, sent) == faulty).then_some(wait_us.into())
-            }
+            SendOutcome::Receipt { wait_us, .. } => (!sent.forged
+                && groups.contains(&first_is_faulty(record, sent)))
+            .then_some(wait_us.into()),
             SendOutcome::Refused(_) | SendOutcome::Unanswered => None,
         });
+        let share = |of: &[Fraction; 2]| {
+            let parts = groups.iter().map(|&faulty| &of[usize::from(faulty)]);
+            Fraction {
+                some: parts.clone().map(|it| it.some).sum(),
+                all: parts.map(|it| it.all).sum(),
+            }
+            .value()
+        };
         ClientFigures {
             receipt_ms: Spread::of_micros(waits),
-            receipted_share: self.with_receipt[usize::from(faulty)].value(),
-            on_time_share: self.on_time[usize::from(faulty)].value(),
-            last_moment_share: self.last_moment[usize::from(faulty)].value(),
+            receipted_share: share(&self.with_receipt),
+            on_time_share: share(&self.on_time),
+            last_moment_share: share(&self.last_moment),
         }
     }
 }
@@ -244,7 +283,12 @@ impl fmt::Display for Figures {
         for (reason, count) in &self.refusals {
             line(&format!("  {reason}"), Some(count.to_string()))?;
         }
-        for (whose, clients) in [("", Some(&self.sound)), (", others", self.others.as_ref())] {
+        let all = self.others.as_ref().map(|_| &self.all_clients);
+        for (whose, clients) in [
+            ("", Some(&self.sound)),
+            (", others", self.others.as_ref()),
+            (", all", all),
+        ] {
             let Some(clients) = clients else { continue };
             let waits = text(clients.receipt_ms).zip(percent(clients.receipted_share));
             let waits = waits.map(|(waits, share)| format!("{waits}, for the {share} receipted"));
@@ -255,6 +299,12 @@ impl fmt::Display for Figures {
                 percent(clients.last_moment_share),
             )?;
         }
+        line("on time, worst epoch", percent(self.worst_on_time_share))?;
+        line(
+            "asks",
+            self.asks_per_request
+                .map(|asks| format!("{asks:.3} a request")),
+        )?;
         line("outcome wait", text(self.outcome_ms))?;
         line(
             "outcomes missed",

@@ -19,7 +19,7 @@ use self::meter::Meter;
 use self::report::BenchReport;
 use self::shards::Shards;
 use crate::audit;
-use crate::faults::{self, Chaos, Culprits, How, Player};
+use crate::faults::{self, Chaos, Culprits, How, Player, Spell};
 use crate::load::{self, Plan, Progress};
 use crate::mesh::{Liars, Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
 use crate::record::{self, RunConditions, RunRecord};
@@ -44,8 +44,10 @@ async fn run(args: &Args) -> Result<BenchReport> {
         out.display()
     );
 
-    let culprits = args.culprits(spec.validators)?;
-    let faulty = culprits.as_ref().map_or(Vec::new(), Culprits::validators);
+    let culprits = args.culprits(&trace)?;
+    let faulty = culprits
+        .as_ref()
+        .map_or(Vec::new(), |(who, _)| who.validators());
     let shards = Shards::of(&trace, scratch.path().join("shared-trace"))?;
     let folder = scratch.path().join("mesh");
     let mesh = start(
@@ -68,6 +70,7 @@ async fn run(args: &Args) -> Result<BenchReport> {
         let plan = Plan {
             record: Some(record_dir.clone()),
             shard: shards.own(),
+            manners: args.manners,
             ..plan
         };
         let (progress, anchored) = mpsc::channel(1024);
@@ -124,6 +127,8 @@ async fn run(args: &Args) -> Result<BenchReport> {
         workload: spec.name.clone(),
         validators: spec.validators,
         seed: args.seed,
+        manners: args.manners,
+        limits: record.genesis.charter().limits,
         faulty,
         violations: audit::violations(&record),
         failures,
@@ -159,7 +164,8 @@ async fn start(
     // The mesh starts up during epoch 0.
     let first = Epoch(1);
     let start_ms = || Mesh::genesis_ms(spec, first) + notice.as_millis() as u64;
-    let network = Network::found_for(folder, trace, args.seed, start_ms)?;
+    let assignments = trace.assignments()?;
+    let network = Network::found_with(folder, spec, assignments, &args.limit, args.seed, start_ms)?;
     let liars = program.map(|program| Liars {
         program,
         validators: faulty.to_vec(),
@@ -184,7 +190,7 @@ async fn start(
 async fn play(
     args: &Args,
     spec: &Spec,
-    culprits: Option<&Culprits>,
+    culprits: Option<&(Culprits, Spell)>,
     mesh: &Mesh,
     player: &Player<'_>,
     first: Epoch,
@@ -192,17 +198,17 @@ async fn play(
     let genesis = &mesh.network.genesis;
     let start_ms = genesis.start_ms(first);
     let afflict = async {
-        let Some(culprits) = culprits else {
+        let Some((culprits, spell)) = culprits else {
             return Ok(());
         };
-        player.afflict(culprits, genesis.cutoff_ms(first)).await
+        player.afflict(culprits, *spell, start_ms).await
     };
     let chaos = async {
         if !args.chaos {
             return Ok(());
         }
         let end_ms = start_ms + spec.epochs.saturating_sub(CALM_EPOCHS) * spec.epoch_ms;
-        let faulty = culprits.map_or(Vec::new(), Culprits::validators);
+        let faulty = culprits.map_or(Vec::new(), |(who, _)| who.validators());
         let chaos = Chaos::new(genesis.committee(), &faulty, spec.epoch_ms, args.seed);
         chaos.play(player, start_ms, end_ms).await
     };

@@ -3,16 +3,20 @@
 use std::fmt;
 
 use serde::Serialize;
-use tidemark_types::ValidatorSet;
+use tidemark_types::{Limits, ValidatorSet};
 
 use super::meter::ResourceUsage;
 use crate::audit::{Figures, Violation};
+use crate::workload::Manners;
 
 #[derive(Debug, Serialize)]
 pub struct BenchReport {
     pub workload: String,
     pub validators: usize,
     pub seed: u64,
+    #[serde(flatten)]
+    pub manners: Manners,
+    pub limits: Limits,
     pub faulty: ValidatorSet,
     /// Broken promises.
     pub violations: Vec<Violation>,
@@ -59,6 +63,10 @@ impl fmt::Display for BenchReport {
             "largest memory",
             format_args!("{:.0} MB", usage.validator_rss_mb),
         )?;
+        if self.manners != Manners::default() {
+            let arguments = Vec::from_iter(self.manners.arguments()).join(" ");
+            line("clients", format_args!("{arguments}"))?;
+        }
         if !self.faulty.is_empty() {
             line("faulty", format_args!("{:?}", self.faulty))?;
         }

@@ -27,7 +27,8 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// How a trace is divided.
 pub(super) struct Shards {
-    count: u32,
+    count: u16,
+    preparation: Duration,
     trace_folder: PathBuf,
 }
 
@@ -42,12 +43,13 @@ impl Shards {
         } else {
             1
         };
-        let count = connected.div_ceil(SUBMITTERS_PER_PROCESS);
+        let count = connected.div_ceil(SUBMITTERS_PER_PROCESS).try_into()?;
         if count > 1 {
             trace.save(&folder)?;
         }
         Ok(Self {
             count,
+            preparation: Duration::from_millis(trace.spec.preparation_ms()),
             trace_folder: folder,
         })
     }
@@ -60,9 +62,9 @@ impl Shards {
     /// How much longer than usual before its first epoch this load must be started.
     pub(super) fn notice(&self) -> Duration {
         if self.count > 1 {
-            NOTICE
+            self.preparation + NOTICE
         } else {
-            Duration::ZERO
+            self.preparation
         }
     }
 
@@ -88,6 +90,7 @@ impl Shards {
                 .arg(&self.trace_folder)
                 .arg("--out")
                 .arg(record);
+            load.args(args.manners.arguments());
             if let Some(table) = &args.rtt {
                 load.arg("--rtt").arg(table);
             }

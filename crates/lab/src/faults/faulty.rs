@@ -1,4 +1,4 @@
-//! `--faulty K:HOW`: validators that are faulty for the whole run.
+//! `--faulty K:HOW`: validators that are faulty for most of a run.
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
@@ -30,7 +30,7 @@ pub struct Faulty {
 /// A way to be faulty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum How {
-    /// Killed, and never restarted.
+    /// Killed without warning.
     Crashed,
     /// Frozen with its connections open, so that peers notice only its silence.
     Frozen,
@@ -47,6 +47,15 @@ pub struct Culprits {
     pub how: How,
     /// Each faulty validator's index, and its delay. The delay is used only if they are slow.
     delays: BTreeMap<usize, Duration>,
+}
+
+/// When validators are faulty, in milliseconds since the load began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spell {
+    /// When the fault begins.
+    pub from_ms: u64,
+    /// When it ends, if it does.
+    pub until_ms: Option<u64>,
 }
 
 impl Faulty {
@@ -101,19 +110,32 @@ impl FromStr for Faulty {
 }
 
 impl Player<'_> {
-    /// Makes these validators faulty from `at_ms` until the end of the run.
-    pub async fn afflict(&self, culprits: &Culprits, at_ms: u64) -> Result<()> {
+    /// Makes these validators faulty for a spell, under a load that begins at `start_ms`.
+    pub async fn afflict(&self, culprits: &Culprits, spell: Spell, start_ms: u64) -> Result<()> {
+        self.set_faulty(culprits, true, start_ms + spell.from_ms)
+            .await?;
+        match spell.until_ms {
+            Some(until_ms) => self.set_faulty(culprits, false, start_ms + until_ms).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn set_faulty(&self, culprits: &Culprits, is_faulty: bool, at_ms: u64) -> Result<()> {
         let validators = culprits.validators();
-        let action = match culprits.how {
-            How::Crashed => Action::Kill { validators },
-            How::Frozen => Action::Pause { validators },
-            How::Slow => {
+        let action = match (culprits.how, is_faulty) {
+            (How::Crashed, true) => Action::Kill { validators },
+            (How::Crashed, false) => Action::Restart { validators },
+            (How::Frozen, true) => Action::Pause { validators },
+            (How::Frozen, false) => Action::Resume { validators },
+            (How::Slow, _) => {
+                let mut delays = culprits.delays.clone();
+                delays.retain(|_, _| is_faulty);
                 sleep_until_ms(at_ms).await;
-                eprintln!("fault: slow {:?}", culprits.delays);
-                return self.change_links(|conditions| conditions.slow = culprits.delays.clone());
+                eprintln!("fault: slow {delays:?}");
+                return self.change_links(|conditions| conditions.slow = delays);
             }
             // There is nothing to do here: each liar was told at its start in which epoch to begin.
-            How::Lying => return Ok(()),
+            (How::Lying, _) => return Ok(()),
         };
         self.play(&[PlannedFault { at_ms: 0, action }], at_ms).await
     }

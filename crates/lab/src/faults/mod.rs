@@ -16,7 +16,7 @@ use tidemark_types::files::read_text;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 pub use self::chaos::Chaos;
-pub use self::faulty::{Culprits, Faulty, How};
+pub use self::faulty::{Culprits, Faulty, How, Spell};
 use crate::clock::sleep_until_ms;
 use crate::links::Conditions;
 use crate::mesh::{DataFolder, Mesh, Node};

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use super::{Plan, Progress, Shard};
 use crate::links::{Conditions, Links, RoundTrips};
 use crate::mesh::seen_from_regions;
-use crate::workload::{self, Trace, Workload};
+use crate::workload::{self, Manners, Trace, Workload};
 
 /// The least time before the first epoch begins, which is enough to make and sign the first
 /// requests.
@@ -42,11 +42,12 @@ pub struct Args {
     /// For how many epochs to send [default: 25, or the whole trace].
     #[arg(long, value_name = "N")]
     epochs: Option<u64>,
-    /// The fraction of the workload's submitters and projects to use.
+    /// Multiply the workload's submitters and projects by this factor.
     #[arg(
         long,
-        value_name = "SHARE",
+        value_name = "FACTOR",
         default_value_t = 1.0,
+        value_parser = workload::scale,
         conflicts_with = "trace"
     )]
     scale: f64,
@@ -71,6 +72,16 @@ pub struct Args {
     /// run on a machine near them.
     #[arg(long, requires = "shard")]
     by_validator: bool,
+    /// Split by region, and give each region this many of the K parts, as in 3,2,1,1. Validator V and
+    /// its clients are in region V modulo the length of this list. The first parts are region 0's.
+    #[arg(
+        long,
+        value_name = "N,...",
+        value_delimiter = ',',
+        requires = "shard",
+        conflicts_with = "by_validator"
+    )]
+    per_region: Vec<u16>,
     /// The mesh's epoch in which to begin [default: the next].
     #[arg(long, value_name = "EPOCH")]
     first_epoch: Option<Epoch>,
@@ -93,6 +104,14 @@ pub struct Args {
     /// Send nothing: write the workload as a trace, for 25 validators and 12 s epochs.
     #[arg(long, value_name = "DIR")]
     save_trace: Option<PathBuf>,
+    // Off by default, because it sends no load. Turn it on to time faults that you cause yourself.
+    // See journal/waves.md.
+    /// Send nothing: print when the load of each epoch would be at its crest, one on each line, in
+    /// milliseconds since the Unix epoch.
+    #[arg(long, requires = "first_epoch", conflicts_with_all = ["save_trace", "print_registry"])]
+    print_crests: bool,
+    #[command(flatten)]
+    manners: Manners,
 }
 
 impl Args {
@@ -105,6 +124,17 @@ impl Args {
             out.flush()?;
         } else if let Some(folder) = &self.save_trace {
             self.trace(None)?.save(folder)?;
+            if self.manners != Manners::default() {
+                eprintln!(
+                    "A trace does not say how clients behave: give those options when you replay it."
+                );
+            }
+        } else if self.print_crests {
+            let plan = self.plan()?;
+            let start_ms = plan.genesis.start_ms(plan.first_epoch);
+            for crest_ms in plan.trace.crests_ms(plan.trace.spec.epochs)? {
+                writeln!(std::io::stdout(), "{}", start_ms.saturating_add(crest_ms))?;
+            }
         } else {
             rlimit::increase_nofile_limit(u64::MAX)?;
             let mut plan = self.plan()?;
@@ -141,16 +171,35 @@ impl Args {
             spec.epoch_ms = genesis.charter().epoch_ms.into();
         }
         let trace = Trace::generate(workload, spec, self.seed);
-        Ok(genesis
-            .iter()
-            .fold(trace, |trace, genesis| trace.assigned_by(genesis.charter())))
+        let Some(charter) = genesis.map(Genesis::charter) else {
+            return Ok(trace);
+        };
+        let assigned = trace.clone().assigned_by(charter);
+        if workload == Workload::Wave && assigned.assignments()? != trace.assignments()? {
+            eprintln!(
+                "warning: this network's projects were not assigned for this `wave`, so every fifth \
+                 epoch will be lighter than it should. Give `tidemark layout` the same workload and scale."
+            );
+        }
+        Ok(assigned)
+    }
+
+    fn shard(&self) -> Result<Shard> {
+        let shard = self.shard.clone().unwrap_or_else(|| Shard::first_of(1));
+        match &self.per_region[..] {
+            [] if self.by_validator => shard.in_regions(vec![1; shard.count() as usize]),
+            [] => Ok(shard),
+            per_region => shard.in_regions(per_region.into()),
+        }
     }
 
     fn plan(&self) -> Result<Plan> {
         let directory = Directory::load(&self.mesh)?;
         let genesis = Arc::new(directory.read_genesis()?);
         let trace = self.trace(Some(&genesis))?;
-        let next = genesis.epoch_at(unix_ms() + HEAD_START_MS).next();
+        let next = genesis
+            .epoch_at(unix_ms() + HEAD_START_MS + trace.spec.preparation_ms())
+            .next();
         let first_epoch = self.first_epoch.unwrap_or(next);
         ensure!(
             genesis.start_ms(first_epoch) > unix_ms(),
@@ -159,10 +208,8 @@ impl Args {
         let plan = Plan::new(genesis, vec![directory], trace, self.seed, first_epoch);
         Ok(Plan {
             record: Some(self.out.clone()),
-            shard: Shard {
-                by_validator: self.by_validator,
-                ..self.shard.unwrap_or(plan.shard)
-            },
+            shard: self.shard()?,
+            manners: self.manners,
             connections: self.connections,
             patience: Duration::from_millis(self.patience_ms),
             cores: super::all_cores(),

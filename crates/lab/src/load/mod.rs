@@ -5,8 +5,8 @@
 //!
 //! ```text
 //!                  ┌→ senders for ordinary submitters ─┐
-//! trace → planner ─┤                                   ├→ recorder     reader ← anchor log, validators
-//!                  └→ senders for those that flood ────┘
+//! trace → planner ─┼→ senders for those that flood ────┼→ recorder     reader ← anchor log, validators
+//!                  └→ a sender for each collector ─────┘
 //! ```
 //!
 //! Real submitters run on separate machines, so one simulated submitter must not delay another.
@@ -21,30 +21,31 @@ mod pool;
 mod reader;
 mod recorder;
 mod sender;
+mod shard;
 mod signer;
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 pub use args::Args;
+pub use shard::Shard;
 use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, Genesis, SubmitterId, ValidatorId};
+use tidemark_types::{Epoch, Genesis, SubmitterId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use self::pool::ClientPool;
 use self::reader::{LoadReader, Seen};
-use self::recorder::SendTotals;
+use self::recorder::{Recorded, SendTotals};
 use self::sender::Sender;
 use self::signer::Signer;
-use crate::record::{Manifest, OutcomeWait, SendLog};
-use crate::workload::{Trace, submitter_key};
+use crate::record::{Manifest, SendLog};
+use crate::workload::{Manners, Trace, submitter_key};
 
 /// A sending thread is not worth having for fewer submitters than this.
 const SUBMITTERS_PER_SENDER: u32 = 5000;
@@ -54,7 +55,7 @@ const CONNECTED_SUBMITTERS_PER_SENDER: u32 = 2000;
 const AHEAD_MS: u64 = 5_000;
 /// How far a flood may fall behind before the planner waits for it, and so delays the others.
 const FLOOD_BEHIND_MS: u64 = 60_000;
-/// The most connections that ordinary submitters share. Through a link, each takes three of the
+/// The most connections of ordinary submitters and collectors. Through a link, each takes three of the
 /// 20,000 sockets that a process may be limited to.
 const ORDINARY_CONNECTIONS: usize = 5_000;
 /// The same for those that flood.
@@ -71,6 +72,8 @@ pub struct Plan {
     pub directories: Vec<Directory>,
     /// The traffic.
     pub trace: Trace,
+    /// How the clients behave.
+    pub manners: Manners,
     /// What the submitters' keys are made from.
     pub seed: u64,
     /// The mesh's epoch that stands for the trace's epoch 0. It should be a second or more away.
@@ -85,15 +88,6 @@ pub struct Plan {
     pub patience: Duration,
     /// How many cores the senders may keep busy.
     pub cores: usize,
-}
-
-/// One of several processes that share a trace. It sends for every `count`-th submitter, or else
-/// for the clients of every `count`-th validator, so that it can run in their region.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shard {
-    index: u32,
-    count: u32,
-    by_validator: bool,
 }
 
 /// News of one anchored epoch.
@@ -124,6 +118,7 @@ impl Plan {
             trace,
             seed,
             first_epoch,
+            manners: Manners::default(),
             record: None,
             shard: Shard::first_of(1),
             connections: 1,
@@ -163,6 +158,15 @@ impl Plan {
         self.first_epoch..Epoch(self.first_epoch.0.saturating_add(self.trace.spec.epochs))
     }
 
+    fn collectors(&self) -> usize {
+        self.manners.collectors(self.genesis.committee().size())
+    }
+
+    /// Whether some clients have connections of their own, which no pool limits.
+    fn has_private_connections(&self) -> bool {
+        self.trace.spec.await_outcomes || self.collectors() > 0
+    }
+
     /// How many sending threads to use. It depends on the number of submitters and not on the
     /// average rate, so that there are enough for a burst or a fan-out.
     fn senders(&self) -> usize {
@@ -179,55 +183,6 @@ impl Plan {
 
 fn all_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
-}
-
-impl Shard {
-    /// Shard 0 of `count`, which share the submitters evenly.
-    pub fn first_of(count: u32) -> Self {
-        Self {
-            index: 0,
-            count,
-            by_validator: false,
-        }
-    }
-
-    /// How far apart its submitters are. One validator's clients may be any of them, or all.
-    fn stride(self) -> u32 {
-        if self.by_validator { 1 } else { self.count }
-    }
-
-    fn may_play(self, submitter: SubmitterId) -> bool {
-        self.by_validator || submitter.0 % self.count == self.index
-    }
-
-    fn plays(self, submitter: SubmitterId, first: ValidatorId) -> bool {
-        let key = if self.by_validator {
-            first.0.into()
-        } else {
-            submitter.0
-        };
-        key % self.count == self.index
-    }
-}
-
-impl FromStr for Shard {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (index, count) = text
-            .split_once('/')
-            .context("write a shard as I/K, such as 0/4")?;
-        let shard = Self {
-            index: index.parse()?,
-            count: count.parse()?,
-            by_validator: false,
-        };
-        ensure!(
-            shard.index < shard.count,
-            "shards are numbered from 0 to K-1"
-        );
-        Ok(shard)
-    }
 }
 
 /// Plays the plan, and waits until all that it was promised is anchored or clearly will not be.
@@ -248,15 +203,18 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     let tally = Arc::new(SendTotals::default());
     let reader = LoadReader::new(&plan, &client);
     let load = async {
-        let outcome_waits = send_all(&plan, &client, &tally).await?;
+        let recorded = send_all(&plan, &client, &tally).await?;
         reader
             .wait_until(tally.owed_until().max(plan.measured().end))
             .await;
-        anyhow::Ok(outcome_waits)
+        anyhow::Ok(recorded)
     };
-    let outcome_waits = tokio::select! {
+    let Recorded {
+        outcome_waits,
+        asks,
+    } = tokio::select! {
         finished = load => finished?,
-        error = until_out_of_sockets(), if plan.trace.spec.await_outcomes => return Err(error),
+        error = until_out_of_sockets(), if plan.has_private_connections() => return Err(error),
         never = reader.run(&tally, &progress) => match never {},
     };
 
@@ -270,7 +228,10 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     } = reader.into_seen();
     let manifest = Manifest {
         genesis: plan.genesis.hash(),
-        shards: plan.shard.count,
+        shards: plan.shard.count(),
+        per_region: plan.shard.per_region().into(),
+        manners: plan.manners,
+        asks,
         measured: plan.measured(),
         anchored,
         reports,
@@ -278,7 +239,7 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
         outcome_waits,
         ended_ms: unix_ms(),
     };
-    manifest.save(folder, plan.shard.index)
+    manifest.save(folder, plan.shard.index())
 }
 
 /// Resolves with an error when this process can open no more sockets. Submitters with their own
@@ -296,15 +257,11 @@ async fn until_out_of_sockets() -> anyhow::Error {
 }
 
 /// Runs the threads until every request has had its answer.
-async fn send_all(
-    plan: &Arc<Plan>,
-    client: &Client,
-    tally: &Arc<SendTotals>,
-) -> Result<Vec<OutcomeWait>> {
+async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) -> Result<Recorded> {
     let log = plan
         .record
         .as_ref()
-        .map(|folder| SendLog::create(folder, plan.shard.index));
+        .map(|folder| SendLog::create(folder, plan.shard.index()));
     let (log, tally) = (log.transpose()?, tally.clone());
     let (to_recorder, finished) = mpsc::channel(recorder::BACKLOG);
     // The senders stop when this is dropped, and each other thread when its neighbours have.
@@ -313,24 +270,31 @@ async fn send_all(
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
     let mut queues = Vec::new();
-    let ordinary = (AHEAD_MS, ORDINARY_CONNECTIONS);
-    let flooding = (AHEAD_MS + FLOOD_BEHIND_MS, FLOOD_CONNECTIONS);
-    for (queue_ms, connections) in [ordinary, flooding] {
-        let most_clients = connections / (pools * plan.genesis.committee().size());
-        for _ in 0..plan.senders() {
-            let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
-            queues.push(queue);
-            let pool = |directory| ClientPool::new(client, directory, most_clients);
-            let pools = plan.directories.iter().map(pool).collect::<Result<_>>()?;
-            let sender = Sender {
-                signer: signer.clone(),
-                pools,
-                await_outcomes: plan.trace.spec.await_outcomes,
-                recorder: to_recorder.clone(),
-            };
-            sender.spawn(slices, stopped.clone())?;
-        }
+    let mut start_sender = |queue_ms: u64, most_clients| {
+        let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
+        queues.push(queue);
+        let pool = |directory| ClientPool::new(client, directory, most_clients);
+        let sender = Sender {
+            signer: signer.clone(),
+            pools: plan.directories.iter().map(pool).collect::<Result<_>>()?,
+            manners: plan.manners,
+            await_outcomes: plan.trace.spec.await_outcomes,
+            recorder: to_recorder.clone(),
+        };
+        sender.spawn(slices, stopped.clone())
+    };
+    // A client may have a connection to every validator.
+    let clients = |connections: usize| connections / plan.genesis.committee().size();
+    let ordinary = (
+        AHEAD_MS,
+        clients(ORDINARY_CONNECTIONS).saturating_sub(plan.collectors()),
+    );
+    let flooding = (AHEAD_MS + FLOOD_BEHIND_MS, clients(FLOOD_CONNECTIONS));
+    for (queue_ms, clients) in [ordinary, flooding] {
+        (0..plan.senders()).try_for_each(|_| start_sender(queue_ms, clients / pools))?;
     }
+    // A collector is a sender whose pool never has a second client.
+    (0..plan.collectors()).try_for_each(|_| start_sender(AHEAD_MS, 1))?;
     drop(to_recorder);
 
     let planning = plan.clone();

@@ -9,7 +9,7 @@ use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId, ValidatorId, Validato
 use tokio::sync::mpsc;
 
 use super::Plan;
-use crate::workload::{Row, content_hash};
+use crate::workload::{Collector, Row, content_hash};
 
 /// A sender signs a whole slice at once, which must be too brief to hold up the answers that it
 /// awaits.
@@ -25,6 +25,8 @@ pub(super) struct PlannedRequest {
     pub first: ValidatorId,
     /// That one, and any others that it fans out to.
     pub validators: ValidatorSet,
+    /// The collector that sends it, unless its submitter does.
+    pub collector: Option<Collector>,
     /// Each claim, and whether its signature is to be forged.
     pub claims: Vec<(Claim, bool)>,
 }
@@ -35,7 +37,7 @@ pub(super) type SenderQueue = mpsc::Sender<Vec<PlannedRequest>>;
 /// Tells ordinary submitters from those that flood, and gives each its sender.
 struct Dealer<'a> {
     plan: &'a Plan,
-    /// The first half is for ordinary submitters, and the second for those that flood.
+    /// Some for ordinary submitters, as many for those that flood, and one for each collector.
     senders: &'a [SenderQueue],
     /// The trace's epoch in progress, and how many submissions each submitter has sent in it.
     epoch: u64,
@@ -46,15 +48,18 @@ struct Dealer<'a> {
 
 impl Dealer<'_> {
     fn deal(&mut self, mut rows: Vec<Row>) -> Result<()> {
-        let shard = self.plan.shard;
         let mut hands: Vec<_> = self.senders.iter().map(|_| Vec::new()).collect();
-        rows.retain(|row| shard.may_play(SubmitterId(row.submitter)));
         rows.sort_by_key(|row| (row.at_ms, row.submitter));
         for own in rows.chunk_by(|a, b| (a.at_ms, a.submitter) == (b.at_ms, b.submitter)) {
             let mut requests = requests(self.plan, own);
-            requests.retain(|request| shard.plays(request.submitter, request.first));
-            let submissions = requests.iter().map(|request| request.claims.len()).sum();
-            hands[self.sender_for(&own[0], submissions)].extend(requests);
+            requests.retain(|it| self.plan.shard.plays(it.submitter, it.first, it.collector));
+            if requests.is_empty() {
+                continue;
+            }
+            self.count(&own[0], requests.iter().map(|it| it.claims.len()).sum());
+            for request in requests {
+                hands[self.sender_for(&request)].push(request);
+            }
         }
         for (sender, hand) in self
             .senders
@@ -67,9 +72,9 @@ impl Dealer<'_> {
         Ok(())
     }
 
-    /// Which sender takes the submissions that this row's submitter sends at this row's moment.
-    fn sender_for(&mut self, row: &Row, submissions: usize) -> usize {
-        let (submitter, half) = (SubmitterId(row.submitter), self.senders.len() / 2);
+    /// Notes how many submissions this row's submitter sends at this row's moment.
+    fn count(&mut self, row: &Row, submissions: usize) {
+        let submitter = SubmitterId(row.submitter);
         let epoch = row.at_ms / self.plan.trace.spec.epoch_ms;
         if mem::replace(&mut self.epoch, epoch) != epoch {
             self.sent.clear();
@@ -80,14 +85,20 @@ impl Dealer<'_> {
             let found = self.flooders.len();
             self.flooders.entry(submitter).or_insert(found);
         }
-        match self.flooders.get(&submitter) {
-            Some(nth) => half + nth % half,
-            None => (submitter.0 / self.plan.shard.stride()) as usize % half,
+    }
+
+    /// Which sender takes a request. A flood leaves its collector, so as not to delay the others.
+    fn sender_for(&self, request: &PlannedRequest) -> usize {
+        let each = (self.senders.len() - self.plan.collectors()) / 2;
+        match (self.flooders.get(&request.submitter), request.collector) {
+            (None, None) => (request.submitter.0 / self.plan.shard.stride()) as usize % each,
+            (Some(nth), _) => each + nth % each,
+            (None, Some(collector)) => 2 * each + collector.index(),
         }
     }
 }
 
-/// Deals out the whole trace. The second half of the senders gets the submitters that flood.
+/// Deals out the whole trace, to senders that are in the order which a [`Dealer`] expects.
 pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
     let (sent, flooders) = Default::default();
     let mut dealer = Dealer {
@@ -163,6 +174,7 @@ fn requests(plan: &Plan, rows: &[Row]) -> Vec<PlannedRequest> {
                     submitter,
                     first,
                     validators,
+                    collector: plan.manners.collector(plan.seed, submitter, first),
                     claims: vec![claim],
                 });
             }
@@ -282,37 +294,67 @@ mod tests {
 
     #[test]
     fn shards_together_send_just_what_one_process_would() {
-        let whole = plan(Workload::Fanout);
-        let dealt = |index, count, by_validator| {
-            let (sender, mut hands) = mpsc::channel(1 << 16);
-            let shard = Shard {
-                index,
-                count,
-                by_validator,
+        for (workload, fleets) in [(Workload::Fanout, 0.0), (Workload::Wave, 0.75)] {
+            let mut whole = plan(workload);
+            whole.manners.fleets = fleets;
+            let sorted = |mut requests: Vec<PlannedRequest>| {
+                requests.sort_by_key(|request| (request.at_ms, request.submitter, request.first));
+                requests
             };
-            run(
-                &Plan {
-                    shard,
-                    ..whole.clone()
-                },
-                &[sender.clone(), sender],
-            )
-            .unwrap();
-            std::iter::from_fn(move || hands.try_recv().ok()).flatten()
-        };
-        let sorted = |mut requests: Vec<PlannedRequest>| {
-            requests.sort_by_key(|request| (request.at_ms, request.submitter, request.first));
-            requests
-        };
-        for by_validator in [false, true] {
-            let merged = sorted(
-                (0..3)
-                    .flat_map(|index| dealt(index, 3, by_validator))
-                    .collect(),
-            );
-            assert!(merged.len() > 300);
-            assert_eq!(merged, sorted(dealt(0, 1, false).collect()));
+            for per_region in [&[3][..], &[1, 1, 1], &[2, 1]] {
+                let shards = (0..3).flat_map(|index| dealt(&whole, index, per_region));
+                let merged = sorted(shards.flatten().collect());
+                assert!(merged.len() > 300);
+                assert_eq!(merged, sorted(dealt(&whole, 0, &[1]).flatten().collect()));
+            }
+            let mut second = dealt(&whole, 1, &[1, 1, 1]).flatten();
+            assert!(second.all(|request| request.first == ValidatorId(1)));
         }
-        assert!(dealt(1, 3, true).all(|request| request.first == ValidatorId(1)));
+    }
+
+    #[test]
+    fn a_collector_has_one_sender_to_itself_in_one_of_its_regions_shards() {
+        let mut whole = plan(Workload::Wave);
+        whole.manners.fleets = 0.75;
+        let mut seen = Vec::new();
+        for (index, region) in [(0, 0), (1, 0), (2, 1)] {
+            let senders = Vec::from_iter(dealt(&whole, index, &[2, 1]));
+            assert!(senders.iter().flatten().all(|it| it.first.0 % 2 == region));
+            assert!(!senders[0].is_empty() && senders[0].iter().all(|it| it.collector.is_none()));
+            for requests in senders[2..].iter().filter(|it| !it.is_empty()) {
+                let collector = requests[0].collector.unwrap();
+                assert!(requests.iter().all(|it| it.collector == Some(collector)));
+                assert!(!seen.contains(&collector));
+                seen.push(collector);
+            }
+        }
+        assert!(seen.len() > 12);
+    }
+
+    /// What each sender of one shard is dealt.
+    fn dealt(
+        whole: &Plan,
+        index: u16,
+        per_region: &[u16],
+    ) -> impl Iterator<Item = Vec<PlannedRequest>> + use<> {
+        let count: u16 = per_region.iter().sum();
+        let shard: Shard = format!("{index}/{count}").parse().unwrap();
+        let shard = shard.in_regions(per_region.into()).unwrap();
+        assert_eq!(shard.index(), u32::from(index));
+        let queues = (0..2 + whole.collectors()).map(|_| mpsc::channel(1 << 16));
+        let (senders, hands): (Vec<_>, Vec<_>) = queues.unzip();
+        run(
+            &Plan {
+                shard,
+                ..whole.clone()
+            },
+            &senders,
+        )
+        .unwrap();
+        hands.into_iter().map(|mut it| {
+            std::iter::from_fn(|| it.try_recv().ok())
+                .flatten()
+                .collect()
+        })
     }
 }

@@ -96,7 +96,7 @@ impl<'a> LoadReader<'a> {
 
     /// Whether this reader records what it sees. Only that of shard 0 needs to.
     fn keeps_notes(&self) -> bool {
-        self.plan.record.is_some() && self.plan.shard.index == 0
+        self.plan.record.is_some() && self.plan.shard.index() == 0
     }
 
     async fn follow(

@@ -8,7 +8,7 @@ use anyhow::Result;
 use tidemark_types::Epoch;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
-use crate::record::{OutcomeWait, SendLog, SendOutcome, Sent};
+use crate::record::{Asks, OutcomeWait, SendLog, SendOutcome, Sent};
 
 /// How many finished requests may wait to be recorded.
 pub(super) const BACKLOG: usize = 1 << 16;
@@ -18,9 +18,17 @@ const NAP: Duration = Duration::from_millis(20);
 /// What a sender has to tell of one request.
 pub(super) enum Finished {
     /// Each of its submissions has a receipt, or will get none.
-    Sends(Vec<Sent>),
+    Sends { sends: Vec<Sent>, asks: u32 },
     /// Its submitter has stopped waiting for their outcomes.
     Wait(OutcomeWait),
+}
+
+/// What the recorder has kept, apart from the sends.
+#[derive(Default)]
+pub(super) struct Recorded {
+    /// Empty unless a record is kept.
+    pub outcome_waits: Vec<OutcomeWait>,
+    pub asks: Asks,
 }
 
 /// Running totals of the sends that have finished.
@@ -47,25 +55,31 @@ impl SendTotals {
     }
 }
 
-/// Runs until the senders have ended, and returns the waits for outcomes if a record is kept.
+/// Runs until the senders have ended.
 pub(super) fn run(
     mut finished: Receiver<Finished>,
     mut log: Option<SendLog>,
     tally: &SendTotals,
-) -> Result<Vec<OutcomeWait>> {
-    let mut waits = Vec::new();
+) -> Result<Recorded> {
+    let mut recorded = Recorded::default();
     loop {
         match finished.try_recv() {
-            Ok(Finished::Sends(sends)) => {
+            Ok(Finished::Sends { sends, asks }) => {
+                recorded.asks += Asks {
+                    requests: 1,
+                    asks: asks.into(),
+                };
                 for sent in sends {
                     tally.add(&sent);
                     log.as_mut().map_or(Ok(()), |log| log.append(&sent))?;
                 }
             }
-            Ok(Finished::Wait(wait)) => waits.extend(log.is_some().then_some(wait)),
+            Ok(Finished::Wait(wait)) => {
+                recorded.outcome_waits.extend(log.is_some().then_some(wait))
+            }
             Err(TryRecvError::Empty) => sleep(NAP),
             Err(TryRecvError::Disconnected) => {
-                return log.map_or(Ok(()), SendLog::finish).map(|()| waits);
+                return log.map_or(Ok(()), SendLog::finish).map(|()| recorded);
             }
         }
     }

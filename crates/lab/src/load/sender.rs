@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use foldhash::HashMap;
-use tidemark_client::{Client, Failure, Suspects};
+use tidemark_client::{Answers, Client, Failure, First, Suspects};
 use tidemark_types::{Receipt, Submission, SubmitterId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -19,12 +19,14 @@ use super::pool::ClientPool;
 use super::recorder::Finished;
 use super::signer::Signer;
 use crate::record::{SendOutcome, Sent};
+use crate::workload::Manners;
 
 pub(super) struct Sender {
     pub signer: Arc<Signer>,
     /// The connections of each region's clients.
     pub pools: Vec<ClientPool>,
-    /// Whether each submitter has its own connections instead, and waits for its outcomes.
+    pub manners: Manners,
+    /// Whether submitters wait for their outcomes, and each lone one has its own connections.
     pub await_outcomes: bool,
     pub recorder: mpsc::Sender<Finished>,
 }
@@ -57,6 +59,8 @@ impl Sender {
         let mut submitters = HashMap::<SubmitterId, SubmitterState>::default();
         while let Some(slice) = slices.recv().await {
             let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
+            // Every claim is signed alone, since validators take nothing else. Once a request's
+            // genuine claims can share a signature, `manners.singles` chooses between the two here.
             let mut signed = self.signer.sign(&claims).into_iter();
             for request in slice {
                 let submissions = signed.by_ref().take(request.claims.len()).collect();
@@ -78,19 +82,23 @@ impl Sender {
         }
         let region = request.first.index() % self.pools.len();
         let (pool, await_outcomes) = (&mut self.pools[region], self.await_outcomes);
+        let is_collected = request.collector.is_some();
+        let first = self.manners.first(request.validators, is_collected);
         let client = match &mut submitter.own_client {
-            own if await_outcomes => own.get_or_insert_with(|| pool.private_client()).clone(),
+            own if await_outcomes && !is_collected => {
+                own.get_or_insert_with(|| pool.private_client()).clone()
+            }
             _ => pool.client(),
         };
         let (suspects, recorder) = (submitter.suspects.clone(), self.recorder.clone());
         tokio::spawn(async move {
-            let sends = send(&client, &request, &submissions, &suspects, due).await;
+            let (sends, asks) = send(&client, &request, &submissions, first, &suspects, due).await;
             let awaited = if await_outcomes {
                 sends.clone()
             } else {
                 Vec::new()
             };
-            recorder.send(Finished::Sends(sends)).await.ok()?;
+            recorder.send(Finished::Sends { sends, asks }).await.ok()?;
             if await_outcomes {
                 // Boxed, or every request of every load would have room for this wait.
                 let wait = Box::pin(outcomes::wait(&client, &awaited)).await?;
@@ -101,13 +109,16 @@ impl Sender {
     }
 }
 
+/// Hands one request to the library, and returns how it ended and how often a validator was asked.
+/// All of a collector's requests come here with the same client, so the library is free to merge them.
 async fn send(
     client: &Client,
     request: &PlannedRequest,
     submissions: &[Submission],
+    first: First,
     suspects: &Suspects,
     due: Instant,
-) -> Vec<Sent> {
+) -> (Vec<Sent>, u32) {
     let micros = |at: Instant| (at - due).as_micros().try_into().unwrap_or(u32::MAX);
     let lateness_us = micros(Instant::now());
     let signer = client
@@ -115,14 +126,18 @@ async fn send(
         .registry()
         .key(request.submitter)
         .map(|key| (request.submitter, *key));
-    let answers = client
-        .submit_as(signer, submissions, request.validators, suspects)
-        .await;
+    let Answers {
+        answers,
+        preferred,
+        asks,
+    } = client.submit_to(signer, submissions, first, suspects).await;
     let wait_us = micros(Instant::now());
     let sent = |((claim, forged), answer): (_, Result<Receipt, _>)| Sent {
         claim,
         forged,
-        first: request.first,
+        first: preferred
+            .filter(|_| first == First::Any)
+            .unwrap_or(request.first),
         at_ms: request.at_ms,
         lateness_us,
         outcome: match answer {
@@ -134,13 +149,8 @@ async fn send(
             Err(Failure::Unanswered) => SendOutcome::Unanswered,
         },
     };
-    request
-        .claims
-        .iter()
-        .copied()
-        .zip(answers)
-        .map(sent)
-        .collect()
+    let claims = request.claims.iter().copied();
+    (claims.zip(answers).map(sent).collect(), asks)
 }
 
 /// Converts a Unix time, past or future, to an instant of the monotonic clock.

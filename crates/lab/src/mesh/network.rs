@@ -17,8 +17,8 @@ use anyhow::{Context, Result};
 use tidemark_client::Directory;
 use tidemark_types::files::{write_genesis, write_key, write_secret};
 use tidemark_types::{
-    Access, Charter, Committee, Genesis, GenesisError, Limits, Member, Project, ProjectId,
-    SecretKey,
+    Access, Charter, Committee, Genesis, GenesisError, LimitSetting, Limits, Member, Project,
+    ProjectId, SecretKey,
 };
 
 use crate::workload::{self, Assignments, Spec, Trace};
@@ -90,7 +90,7 @@ impl Network {
         seed: u64,
         start_ms: impl FnOnce() -> u64,
     ) -> Result<Self> {
-        Self::found_with(folder, spec, None, seed, start_ms)
+        Self::found_with(folder, spec, None, &[], seed, start_ms)
     }
 
     /// The same for a trace. If it is a built-in workload, each project is restricted to the
@@ -102,13 +102,22 @@ impl Network {
         seed: u64,
         start_ms: impl FnOnce() -> u64,
     ) -> Result<Self> {
-        Self::found_with(folder, &trace.spec, trace.assignments()?, seed, start_ms)
+        Self::found_with(
+            folder,
+            &trace.spec,
+            trace.assignments()?,
+            &[],
+            seed,
+            start_ms,
+        )
     }
 
-    fn found_with(
+    /// The same with these assignments, if any, and with some of the default limits changed.
+    pub(crate) fn found_with(
         folder: &Path,
         spec: &Spec,
         assignments: Option<Assignments>,
+        limits: &[LimitSetting],
         seed: u64,
         start_ms: impl FnOnce() -> u64,
     ) -> Result<Self> {
@@ -129,7 +138,7 @@ impl Network {
         let registrar = SecretKey::generate(&mut rand::rng());
         let genesis = Genesis::new(Charter {
             epoch_ms: spec.epoch_ms.try_into().context("the epoch is too long")?,
-            limits: Limits::for_submitters(submitters.len()),
+            limits: Limits::for_submitters(submitters.len()).with(limits),
             validators: keys.iter().enumerate().map(member).collect(),
             coin: coin.public,
             projects: spec.projects,

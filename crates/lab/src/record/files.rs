@@ -21,9 +21,10 @@ use serde::{Deserialize, Serialize};
 use tidemark_types::{Epoch, FinalBatch, Genesis, Hash, files};
 
 use super::{
-    EpochReport, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions, RunRecord, Sent,
+    Asks, EpochReport, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions, RunRecord, Sent,
     Sighting,
 };
+use crate::workload::Manners;
 
 const GENESIS: &str = "genesis.json";
 const HANDOVERS: &str = "handovers.json";
@@ -42,6 +43,13 @@ pub(crate) struct Manifest {
     pub recoveries: Vec<RecoveryReport>,
     #[serde(default)]
     pub outcome_waits: Vec<OutcomeWait>,
+    #[serde(default)]
+    pub asks: Asks,
+    /// These two decide which shard sends for whom, so all shards must have the same.
+    #[serde(default)]
+    pub manners: Manners,
+    #[serde(default)]
+    pub per_region: Vec<u16>,
     pub ended_ms: u64,
 }
 
@@ -132,6 +140,8 @@ impl RunRecord {
             mut reports,
             recoveries,
             ended_ms,
+            manners,
+            per_region,
             ..
         } = Manifest::open(folders, 0)?;
         let genesis_path = find(folders, GENESIS).context("the batches have not been collected")?;
@@ -148,11 +158,17 @@ impl RunRecord {
         );
 
         let (mut sends, mut outcome_waits) = (Vec::new(), Vec::new());
+        let mut asks = Asks::default();
         for shard in 0..shards {
             let other = Manifest::open(folders, shard)?;
             let same_run =
                 (other.genesis, other.shards, &other.measured) == (hash, shards, &measured);
             ensure!(same_run, "shard {shard} is from another run than shard 0");
+            ensure!(
+                (other.manners, &other.per_region) == (manners, &per_region),
+                "shard {shard} was given other options than shard 0"
+            );
+            asks += other.asks;
             SendLog::read(folders, shard, &mut sends)?;
             outcome_waits.extend(other.outcome_waits);
         }
@@ -176,6 +192,7 @@ impl RunRecord {
             measured,
             sends,
             outcome_waits,
+            asks,
             anchored,
             reports,
             recoveries,

@@ -32,6 +32,8 @@ pub struct RunRecord {
     pub sends: Vec<Sent>,
     /// Each request's wait for its outcomes, if submitters waited for them.
     pub outcome_waits: Vec<OutcomeWait>,
+    /// How often clients asked validators for receipts.
+    pub asks: Asks,
     /// What a reader following the anchor log was given, in order of arrival.
     pub anchored: Vec<Sighting>,
     /// What validators said of single epochs, during the run and after it.
@@ -61,6 +63,22 @@ pub struct Sent {
     pub lateness_us: u32,
     /// What the client was left with.
     pub outcome: SendOutcome,
+}
+
+/// How many requests were handed to the client library, and how often it sent them to a validator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asks {
+    /// A request is what one submitter sends at one moment.
+    pub requests: u64,
+    /// Every try counts, also one that is not answered or that goes to the same validator again.
+    pub asks: u64,
+}
+
+impl std::ops::AddAssign for Asks {
+    fn add_assign(&mut self, other: Self) {
+        self.requests += other.requests;
+        self.asks += other.asks;
+    }
 }
 
 /// What a client was left with.

@@ -17,6 +17,10 @@ const FANOUT: usize = 9;
 const LAST_MOMENT_MS: u64 = 200;
 /// A burst lasts one second of twelve, and keeps that proportion in a shorter epoch.
 const BURSTS_PER_EPOCH: u64 = 12;
+/// Under `wave`, one epoch in this many is heavy.
+const HEAVY_EVERY: u64 = 5;
+/// In a heavy epoch, a submitter sends for this many extra projects for each of its usual ones.
+const EXTRA_PROJECTS: f64 = 0.4;
 /// In each epoch, one project in this many has its submitters split evenly between two hashes.
 const TIE_EVERY: u64 = 50;
 
@@ -24,6 +28,7 @@ const TIE_EVERY: u64 = 50;
 const LAST_MOMENT: f64 = 0.05;
 const LAST_MOMENT_IN_A_RUSH: f64 = 0.25;
 const IN_BURST: f64 = 0.5;
+const IN_CREST: f64 = 0.6;
 const LATE: f64 = 0.01;
 const RETRY: f64 = 0.02;
 // Chances for each submission.
@@ -41,8 +46,26 @@ pub type Assignments = Arc<[Arc<[ProjectId]>]>;
 
 /// What a submitter does the same way in every epoch.
 struct Habits {
+    /// Its usual projects, and then any that it sends for only in a heavy epoch.
     projects: Vec<usize>,
+    /// How many of those are usual.
+    usual: usize,
     validators: Vec<usize>,
+}
+
+impl Habits {
+    /// Takes the assigned projects in place of the usual ones, unless those are all among them, and
+    /// gives up any extra one that is not assigned.
+    fn confine_to(&mut self, assigned: &[ProjectId]) {
+        let is_assigned = |project: &usize| assigned.contains(&ProjectId(*project as u32));
+        if self.projects[..self.usual].iter().all(is_assigned) {
+            self.projects.retain(is_assigned);
+        } else {
+            let projects = assigned.iter().take(MOST_PROJECTS);
+            self.projects = projects.map(|it| it.0 as usize).collect();
+            self.usual = self.projects.len();
+        }
+    }
 }
 
 pub(super) struct Generator {
@@ -100,19 +123,25 @@ impl Generator {
         };
         let rng = &mut self.rng;
         let mut all: Vec<_> = (0..self.spec.submitters)
-            .map(|_| Habits {
-                projects: projects.distinct(rng.random_range(1..=MOST_PROJECTS), rng),
-                validators: validators.distinct(fanout, rng),
+            .map(|_| {
+                let projects = projects.distinct(rng.random_range(1..=MOST_PROJECTS), rng);
+                Habits {
+                    usual: projects.len(),
+                    projects,
+                    validators: validators.distinct(fanout, rng),
+                }
             })
             .collect();
+        // These are drawn last, so that the usual habits are the same as under `quarry`.
+        if self.workload == Workload::Wave {
+            for habits in &mut all {
+                let extra = (habits.usual as f64 * EXTRA_PROJECTS + rng.random::<f64>()) as usize;
+                projects.fill(&mut habits.projects, habits.usual + extra, rng);
+            }
+        }
         for (habits, assigned) in all.iter_mut().zip(self.assignments.iter()) {
-            let is_assigned = |project: &usize| assigned.contains(&ProjectId(*project as u32));
-            if !assigned.is_empty() && !habits.projects.iter().all(is_assigned) {
-                habits.projects = assigned
-                    .iter()
-                    .take(MOST_PROJECTS)
-                    .map(|it| it.0 as usize)
-                    .collect();
+            if !assigned.is_empty() {
+                habits.confine_to(assigned);
             }
         }
         all
@@ -120,7 +149,13 @@ impl Generator {
 
     fn fill_epoch(&mut self, epoch: u64, habits: &[Habits], rows: &mut Vec<Row>) {
         let epoch_ms = self.spec.epoch_ms;
-        let burst_ms = self.rng.random_range(0..=epoch_ms - self.burst_length_ms());
+        let (second_ms, is_wave) = (self.burst_length_ms(), self.workload == Workload::Wave);
+        let burst_ms = self.rng.random_range(if is_wave {
+            second_ms..=5 * second_ms
+        } else {
+            0..=epoch_ms - second_ms
+        });
+        let is_heavy = epoch % HEAVY_EVERY == HEAVY_EVERY - 1;
         let mut tie_sides = HashMap::new();
         for (submitter, habits) in (0..).zip(habits) {
             let at_ms = epoch * epoch_ms + self.offset_ms(burst_ms);
@@ -128,7 +163,12 @@ impl Generator {
                 .rng
                 .random_bool(RETRY)
                 .then(|| at_ms + self.delay_ms(epoch_ms / 6));
-            for &project in &habits.projects {
+            let count = if is_heavy {
+                habits.projects.len()
+            } else {
+                habits.usual
+            };
+            for &project in &habits.projects[..count] {
                 let mut send = |at_ms, variant, forged| {
                     let (project, epoch) = (project as u32, epoch as i64);
                     let row = Row {
@@ -179,6 +219,14 @@ impl Generator {
 
     /// When in its epoch a submitter sends, or after it if the submitter is late.
     fn offset_ms(&mut self, burst_ms: u64) -> u64 {
+        if self.workload == Workload::Wave {
+            let second_ms = self.burst_length_ms();
+            let within = match self.rng.random_bool(IN_CREST) {
+                true => 0..second_ms,
+                false => second_ms..3 * second_ms,
+            };
+            return burst_ms + self.rng.random_range(within);
+        }
         let epoch_ms = self.spec.epoch_ms;
         let last_moment_ms = LAST_MOMENT_MS.min(epoch_ms / 2);
         let draw: f64 = self.rng.random();
@@ -225,12 +273,17 @@ impl Zipf {
 
     fn distinct(&self, wanted: usize, rng: &mut ChaCha8Rng) -> Vec<usize> {
         let mut drawn = Vec::with_capacity(wanted);
+        self.fill(&mut drawn, wanted, rng);
+        drawn
+    }
+
+    /// Adds indexes that are not yet among those `drawn`, until there are as many as `wanted`.
+    fn fill(&self, drawn: &mut Vec<usize>, wanted: usize, rng: &mut ChaCha8Rng) {
         while drawn.len() < wanted.min(self.count) {
             let index = self.weights.sample(rng);
             if !drawn.contains(&index) {
                 drawn.push(index);
             }
         }
-        drawn
     }
 }

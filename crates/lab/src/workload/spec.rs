@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidemark_types::Registry;
 
 /// The built-in workloads, which are generated from a seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -18,6 +19,9 @@ pub enum Workload {
     Cutoff,
     /// Quarry, where each submitter has its own connection and waits for its verified outcomes.
     Outcomes,
+    /// Quarry, with 60% of each epoch sent within one second and the rest within the next two.
+    /// Every fifth epoch has 1.4 times the submissions.
+    Wave,
 }
 
 impl Workload {
@@ -31,6 +35,7 @@ impl Workload {
             Self::Tenfold => ("tenfold", 10),
             Self::Cutoff => ("cutoff", 1),
             Self::Outcomes => ("outcomes", 1),
+            Self::Wave => ("wave", 1),
         };
         Spec {
             name: name.to_owned(),
@@ -85,13 +90,32 @@ impl Spec {
         self.epochs.saturating_mul(self.epoch_ms)
     }
 
+    /// A generous guess at how long it takes to make the rows of the first epoch.
+    pub(crate) fn preparation_ms(&self) -> u64 {
+        const SUBMITTERS_PER_MS: u64 = 200;
+        u64::from(self.submitters) / SUBMITTERS_PER_MS
+    }
+
     pub(super) fn check(&self) -> Result<()> {
         ensure!(
             self.validators > 0 && self.submitters > 0 && self.projects > 0 && self.epoch_ms > 0,
             "validators, submitters, projects and epoch_ms must each be at least 1"
         );
+        let most = (Registry::MOST_SUBMITTERS, Registry::MOST_PROJECTS);
+        ensure!(
+            self.submitters <= most.0 && self.projects <= most.1,
+            "a network has at most {} submitters and {} projects",
+            most.0,
+            most.1
+        );
         Ok(())
     }
+}
+
+/// Parses the value of `--scale`.
+pub(crate) fn scale(text: &str) -> Result<f64, &'static str> {
+    let factor = text.parse().ok().filter(|factor| *factor > 0.0);
+    factor.ok_or("it must be a number above 0")
 }
 
 /// One thing done to the mesh, and when.

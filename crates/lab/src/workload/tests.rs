@@ -227,3 +227,48 @@ fn a_trace_that_cannot_be_read_is_refused_with_the_cause() {
         assert!(error.contains(cause), "{error}");
     }
 }
+
+#[test]
+fn a_wave_has_its_shape_and_a_crest_of_its_own_in_each_epoch() {
+    let trace = generated(Workload::Wave, 10, 0.1, 1);
+    let (rows, crests_ms) = (rows_of(&trace), trace.crests_ms(10).unwrap());
+    let assignments = trace.assignments().unwrap().unwrap();
+    assert!(rows.iter().all(|row| {
+        assignments[row.submitter as usize]
+            .iter()
+            .any(|it| it.0 == row.project)
+    }));
+
+    let mut claims = Vec::new();
+    for (epoch, &crest_ms) in (0..).zip(&crests_ms) {
+        let mut seen = HashSet::new();
+        let mut votes = rows.clone();
+        votes.retain(|it| {
+            (it.epoch, it.forged) == (epoch, 0) && seen.insert((it.submitter, it.project))
+        });
+        let start_ms = votes[0].at_ms;
+        assert!((1_000..5_010).contains(&(start_ms % 12_000)));
+        assert!((0.57..0.63).contains(&share(&votes, |it| it.at_ms < start_ms + 1_000)));
+        assert!((2_900..3_000).contains(&(votes.last().unwrap().at_ms - start_ms)));
+        assert!(crest_ms.abs_diff(start_ms + 500) <= 50);
+        claims.push(votes.len());
+    }
+    let percents = Vec::from_iter(
+        claims
+            .iter()
+            .map(|it| (100 * it + claims[0] / 2) / claims[0]),
+    );
+    assert_eq!(percents, [100, 100, 100, 100, 140].repeat(2));
+    assert!(BTreeSet::from_iter(crests_ms.iter().map(|it| it % 12_000)).len() > 5);
+}
+
+#[test]
+fn a_saved_wave_has_the_same_crests() {
+    let (folder, trace) = (
+        tempfile::tempdir().unwrap(),
+        generated(Workload::Wave, 3, 0.01, 1),
+    );
+    trace.save(folder.path()).unwrap();
+    let opened = Trace::open(folder.path()).unwrap();
+    assert_eq!(opened.crests_ms(3).unwrap(), trace.crests_ms(3).unwrap());
+}

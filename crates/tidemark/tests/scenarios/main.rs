@@ -15,3 +15,4 @@ mod hostile;
 mod network;
 mod registry;
 mod stall;
+mod waves;

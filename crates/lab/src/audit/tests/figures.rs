@@ -2,7 +2,7 @@ use tidemark_types::{RefusalCode, ValidatorSet};
 
 use super::*;
 use crate::audit::{Spread, figures};
-use crate::record::OutcomeWait;
+use crate::record::{Asks, OutcomeWait};
 
 fn refused(claim: Claim, at_ms: u64, code: RefusalCode) -> Sent {
     Sent {
@@ -161,4 +161,64 @@ fn clients_of_faulty_validators_are_reported_apart() {
     assert_eq!(figures.sound.receipt_ms.unwrap().max, 50.0);
     assert_eq!(figures.others.unwrap().receipt_ms.unwrap().max, 1_500.0);
     assert_eq!(figures.receipted, 80);
+}
+
+#[test]
+fn the_clients_of_faulty_validators_count_among_all_clients() {
+    let mut record = honest();
+    record.conditions.faulty = ValidatorSet::of(ValidatorId(2));
+    record.sends[2].outcome = SendOutcome::Receipt {
+        wait_us: 1_500_000,
+        deadline: Epoch(0),
+    };
+    record
+        .sends
+        .push(refused(claim(3, 0, 6, RED), at(3, 0), RefusalCode::Busy));
+    let all = figures(&record).all_clients;
+    let waits = all.receipt_ms.unwrap();
+    assert_eq!((waits.p50, waits.p99), (50.0, 1_500.0));
+    assert_eq!(all.receipted_share, Some(80.0 / 81.0));
+}
+
+#[test]
+fn the_worst_epoch_counts_every_clients_misses_from_3_s_before_the_cutoff() {
+    let mut record = honest();
+    assert_eq!(figures(&record).worst_on_time_share, None);
+    // The epochs last a second, so these are sent just 3 s before their cutoffs.
+    for sent in &mut record.sends[16..] {
+        sent.at_ms = at(sent.claim.epoch.0 - 2, 0);
+    }
+    assert_eq!(figures(&record).worst_on_time_share, Some(1.0));
+
+    record.conditions.faulty = ValidatorSet::of(ValidatorId(2));
+    let busy = |epoch, submitter, at_ms| {
+        refused(claim(epoch, 0, submitter, RED), at_ms, RefusalCode::Busy)
+    };
+    let late = claim(5, 0, 5, RED);
+    record.sends.extend([
+        busy(5, 6, at(3, 0)),
+        receipted(late, at(3, 0)),
+        busy(5, 7, at(3, 1)),
+        Sent {
+            forged: true,
+            ..busy(5, 4, at(3, 0))
+        },
+        busy(7, 6, at(3, 0)),
+    ]);
+    entries(&mut record, 6).push(Entry {
+        claim: late,
+        listing: Listing::Late,
+    });
+    assert_eq!(figures(&record).worst_on_time_share, Some(0.8));
+}
+
+#[test]
+fn asks_are_averaged_over_requests_unless_the_record_has_none() {
+    let mut record = honest();
+    assert_eq!(figures(&record).asks_per_request, None);
+    record.asks = Asks {
+        requests: 4,
+        asks: 5,
+    };
+    assert_eq!(figures(&record).asks_per_request, Some(1.25));
 }

@@ -122,6 +122,7 @@ fn honest() -> RunRecord {
         measured: Epoch(0)..Epoch(EPOCHS),
         sends: Vec::new(),
         outcome_waits: Vec::new(),
+        asks: Default::default(),
         anchored: Vec::new(),
         reports: Vec::new(),
         recoveries: Vec::new(),
