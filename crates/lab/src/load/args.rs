@@ -120,7 +120,8 @@ impl Args {
         if self.print_registry {
             let keys = workload::registry(self.seed, self.trace(None)?.spec.submitters);
             let mut out = std::io::BufWriter::new(std::io::stdout());
-            keys.iter().try_for_each(|key| writeln!(out, "{key}"))?;
+            keys.iter()
+                .try_for_each(|key| writeln!(out, "{}", key.marked()))?;
             out.flush()?;
         } else if let Some(folder) = &self.save_trace {
             self.trace(None)?.save(folder)?;
