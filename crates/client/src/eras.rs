@@ -70,12 +70,16 @@ impl KnownEras {
     pub fn believe(&self, handovers: &[Handover], teller: Teller) -> bool {
         let mut told = Genesis::clone(&self.genesis());
         let is_news = !told.believe(handovers, teller).is_empty();
-        let mut known = self.genesis.write();
-        // Another task may have learned more meanwhile.
-        if told.newest().number() > known.newest().number() {
-            *known = Arc::new(told);
-        }
+        self.learn(Arc::new(told));
         is_news
+    }
+
+    /// Takes these eras, unless another task has learned more meanwhile.
+    pub fn learn(&self, told: Arc<Genesis>) {
+        let mut known = self.genesis.write();
+        if told.newest().number() > known.newest().number() {
+            *known = told;
+        }
     }
 
     /// Learns all that the anchor log knows, and returns whether it answered in time.

@@ -22,7 +22,7 @@ const OVERDUE: Duration = Duration::from_secs(2);
 
 /// The verified batches from some epoch on: from the anchor log, or from validators if it fails.
 pub struct Follower {
-    client: Client,
+    pub(crate) client: Client,
     servers: Vec<Server>,
     /// The era of the validators in `servers`.
     era: u64,
@@ -69,6 +69,16 @@ impl Client {
 }
 
 impl Follower {
+    /// A follower that carries on from where this one is, through another client.
+    #[must_use]
+    pub fn through(&self, client: &Client) -> Self {
+        Self {
+            next: self.next,
+            previous: self.previous.clone(),
+            ..client.follow(self.from)
+        }
+    }
+
     /// Waits for the next epoch's batch, for as long as any server answers. After an error or a
     /// cancelled wait it can be called again, and carries on from the same epoch. But after
     /// [`Error::Replaced`] it goes back to the epoch that the error names. After

@@ -44,6 +44,15 @@ impl Submitter {
         *self.id.read()
     }
 
+    /// The same submitter through another client, with nothing learned of the validators.
+    #[must_use]
+    pub fn through(&self, client: &Client) -> Self {
+        Self {
+            preferred: self.preferred,
+            ..client.numbered_submitter(self.id(), self.key.clone())
+        }
+    }
+
     /// Makes the submitter try this validator first, for example because it is the nearest.
     #[must_use]
     pub fn preferring(self, first: ValidatorId) -> Self {
