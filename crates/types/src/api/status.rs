@@ -16,7 +16,6 @@ json! {
         /// knows.
         pub era: u64,
         /// That era's first epoch. In earlier ones, the validators may have had other numbers.
-        #[serde(default)]
         pub era_from: Epoch,
         /// The version of its program.
         pub version: String,
@@ -46,7 +45,6 @@ json! {
         pub peers: Vec<PeerStatus>,
         /// The names of the peers that have said, since it started, that another process is using
         /// its key. A faulty peer may say so falsely.
-        #[serde(default)]
         pub duplicate_key_reporters: Vec<String>,
         /// Its latest final batches, oldest first.
         pub recent: Vec<EpochSummary>,
@@ -148,22 +146,18 @@ json! {
         /// promise has been broken.
         pub rivals: u64,
         /// Whether it knows that it holds all that was ever anchored.
-        #[serde(default)]
         pub state: AnchorState,
         /// The newest era that it knows.
-        #[serde(default)]
         pub era: u64,
         /// The random number that validators must sign to tell it how far they are. Null once it is
         /// ready.
-        #[serde(default)]
         pub roll_call: Option<Hash>,
         /// Epochs whose batches it has found damaged, and wants to be offered again.
-        #[serde(default)]
         pub damaged: Vec<Epoch>,
     }
 
     /// What an anchor log knows of its own disk. In every state it serves the batches that it holds.
-    #[derive(Copy, Default)]
+    #[derive(Copy)]
     #[serde(rename_all = "snake_case")]
     pub enum AnchorState {
         /// It has its own folder or saved handovers, and gives validators a moment to say if those are old.
@@ -173,7 +167,6 @@ json! {
         /// It takes batches, but no quorum has said that it holds all that were once anchored.
         Behind,
         /// It holds all that was ever anchored.
-        #[default]
         Ready,
     }
 }
@@ -195,8 +188,28 @@ impl EpochSummary {
 
 impl AnchorStatus {
     /// Whether to ask the log for the handovers after this era. One that is being refilled refuses
-    /// to say that there are none, and one that runs an older program does not give its era.
+    /// to say that there are none.
     pub fn may_have_eras_after(&self, era: u64) -> bool {
         self.state == AnchorState::Ready || self.era > era
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_status_that_lacks_a_field_is_refused_and_does_not_read_as_ready() {
+        let whole = serde_json::json!({
+            "version": "", "genesis": Hash::ZERO, "next": 2, "rivals": 0,
+            "state": "ready", "era": 0, "roll_call": null, "damaged": [],
+        });
+        let read = serde_json::from_value::<AnchorStatus>;
+        assert_eq!(read(whole.clone()).unwrap().state, AnchorState::Ready);
+        for field in ["state", "era", "damaged"] {
+            let mut status = whole.clone();
+            status.as_object_mut().unwrap().remove(field);
+            assert!(read(status).is_err(), "{field}");
+        }
     }
 }
