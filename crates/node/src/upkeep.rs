@@ -65,6 +65,7 @@ pub async fn keep_up(
 
 fn do_chores(handle: &Handle, data_dir: &Path, run: &[OldBatch]) -> Result<(), Error> {
     let (history, metrics) = (&handle.history, &handle.report.metrics);
+    history.check_writes()?;
     if run.is_empty() {
         history.check_some();
     }

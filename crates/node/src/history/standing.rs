@@ -9,14 +9,15 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use tidemark_client::Server;
+use tidemark_store::{Error, failed};
+use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Hash, decode, encode};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use tracing::warn;
 
 use super::History;
 
@@ -29,9 +30,9 @@ pub(super) struct Standing {
     before: AtomicU64,
     /// The newest era that was known at the start.
     started_in: AtomicU64,
-    /// It has the epoch and the hash of the last batch that was seen in the log. It is not synced,
-    /// since losing it costs only a question to the log.
+    /// It has the epoch and the hash of the last batch that was seen in the log.
     file: PathBuf,
+    is_name_synced: AtomicBool,
 }
 
 impl Standing {
@@ -40,7 +41,21 @@ impl Standing {
             before: AtomicU64::new(0),
             started_in: AtomicU64::new(0),
             file: folder.join("anchored"),
+            is_name_synced: AtomicBool::new(false),
         }
+    }
+
+    /// The mark is written in place, since it fits in one sector.
+    fn save(&self, mark: (Epoch, Hash)) -> Result<(), Error> {
+        let (path, mut options) = (&self.file, File::options());
+        let file = options.create(true).read(true).write(true).open(path);
+        let file = file.map_err(failed("open", path))?;
+        (file.write_all_at(&encode(&mark), 0)).map_err(failed("write", path))?;
+        file.sync_data().map_err(failed("sync", path))?;
+        if !self.is_name_synced.swap(true, SeqCst) {
+            sync_folder_of(path).map_err(failed("sync", path))?;
+        }
+        Ok(())
     }
 }
 
@@ -69,28 +84,24 @@ impl History {
         self.standing.before.store(rescued_at, SeqCst);
         (self.standing.started_in).store(genesis.newest().number(), SeqCst);
         let saved = fs::read(&self.standing.file).ok();
-        if let Some(mark) = saved.and_then(|bytes| decode(&bytes).ok()) {
-            self.raise_standing(mark);
-        }
-    }
-
-    /// Notes that the log has this batch, if it is the one that we have. Returns whether it is.
-    fn raise_standing(&self, (epoch, hash): (Epoch, Hash)) -> bool {
-        let ours = self.outline(epoch);
-        let is_ours = ours.is_some_and(|it| it.batch.header.hash() == hash);
-        if is_ours {
+        let mark = saved.and_then(|bytes| decode(&bytes).ok());
+        if let Some((epoch, _)) = mark.filter(|it| self.is_ours(*it)) {
             self.standing.before.fetch_max(epoch.next().0, SeqCst);
         }
-        is_ours
     }
 
-    /// The same, and saves the mark. It blocks.
-    pub fn note_anchored(&self, epoch: Epoch, hash: Hash) {
-        if self.raise_standing((epoch, hash)) {
-            let mut options = File::options();
-            let file = options.create(true).write(true).open(&self.standing.file);
-            if let Err(error) = file.and_then(|it| it.write_all_at(&encode(&(epoch, hash)), 0)) {
-                warn!(%error, "cannot record how far the batches are anchored");
+    fn is_ours(&self, (epoch, hash): (Epoch, Hash)) -> bool {
+        let ours = self.outline(epoch);
+        ours.is_some_and(|it| it.batch.header.hash() == hash)
+    }
+
+    /// Notes that the log has this batch, if it is the one that we have. The batch stands only once
+    /// the mark is synced, so no power cut can take that back. It blocks.
+    fn note_anchored(&self, epoch: Epoch, hash: Hash) {
+        if self.is_ours((epoch, hash)) {
+            match self.standing.save((epoch, hash)) {
+                Ok(()) => _ = self.standing.before.fetch_max(epoch.next().0, SeqCst),
+                Err(error) => self.stop_for(error),
             }
         }
     }

@@ -187,6 +187,18 @@ async fn a_validator_whose_archive_fails_stops_with_a_sentence_and_loses_nothing
 }
 
 #[tokio::test]
+async fn so_does_one_whose_key_folder_fails() {
+    let points = [1, 3].map(|nth| at("sync", "validator-0", nth));
+    suffer_all(VICTIM, in_turn(points)).await;
+}
+
+#[tokio::test]
+async fn and_one_that_cannot_record_how_far_its_batches_are_anchored() {
+    let points = ["write", "sync"].map(|call| at(call, "anchored", 2));
+    suffer_all(VICTIM, in_turn(points)).await;
+}
+
+#[tokio::test]
 async fn a_validator_whose_disk_fails_at_any_point_of_its_start_stops_and_loses_nothing() {
     let points = first(12, "sync")
         .chain(first(5, "cut"))
