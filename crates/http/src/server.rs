@@ -113,6 +113,7 @@ pub async fn serve(
     });
 
     let mut connections = JoinSet::new();
+    let x: u64 = std::env::var("XDROP").map_or(1 << 30, |it| it.parse().unwrap());
     let mut newcomers = 0_u64;
     let mut queued_since = None;
     let mut stop = pin!(stop);
@@ -121,6 +122,10 @@ pub async fn serve(
             () = &mut stop => break,
             Some(_) = connections.join_next() => {}
             accepted = accept(&listener, &mut queued_since) => match accepted {
+                Ok((socket, _, queued_at)) if queued_at.elapsed() > Duration::from_millis(x) => {
+                    (server.count_busy)(BusyReason::StaleRequest);
+                    tokio::task::consume_budget().await;
+                }
                 Ok((socket, from, queued_at)) => {
                     let seat = clients.admit(from.ip());
                     connections.spawn(server.clone().converse(socket, seat, queued_at));

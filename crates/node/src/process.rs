@@ -48,6 +48,8 @@ impl Runtimes {
         let (mut network, mut clients) =
             (Builder::new_current_thread(), Builder::new_multi_thread());
         clients.worker_threads(api_threads).thread_name("api");
+        let nice: i32 = env::var("XNICE").map_or(0, |it| it.parse().unwrap());
+        clients.on_thread_start(move || _ = rustix::process::nice(nice));
         Ok(Self {
             network: network.on_thread_park(nap).enable_all().build()?,
             clients: clients.enable_all().build()?,

@@ -51,6 +51,10 @@ pub(super) struct AdmittedSubmissions<'a> {
 impl Door {
     /// Refuses a request if the gate is likely to have no room for it.
     pub fn check(&self, stale_since: Option<Instant>) -> Result<(), Refusal> {
+        static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("XSTALE").map_or(1 << 30, |it| it.parse().unwrap()));
+        if stale_since.is_some_and(|it| it.elapsed() > Duration::from_millis(*X)) {
+            return Err(BusyReason::StaleRequest.retry_after(1000));
+        }
         let Occupancy {
             waiting,
             full: Some(full),
