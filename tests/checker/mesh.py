@@ -186,11 +186,19 @@ class Mesh:
             *("--api-listen", self.url(server).removeprefix("http://"), *options),
         )
 
-    def peak_mb(self) -> int:
+    def proc_files(self, file: str) -> list[str]:
+        """What the kernel says of each honest validator that is running."""
         labels = [name(v) for v in self.validators if v not in self.liars]
         running = [self.running[label] for label in labels if label in self.running]
         pids = [process.pid for process in running if process.poll() is None]
-        statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in pids)
+        return [Path(f"/proc/{pid}/{file}").read_text() for pid in pids]
+
+    def processor_s(self) -> float:
+        ticks = (int(field) for stat in self.proc_files("stat") for field in stat.split()[13:15])
+        return sum(ticks) / os.sysconf("SC_CLK_TCK")
+
+    def peak_mb(self) -> int:
+        statuses = "".join(self.proc_files("status"))
         return max(map(int, re.findall(r"VmHWM:\s*(\d+)", statuses)), default=0) // 1024
 
     @asynccontextmanager
@@ -215,6 +223,7 @@ class Mesh:
                 rotten=sorted(self.rotten),
                 overloaded=any(label.startswith("overload") for label in self.running),
                 peak_mb=self.peak_mb(),
+                processor_s=self.processor_s(),
             )
         )
         epoch, load = self.genesis.epoch_at(begun), os.getloadavg()[0]

@@ -48,6 +48,7 @@ class Phase(NamedTuple):
     rotten: list[int]  # an old batch was damaged under them, and they have not yet served them all
     overloaded: bool
     peak_mb: int  # the most memory that any running validator has held
+    processor_s: float  # the processor time that the running validators have had so far
 
 
 @dataclass

@@ -17,6 +17,7 @@ use hyper_util::server::conn::auto::Builder;
 use tidemark_types::BusyReason;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
+use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -50,6 +51,8 @@ pub struct ServerLimits {
     pub held_bytes: usize,
     /// How many bytes are read from one connection before the others get their turns.
     pub turn_bytes: usize,
+    /// How long there may be connections waiting to be accepted. All that wait are then closed.
+    pub accept_timeout: Duration,
     /// The time allowed for a new connection's first headers, and also for any request's body.
     pub request_timeout: Duration,
     /// How long a connection may go without sending a request or reading a response.
@@ -63,6 +66,7 @@ impl Default for ServerLimits {
             body_bytes: 1 << 20,
             held_bytes: 140 << 20,
             turn_bytes: 4096,
+            accept_timeout: Duration::from_secs(5),
             request_timeout: Duration::from_secs(10),
             idle_timeout: Duration::from_secs(60),
         }
@@ -113,7 +117,6 @@ pub async fn serve(
     });
 
     let mut connections = JoinSet::new();
-    let x: u64 = std::env::var("XDROP").map_or(1 << 30, |it| it.parse().unwrap());
     let mut newcomers = 0_u64;
     let mut queued_since = None;
     let mut stop = pin!(stop);
@@ -122,9 +125,11 @@ pub async fn serve(
             () = &mut stop => break,
             Some(_) = connections.join_next() => {}
             accepted = accept(&listener, &mut queued_since) => match accepted {
-                Ok((socket, _, queued_at)) if queued_at.elapsed() > Duration::from_millis(x) => {
+                // This is the cheapest refusal. Without it the queue outgrows every client's
+                // patience, and the server reads only those who are about to leave.
+                Ok((.., queued_at)) if queued_at.elapsed() > limits.accept_timeout => {
                     (server.count_busy)(BusyReason::StaleRequest);
-                    tokio::task::consume_budget().await;
+                    consume_budget().await;
                 }
                 Ok((socket, from, queued_at)) => {
                     let seat = clients.admit(from.ip());

@@ -438,3 +438,40 @@ async fn a_backlog_is_stale_although_it_did_its_waiting_before_its_connection_wa
     let stale_since = timeout(SOON, told.recv()).await.unwrap().unwrap();
     assert!(stale_since.is_none_or(|since| since >= now));
 }
+
+#[tokio::test]
+async fn connections_that_have_long_waited_to_be_accepted_are_closed_and_the_next_is_served() {
+    const QUEUED: usize = 120;
+    let (requests, refusals) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let (seen, refused) = (requests.clone(), refusals.clone());
+    let handle = move |body: Bytes| async move {
+        if seen.fetch_add(1, Ordering::Relaxed) == 0 {
+            // The server has one thread, so nobody is accepted meanwhile.
+            std::thread::sleep(2 * SHORT);
+        }
+        body
+    };
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut queued = Vec::new();
+    for _ in 0..QUEUED {
+        queued.push(send(address, "POST /echo HTTP/1.1\r\nconnection: close\r\n\r\n").await);
+    }
+    tokio::spawn(serve(
+        listener,
+        Router::new().route("/echo", post(handle)),
+        ServerLimits {
+            accept_timeout: SHORT,
+            ..patient()
+        },
+        move |_| _ = refused.fetch_add(1, Ordering::Relaxed),
+        std::future::pending(),
+    ));
+    for socket in queued {
+        until_closed(socket).await;
+    }
+    let refusals = refusals.load(Ordering::Relaxed);
+    assert!(refusals > 0);
+    assert_eq!(refusals + requests.load(Ordering::Relaxed), QUEUED);
+    echo(&mut send(address, "").await).await;
+}

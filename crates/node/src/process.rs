@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{env, io, thread};
 
 use anyhow::{Result, anyhow};
+use rustix::process::{getpriority_process, setpriority_process};
 use tidemark_client::Server;
 use tidemark_protocol::{Machine, MakeSeat, ProcessSetup, Seats};
 use tidemark_store::Folder;
@@ -19,7 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::driver::{Ending, Exits, drive};
 use crate::keys::KeyFolder;
@@ -35,6 +36,11 @@ const WAITING_RUNS: usize = 8;
 /// How long we wait for the API's threads to end, since some may be reading the disk.
 const API_SHUTDOWN: Duration = Duration::from_secs(1);
 
+/// How far the API's threads give way to voting when the processor is full. They then get a third
+/// as much time as any other thread. With less, they could not even refuse a flood. See
+/// journal/voting-first.md.
+const API_NICENESS: i32 = 5;
+
 /// The threads for input and output. Clients have threads of their own, so that no flood of them
 /// can delay a vote.
 pub struct Runtimes {
@@ -48,8 +54,13 @@ impl Runtimes {
         let (mut network, mut clients) =
             (Builder::new_current_thread(), Builder::new_multi_thread());
         clients.worker_threads(api_threads).thread_name("api");
-        let nice: i32 = env::var("XNICE").map_or(0, |it| it.parse().unwrap());
-        clients.on_thread_start(move || _ = rustix::process::nice(nice));
+        // On Linux this sets one thread's priority. Lowering it needs no privilege.
+        let nice = getpriority_process(None)? + API_NICENESS;
+        clients.on_thread_start(move || {
+            if let Err(error) = setpriority_process(None, nice) {
+                warn!(%error, "the API will compete with voting for the processor");
+            }
+        });
         Ok(Self {
             network: network.on_thread_park(nap).enable_all().build()?,
             clients: clients.enable_all().build()?,
@@ -207,6 +218,15 @@ fn exec(program: PathBuf) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_apis_threads_give_way_to_voting() {
+        let nice = || getpriority_process(None).unwrap();
+        let (before, clients) = (nice(), Runtimes::new(1).unwrap().clients);
+        let api = clients.block_on(clients.spawn(async move { nice() }));
+        assert_eq!(api.unwrap(), (before + API_NICENESS).min(19));
+        assert_eq!(nice(), before);
+    }
 
     #[tokio::test]
     async fn a_process_that_is_told_to_stop_does_not_start_afresh_for_a_rescue() {

@@ -7,11 +7,13 @@
 //!
 //! A *stale* request is one that has waited long in its socket, so its client has probably sent it
 //! elsewhere by now. Stale requests may fill only half of the gate, so that a backlog of them never
-//! causes a fresh request to be refused.
+//! causes a fresh request to be refused. A backlog that has stood for a whole epoch is refused
+//! whatever the gate says, since the API can be the bottleneck while the gate has room.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_http::RETRY_MS;
 use tidemark_types::api::MAX_SUBMISSIONS;
 use tidemark_types::{BusyReason, Receipt, Refusal};
 use tokio::time::Instant;
@@ -24,8 +26,10 @@ const TRUST: Duration = Duration::from_millis(200);
 /// of a later wave the gate will take.
 const AFTERMATH: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-pub(super) struct Door(Mutex<Occupancy>);
+pub(super) struct Door {
+    epoch: Duration,
+    occupancy: Mutex<Occupancy>,
+}
 
 #[derive(Default)]
 struct Occupancy {
@@ -49,16 +53,20 @@ pub(super) struct AdmittedSubmissions<'a> {
 }
 
 impl Door {
+    pub fn new(epoch: Duration) -> Self {
+        let occupancy = Mutex::default();
+        Self { epoch, occupancy }
+    }
+
     /// Refuses a request if the gate is likely to have no room for it.
     pub fn check(&self, stale_since: Option<Instant>) -> Result<(), Refusal> {
-        static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("XSTALE").map_or(1 << 30, |it| it.parse().unwrap()));
-        if stale_since.is_some_and(|it| it.elapsed() > Duration::from_millis(*X)) {
-            return Err(BusyReason::StaleRequest.retry_after(1000));
+        if stale_since.is_some_and(|since| since.elapsed() > self.epoch) {
+            return Err(BusyReason::StaleRequest.retry_after(RETRY_MS));
         }
         let Occupancy {
             waiting,
             full: Some(full),
-        } = *self.0.lock()
+        } = *self.occupancy.lock()
         else {
             return Ok(());
         };
@@ -79,7 +87,7 @@ impl Door {
     }
 
     pub fn enter(&self, count: usize) -> AdmittedSubmissions<'_> {
-        self.0.lock().waiting += count;
+        self.occupancy.lock().waiting += count;
         AdmittedSubmissions { door: self, count }
     }
 }
@@ -96,7 +104,7 @@ impl AdmittedSubmissions<'_> {
             )
         });
         if let Some(refusal) = full {
-            let mut occupancy = self.door.0.lock();
+            let mut occupancy = self.door.occupancy.lock();
             occupancy.full = Some(LastRefusal {
                 at: Instant::now(),
                 waiting: (occupancy.waiting - self.count).max(MAX_SUBMISSIONS),
@@ -108,13 +116,26 @@ impl AdmittedSubmissions<'_> {
 
 impl Drop for AdmittedSubmissions<'_> {
     fn drop(&mut self) {
-        self.door.0.lock().waiting -= self.count;
+        self.door.occupancy.lock().waiting -= self.count;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const EPOCH: Duration = Duration::from_secs(12);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_that_has_stood_for_an_epoch_is_refused_although_the_gate_has_room() {
+        let (door, unread_since) = (Door::new(EPOCH), Some(Instant::now()));
+        tokio::time::advance(EPOCH).await;
+        assert_eq!(door.check(unread_since), Ok(()));
+        tokio::time::advance(Duration::from_millis(1)).await;
+        let refusal = BusyReason::StaleRequest.retry_after(RETRY_MS);
+        assert_eq!(door.check(unread_since), Err(refusal));
+        assert_eq!(door.check(None), Ok(()));
+    }
 
     fn reason(door: &Door, is_stale: bool) -> Option<BusyReason> {
         let since = is_stale.then(|| Instant::now() - Duration::from_secs(1));
@@ -123,7 +144,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_door_soon_asks_the_gate_again_but_keeps_half_of_it_for_fresh_requests() {
-        let door = Door::default();
+        let door = Door::new(EPOCH);
         let (first_half, _second_half) = (door.enter(500), door.enter(500));
         assert_eq!(reason(&door, true), None);
         door.enter(1)
@@ -138,7 +159,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_overload_that_is_long_over_has_no_request_of_the_next_wave_refused() {
-        let door = Door::default();
+        let door = Door::new(EPOCH);
         door.enter(1)
             .leave(&[Err(BusyReason::TooManyWaiting.retry_after(400))]);
         tokio::time::advance(Duration::from_secs(12)).await;
@@ -149,7 +170,7 @@ mod tests {
     /// The server may first spend seconds on closing the flood's connections, and refuse nobody.
     #[tokio::test(start_paused = true)]
     async fn what_an_overload_left_unread_leaves_room_for_fresh_requests_however_late_it_is_read() {
-        let (door, unread_since) = (Door::default(), Some(Instant::now()));
+        let (door, unread_since) = (Door::new(EPOCH), Some(Instant::now()));
         let long_queue = door.enter(2_400);
         door.enter(1)
             .leave(&[Err(BusyReason::TooManyWaiting.retry_after(400))]);

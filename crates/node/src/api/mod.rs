@@ -20,6 +20,7 @@ mod wanted;
 mod worth;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use tidemark_http::{BatchReader, Line, Pool, Ration, ServerLimits};
@@ -90,11 +91,13 @@ fn router(
         )
     };
     let api = Api {
+        door: Door::new(Duration::from_millis(
+            validator.genesis().charter().epoch_ms.into(),
+        )),
         shelf: BatchLender::new(validator.clone(), reader.clone()),
         validator,
         addresses,
         reader: reader.clone(),
-        door: Door::default(),
         reports: Line::new(1),
         offers: wanted::Offers::new(),
         amendments: Pool::new(1),
