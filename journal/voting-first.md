@@ -10,7 +10,7 @@ The API's threads competed equally with voting, so a slower core meant a longer 
 
 We played that scene alone, with a real-time process taking a fixed share of the validators' core, as a busy host would. Each cell is one run, on a
 machine whose load was two to four times its cores. It gives the worst lag, and any other check that failed. "Unanswered" counts requests that were
-neither served nor refused in 15 s. The switches are in commit HASH.
+neither served nor refused in 15 s. The switches are in commit `d3d6572`.
 
 | | the whole core | 40% of it | 20% of it |
 |---|---|---|---|
