@@ -19,7 +19,7 @@ Processor time on one thread of an AMD EPYC, in the development build, on a busy
 | **cut and choose,** 25 operators | none | 0.21 to 0.26 s | 0.11 to 0.16 s | 186 kB |
 | cut and choose, 100 operators | none | 0.79 s | 0.53 s | 710 kB |
 
-Golden's trial is `crates/ceremony/examples/golden.rs` in commit `GOLDEN`. We expected to use it, since it is a library. It checks many dealings in one batch, which
+Golden's trial is `crates/ceremony/examples/golden.rs` in commit `bb3a240`. We expected to use it, since it is a library. It checks many dealings in one batch, which
 we did not time, so an operator pays 58 s or more, against at most 4 s. A real operator would not mind. Three things decided against it:
 
 - It commits in G1 only, and our coin's key is in G2. Converting would take another round, in which a quorum publishes its shares' public halves, and code of our own to check and interpolate them.
