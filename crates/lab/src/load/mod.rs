@@ -177,7 +177,10 @@ impl Plan {
             SUBMITTERS_PER_SENDER
         };
         let most = (spec.submitters / self.shard.stride() / each) as usize;
-        most.min(self.cores).max(1)
+        match trial("SENDERS") {
+            0 => most.min(self.cores).max(1),
+            count => count,
+        }
     }
 }
 
@@ -270,6 +273,8 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
     let mut queues = Vec::new();
+    let (shared, threads) = (trial("SHARED"), trial("THREADS"));
+    let mut runtimes: Vec<tokio::runtime::Handle> = Vec::new();
     let mut start_sender = |queue_ms: u64, most_clients| {
         let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
         queues.push(queue);
@@ -281,7 +286,18 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
             await_outcomes: plan.trace.spec.await_outcomes,
             recorder: to_recorder.clone(),
         };
-        sender.spawn(slices, stopped.clone())
+        let most = if shared > 0 {
+            1
+        } else if threads > 0 {
+            threads
+        } else {
+            usize::MAX
+        };
+        if runtimes.len() < most {
+            runtimes.push(start_runtime(shared, stopped.clone())?);
+        }
+        runtimes[(queues.len() - 1) % most].spawn(sender.run(slices));
+        anyhow::Ok(())
     };
     // A client may have a connection to every validator.
     let clients = |connections: usize| connections / plan.genesis.committee().size();
@@ -301,4 +317,29 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
     let planner = spawn_blocking(move || planner::run(&planning, &queues));
     let recorder = spawn_blocking(move || recorder::run(finished, log, &tally));
     Ok(tokio::try_join!(async { planner.await? }, async { recorder.await? })?.1)
+}
+
+/// A switch for the trials in journal/load-generator.md.
+fn trial(name: &str) -> usize {
+    std::env::var(format!("TRIAL_{name}")).map_or(0, |it| it.parse().unwrap_or(0))
+}
+
+fn start_runtime(
+    workers: usize,
+    mut stopped: watch::Receiver<()>,
+) -> Result<tokio::runtime::Handle> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    if workers > 0 {
+        builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(workers).thread_name("sender");
+    }
+    let nap = Duration::from_micros(trial("NAP") as u64);
+    if !nap.is_zero() {
+        builder.on_thread_park(move || std::thread::sleep(nap));
+    }
+    let runtime = builder.enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let thread = std::thread::Builder::new().name("sender".to_owned());
+    thread.spawn(move || runtime.block_on(stopped.changed()))?;
+    Ok(handle)
 }

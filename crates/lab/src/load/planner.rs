@@ -1,14 +1,16 @@
 //! Groups a trace's rows into requests, and distributes them to the sending threads in short slices
 //! of time.
 
-use std::mem;
+use std::time::Duration;
+use std::{mem, thread};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use foldhash::HashMap;
+use tidemark_client::unix_ms;
 use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId, ValidatorId, ValidatorSet};
 use tokio::sync::mpsc;
 
-use super::Plan;
+use super::{AHEAD_MS, Plan};
 use crate::workload::{Collector, Row, content_hash};
 
 /// A sender signs a whole slice at once, which must be too brief to hold up the answers that it
@@ -72,6 +74,17 @@ impl Dealer<'_> {
         Ok(())
     }
 
+    /// Waits until a row is due in [`AHEAD_MS`]. If the planner waited only for room in the queues, it
+    /// would prepare each wave while the senders were busy with the one before.
+    fn wait_until_near(&self, row: &Row) -> Result<()> {
+        let start_ms = self.plan.genesis.start_ms(self.plan.first_epoch);
+        while unix_ms() + AHEAD_MS < start_ms.saturating_add(row.at_ms) {
+            ensure!(!self.senders[0].is_closed(), "the load was stopped");
+            thread::sleep(Duration::from_millis(SLICE_MS));
+        }
+        Ok(())
+    }
+
     /// Notes how many submissions this row's submitter sends at this row's moment.
     fn count(&mut self, row: &Row, submissions: usize) {
         let submitter = SubmitterId(row.submitter);
@@ -116,6 +129,9 @@ pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
             .is_some_and(|first| row.at_ms - first.at_ms >= SLICE_MS)
         {
             dealer.deal(mem::take(&mut slice))?;
+            if super::trial("AHEAD") > 0 {
+                dealer.wait_until_near(&row)?;
+            }
         }
         slice.push(row);
     }

@@ -3,14 +3,12 @@
 //! A sender is one thread with its own runtime and connections, so that it never waits for another.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
 use foldhash::HashMap;
 use tidemark_client::{Answers, Client, Failure, First, Suspects};
 use tidemark_types::{Receipt, Submission, SubmitterId};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::outcomes;
@@ -40,28 +38,23 @@ struct SubmitterState {
 }
 
 impl Sender {
-    /// Starts the thread, which runs until the other end of `stopped` is dropped.
-    pub(super) fn spawn(
-        self,
-        slices: mpsc::Receiver<Vec<PlannedRequest>>,
-        mut stopped: watch::Receiver<()>,
-    ) -> Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        runtime.spawn(self.send_on_schedule(slices));
-        let thread = thread::Builder::new().name("sender".to_owned());
-        thread.spawn(move || runtime.block_on(stopped.changed()))?;
-        Ok(())
-    }
-
-    async fn send_on_schedule(mut self, mut slices: mpsc::Receiver<Vec<PlannedRequest>>) {
+    /// Signs each slice as soon as it comes, which is seconds early, and sends each request on time.
+    pub(super) async fn run(mut self, mut slices: mpsc::Receiver<Vec<PlannedRequest>>) {
+        let (signer, ahead) = (self.signer.clone(), super::trial("AHEAD") > 0);
+        let (to_send, mut signed) = mpsc::channel(if ahead { slices.max_capacity() } else { 1 });
+        tokio::spawn(async move {
+            while let Some(slice) = slices.recv().await {
+                let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
+                // Every claim is signed alone, since validators take nothing else. Once a request's
+                // genuine claims can share a signature, `Manners::singles` is to choose here.
+                to_send.send((slice, signer.sign(&claims))).await.ok()?;
+                tokio::task::yield_now().await;
+            }
+            Some(())
+        });
         let mut submitters = HashMap::<SubmitterId, SubmitterState>::default();
-        while let Some(slice) = slices.recv().await {
-            let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
-            // Every claim is signed alone, since validators take nothing else. Once a request's
-            // genuine claims can share a signature, `manners.singles` chooses between the two here.
-            let mut signed = self.signer.sign(&claims).into_iter();
+        while let Some((slice, signed)) = signed.recv().await {
+            let mut signed = signed.into_iter();
             for request in slice {
                 let submissions = signed.by_ref().take(request.claims.len()).collect();
                 let submitter = submitters.entry(request.submitter).or_default();
