@@ -221,6 +221,7 @@ async fn show(mut anchored: mpsc::Receiver<Progress>, first: Epoch, spec: &Spec)
         lag_ms,
         sent,
         receipted,
+        lateness_ms,
     }) = anchored.recv().await
     {
         let epoch = batch.batch.header.epoch;
@@ -228,7 +229,8 @@ async fn show(mut anchored: mpsc::Receiver<Progress>, first: Epoch, spec: &Spec)
         if (1..=spec.epochs).contains(&nth) {
             let of = spec.epochs;
             eprintln!(
-                "epoch {epoch} ({nth}/{of}): lag {lag_ms} ms, {receipted} of {sent} receipted"
+                "epoch {epoch} ({nth}/{of}): lag {lag_ms} ms, {receipted} of {sent} receipted, \
+                 the load up to {lateness_ms} ms late"
             );
         }
     }

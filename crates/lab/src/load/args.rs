@@ -249,10 +249,14 @@ async fn play(plan: Plan) -> Result<()> {
             lag_ms,
             sent,
             receipted,
+            lateness_ms,
         }) = news.recv().await
         {
             let epoch = batch.epoch;
-            eprintln!("epoch {epoch} anchored after {lag_ms} ms; {receipted} of {sent} receipted");
+            eprintln!(
+                "epoch {epoch} anchored after {lag_ms} ms; {receipted} of {sent} receipted; \
+                 the load ran up to {lateness_ms} ms late"
+            );
         }
     };
     tokio::join!(super::run(plan, progress), show).0

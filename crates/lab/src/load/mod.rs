@@ -10,9 +10,11 @@
 //! ```
 //!
 //! Real submitters run on separate machines, so one simulated submitter must not delay another.
-//! Each sender is a thread with its own connections, and opens more before they fill up. A
-//! submitter that exceeds its quota (a *flood*) is moved to senders that the others don't use.
-//! Every queue is bounded, which keeps the planner only a few seconds ahead of the senders.
+//! Lone submitters are divided among senders, each a thread with its own connections, which opens
+//! more before they fill up. A submitter that exceeds its quota (a *flood*) is moved to senders that
+//! the others don't use. A collector is a sender with one client, and collectors share their threads.
+//!
+//! Requests are planned and signed a few seconds early, so that a crest leaves only the sending to do.
 
 mod args;
 mod outcomes;
@@ -36,6 +38,7 @@ pub use shard::Shard;
 use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, Genesis, SubmitterId};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
@@ -101,6 +104,8 @@ pub struct Progress {
     pub sent: u64,
     /// Those that got a receipt.
     pub receipted: u64,
+    /// The furthest behind its schedule that a request was sent, of those finished since the last news.
+    pub lateness_ms: u32,
 }
 
 impl Plan {
@@ -177,10 +182,7 @@ impl Plan {
             SUBMITTERS_PER_SENDER
         };
         let most = (spec.submitters / self.shard.stride() / each) as usize;
-        match trial("SENDERS") {
-            0 => most.min(self.cores).max(1),
-            count => count,
-        }
+        most.min(self.cores).max(1)
     }
 }
 
@@ -273,9 +275,7 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
     let mut queues = Vec::new();
-    let (shared, threads) = (trial("SHARED"), trial("THREADS"));
-    let mut runtimes: Vec<tokio::runtime::Handle> = Vec::new();
-    let mut start_sender = |queue_ms: u64, most_clients| {
+    let mut start_sender = |queue_ms: u64, most_clients, threads: &Handle| {
         let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
         queues.push(queue);
         let pool = |directory| ClientPool::new(client, directory, most_clients);
@@ -286,17 +286,7 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
             await_outcomes: plan.trace.spec.await_outcomes,
             recorder: to_recorder.clone(),
         };
-        let most = if shared > 0 {
-            1
-        } else if threads > 0 {
-            threads
-        } else {
-            usize::MAX
-        };
-        if runtimes.len() < most {
-            runtimes.push(start_runtime(shared, stopped.clone())?);
-        }
-        runtimes[(queues.len() - 1) % most].spawn(sender.run(slices));
+        threads.spawn(sender.run(slices));
         anyhow::Ok(())
     };
     // A client may have a connection to every validator.
@@ -307,39 +297,22 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
     );
     let flooding = (AHEAD_MS + FLOOD_BEHIND_MS, clients(FLOOD_CONNECTIONS));
     for (queue_ms, clients) in [ordinary, flooding] {
-        (0..plan.senders()).try_for_each(|_| start_sender(queue_ms, clients / pools))?;
+        for _ in 0..plan.senders() {
+            let thread = sender::start(&mut Builder::new_current_thread(), stopped.clone())?;
+            start_sender(queue_ms, clients / pools, &thread)?;
+        }
     }
-    // A collector is a sender whose pool never has a second client.
-    (0..plan.collectors()).try_for_each(|_| start_sender(AHEAD_MS, 1))?;
+    if plan.collectors() > 0 {
+        // The largest collector may need several cores, and the smallest is not worth a thread.
+        let mut threads = Builder::new_multi_thread();
+        let threads = sender::start(threads.worker_threads(plan.cores.max(1)), stopped)?;
+        // A collector is a sender whose pool never has a second client.
+        (0..plan.collectors()).try_for_each(|_| start_sender(AHEAD_MS, 1, &threads))?;
+    }
     drop(to_recorder);
 
     let planning = plan.clone();
     let planner = spawn_blocking(move || planner::run(&planning, &queues));
     let recorder = spawn_blocking(move || recorder::run(finished, log, &tally));
     Ok(tokio::try_join!(async { planner.await? }, async { recorder.await? })?.1)
-}
-
-/// A switch for the trials in journal/load-generator.md.
-fn trial(name: &str) -> usize {
-    std::env::var(format!("TRIAL_{name}")).map_or(0, |it| it.parse().unwrap_or(0))
-}
-
-fn start_runtime(
-    workers: usize,
-    mut stopped: watch::Receiver<()>,
-) -> Result<tokio::runtime::Handle> {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    if workers > 0 {
-        builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(workers).thread_name("sender");
-    }
-    let nap = Duration::from_micros(trial("NAP") as u64);
-    if !nap.is_zero() {
-        builder.on_thread_park(move || std::thread::sleep(nap));
-    }
-    let runtime = builder.enable_all().build()?;
-    let handle = runtime.handle().clone();
-    let thread = std::thread::Builder::new().name("sender".to_owned());
-    thread.spawn(move || runtime.block_on(stopped.changed()))?;
-    Ok(handle)
 }

@@ -129,9 +129,7 @@ pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
             .is_some_and(|first| row.at_ms - first.at_ms >= SLICE_MS)
         {
             dealer.deal(mem::take(&mut slice))?;
-            if super::trial("AHEAD") > 0 {
-                dealer.wait_until_near(&row)?;
-            }
+            dealer.wait_until_near(&row)?;
         }
         slice.push(row);
     }

@@ -140,6 +140,7 @@ impl<'a> LoadReader<'a> {
                     lag_ms,
                     sent,
                     receipted,
+                    lateness_ms: tally.lateness_us.swap(0, Relaxed) / 1000,
                 })
                 .ok();
             self.next.send_replace(seen.epoch.next());

@@ -1,6 +1,6 @@
 //! Counts finished sends and writes them down, so that no sender ever waits for the disk.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub(super) struct Recorded {
 pub(super) struct SendTotals {
     pub sent: AtomicU64,
     pub receipted: AtomicU64,
+    /// The greatest lateness since this was last reset.
+    pub lateness_us: AtomicU32,
     owed_until: AtomicU64,
 }
 
@@ -48,6 +50,7 @@ impl SendTotals {
     fn add(&self, sent: &Sent) {
         let genuine = u64::from(!sent.forged);
         self.sent.fetch_add(genuine, Relaxed);
+        self.lateness_us.fetch_max(sent.lateness_us, Relaxed);
         if let SendOutcome::Receipt { deadline, .. } = sent.outcome {
             self.receipted.fetch_add(genuine, Relaxed);
             self.owed_until.fetch_max(deadline.next().0, Relaxed);

@@ -1,14 +1,17 @@
 //! Signs each request, hands it to the client library when it is due, and times the answer.
 //!
-//! A sender is one thread with its own runtime and connections, so that it never waits for another.
+//! A sender has its own connections, so that it never waits for another's.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, SystemTime};
 
+use anyhow::Result;
 use foldhash::HashMap;
 use tidemark_client::{Answers, Client, Failure, First, Suspects};
-use tidemark_types::{Receipt, Submission, SubmitterId};
-use tokio::sync::mpsc;
+use tidemark_types::{PublicKey, Receipt, Submission, SubmitterId};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::outcomes;
@@ -29,46 +32,70 @@ pub(super) struct Sender {
     pub recorder: mpsc::Sender<Finished>,
 }
 
-/// What one submitter keeps between its requests.
-#[derive(Default)]
-struct SubmitterState {
-    /// What it, and nobody else, has learned of the validators.
+/// A request with all that can be made before it is due.
+struct Prepared {
+    request: PlannedRequest,
+    submissions: Vec<Submission>,
+    /// Its submitter's key, if that is registered.
+    key: Option<PublicKey>,
+    /// What its submitter, and nobody else, has learned of the validators.
     suspects: Arc<Suspects>,
-    own_client: Option<Arc<Client>>,
+}
+
+/// Starts threads for senders, which run until the other end of `stopped` is dropped.
+pub(super) fn start(threads: &mut Builder, mut stopped: watch::Receiver<()>) -> Result<Handle> {
+    let runtime = threads.thread_name("sender").enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let thread = thread::Builder::new().name("sender".to_owned());
+    thread.spawn(move || runtime.block_on(stopped.changed()))?;
+    Ok(handle)
+}
+
+/// Signs each slice as soon as it comes, which is seconds before it is due.
+async fn prepare(
+    signer: Arc<Signer>,
+    mut slices: mpsc::Receiver<Vec<PlannedRequest>>,
+    prepared: mpsc::Sender<Vec<Prepared>>,
+) {
+    let mut suspects = HashMap::<SubmitterId, Arc<Suspects>>::default();
+    while let Some(slice) = slices.recv().await {
+        let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
+        // Every claim is signed alone, since validators take nothing else. Once a request's genuine
+        // claims can share a signature, `Manners::singles` is to choose between the two here.
+        let mut signed = signer.sign(&claims).into_iter();
+        let prepare = |request: PlannedRequest| Prepared {
+            submissions: signed.by_ref().take(request.claims.len()).collect(),
+            key: signer.public_key(request.submitter),
+            suspects: suspects.entry(request.submitter).or_default().clone(),
+            request,
+        };
+        let slice = slice.into_iter().map(prepare).collect();
+        if prepared.send(slice).await.is_err() {
+            return;
+        }
+        tokio::task::yield_now().await;
+    }
 }
 
 impl Sender {
-    /// Signs each slice as soon as it comes, which is seconds early, and sends each request on time.
-    pub(super) async fn run(mut self, mut slices: mpsc::Receiver<Vec<PlannedRequest>>) {
-        let (signer, ahead) = (self.signer.clone(), super::trial("AHEAD") > 0);
-        let (to_send, mut signed) = mpsc::channel(if ahead { slices.max_capacity() } else { 1 });
-        tokio::spawn(async move {
-            while let Some(slice) = slices.recv().await {
-                let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
-                // Every claim is signed alone, since validators take nothing else. Once a request's
-                // genuine claims can share a signature, `Manners::singles` is to choose here.
-                to_send.send((slice, signer.sign(&claims))).await.ok()?;
-                tokio::task::yield_now().await;
-            }
-            Some(())
-        });
-        let mut submitters = HashMap::<SubmitterId, SubmitterState>::default();
-        while let Some((slice, signed)) = signed.recv().await {
-            let mut signed = signed.into_iter();
+    /// Sends each request when it is due, until the planner has no more.
+    pub(super) async fn run(mut self, slices: mpsc::Receiver<Vec<PlannedRequest>>) {
+        let (queue, mut prepared) = mpsc::channel(slices.max_capacity());
+        tokio::spawn(prepare(self.signer.clone(), slices, queue));
+        let mut own_clients = HashMap::default();
+        while let Some(slice) = prepared.recv().await {
             for request in slice {
-                let submissions = signed.by_ref().take(request.claims.len()).collect();
-                let submitter = submitters.entry(request.submitter).or_default();
-                self.send_when_due(request, submissions, submitter).await;
+                self.send_when_due(request, &mut own_clients).await;
             }
         }
     }
 
     async fn send_when_due(
         &mut self,
-        request: PlannedRequest,
-        submissions: Vec<Submission>,
-        submitter: &mut SubmitterState,
+        prepared: Prepared,
+        own_clients: &mut HashMap<SubmitterId, Arc<Client>>,
     ) {
+        let request = &prepared.request;
         let due = instant_of(request.at_ms);
         if due > Instant::now() {
             sleep_until(due).await;
@@ -77,15 +104,15 @@ impl Sender {
         let (pool, await_outcomes) = (&mut self.pools[region], self.await_outcomes);
         let is_collected = request.collector.is_some();
         let first = self.manners.first(request.validators, is_collected);
-        let client = match &mut submitter.own_client {
-            own if await_outcomes && !is_collected => {
-                own.get_or_insert_with(|| pool.private_client()).clone()
-            }
-            _ => pool.client(),
+        let client = if await_outcomes && !is_collected {
+            let own = own_clients.entry(request.submitter);
+            own.or_insert_with(|| pool.private_client()).clone()
+        } else {
+            pool.client()
         };
-        let (suspects, recorder) = (submitter.suspects.clone(), self.recorder.clone());
+        let recorder = self.recorder.clone();
         tokio::spawn(async move {
-            let (sends, asks) = send(&client, &request, &submissions, first, &suspects, due).await;
+            let (sends, asks) = send(&client, &prepared, first, due).await;
             let awaited = if await_outcomes {
                 sends.clone()
             } else {
@@ -106,19 +133,19 @@ impl Sender {
 /// All of a collector's requests come here with the same client, so the library is free to merge them.
 async fn send(
     client: &Client,
-    request: &PlannedRequest,
-    submissions: &[Submission],
+    prepared: &Prepared,
     first: First,
-    suspects: &Suspects,
     due: Instant,
 ) -> (Vec<Sent>, u32) {
+    let Prepared {
+        request,
+        submissions,
+        key,
+        suspects,
+    } = prepared;
     let micros = |at: Instant| (at - due).as_micros().try_into().unwrap_or(u32::MAX);
     let lateness_us = micros(Instant::now());
-    let signer = client
-        .genesis()
-        .registry()
-        .key(request.submitter)
-        .map(|key| (request.submitter, *key));
+    let signer = key.map(|key| (request.submitter, key));
     let Answers {
         answers,
         preferred,

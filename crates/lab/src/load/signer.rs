@@ -15,7 +15,9 @@ use std::sync::Arc;
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
-use tidemark_types::{Claim, Domain, Genesis, Hash, Signature, Submission, encode};
+use tidemark_types::{
+    Claim, Domain, Genesis, Hash, PublicKey, Signature, Submission, SubmitterId, encode,
+};
 
 use crate::workload::submitter_seed;
 
@@ -68,6 +70,11 @@ impl Signer {
         claims.iter().enumerate().map(sign).collect()
     }
 
+    /// A submitter's key, if it is registered.
+    pub(super) fn public_key(&self, submitter: SubmitterId) -> Option<PublicKey> {
+        self.genesis.registry().key(submitter).copied()
+    }
+
     fn nonce(&self, claim: &(Claim, bool)) -> (Scalar, EdwardsPoint) {
         let drawn = Hash::of(&encode(claim)).0;
         let [a, b, c] = array::from_fn(|table| {
@@ -83,9 +90,7 @@ impl Signer {
         let secret = Scalar::from_bytes_mod_order(clamp_integer(array::from_fn(|i| expanded[i])));
         // A submitter that is not registered is refused, whatever its signature.
         let public = self
-            .genesis
-            .registry()
-            .key(claim.submitter)
+            .public_key(claim.submitter)
             .map_or([0; 32], |key| key.0);
         let tag = Domain::Submission.tag();
         let challenge = Sha512::new()
@@ -105,7 +110,7 @@ impl Signer {
 mod tests {
     use std::collections::HashSet;
 
-    use tidemark_types::{Epoch, ProjectId, SubmitterId};
+    use tidemark_types::{Epoch, ProjectId};
 
     use super::*;
     use crate::mesh::Network;
