@@ -62,6 +62,21 @@ Two tests on seven real validators were written before the mesh's clock and its 
   after it had settled, against the test's limit of 1.25. At the 425 a second that the test sends on two cores,
   the old protocol passed, so only a larger machine guards against this.
 
+## Waves
+
+At a crest the load ran late, and we wanted it to cost less than the API that it drives. We sent `wave --scale 2 --connections 100` from four cores
+to four validators on sixteen others, on an AMD EPYC without AVX-512. Each figure is the range of three runs, taken in turn.
+
+| | behind its schedule, median | and p99 | the load's time for a request | the API's |
+|---|---|---|---|---|
+| before (`ac159f3`) | 13 to 25 ms | 91 to 131 ms | 128 to 145 µs | 89 to 99 µs |
+| signed ahead of the crest | 6 to 11 ms | 64 to 149 ms | 145 to 154 µs | 100 to 106 µs |
+| and one system call for all of a connection's waiting requests (`8f289a8`) | 6 to 11 ms | 50 to 87 ms | 148 to 151 µs | 103 to 104 µs |
+
+We kept the signing ahead, which halves the median delay and costs about a tenth more time. Joining the writes saved no processor time, and its p99
+overlaps the row above, so we took it out. The switches for the senders' threads are in `dcf1d4e`, and their figures were lost.
+**The load still costs more than the API.**
+
 ## Wrong guesses
 
 - We took signing to be the load's main cost. Sending is: HTTP/2, the allocator and system calls. At 45,000 a
