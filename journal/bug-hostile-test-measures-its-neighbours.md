@@ -9,7 +9,7 @@
 We did not separate their share from the host's. It had also failed twice on a machine that was busy with other work, and then newcomers were refused. We have not ruled out that
 [the smaller common fund](bug-small-flood-keeps-out-large-requests.md) played a part in those two.
 
-**Fix.** `tests/run` runs it alone. Its attacks, load, seed and limits are the same.
+**Fix.** `tests/run` runs it after the other Rust tests of real processes have ended. Its attacks, load, seed and limits are the same.
 
 **Cost.** The whole run takes about a minute longer.
 
