@@ -20,6 +20,7 @@ mod roll_call;
 mod routes;
 mod seldom;
 mod stamp;
+mod state;
 mod survivors;
 
 use std::path::PathBuf;
