@@ -9,18 +9,21 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The genesis file.
+    /// The genesis file. The log keeps its spare handovers beside it.
     pub genesis: PathBuf,
     /// The folder for the log.
     pub data_dir: PathBuf,
     /// Where to listen, for validators and readers alike.
     pub listen: SocketAddr,
-    /// Saved replies of `/v1/handovers`, in order. A log that is being refilled knows from them
-    /// where each rescue was, and so refuses the batches that it replaced.
+    /// Saved replies of `/v1/handovers`, in order, for a log that has lost both its data folder and
+    /// its spare handovers.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<PathBuf>,
-    /// The operator's word that the folder is as the log left it, and not from a snapshot. The log
-    /// then needs no quorum to take batches. It holds for one start, so the file cannot give it.
+    /// The operator's word that the folder is as the log left it, and not from a snapshot, or that
+    /// `handovers` lacks no rescue. The log then needs no quorum to take batches. It holds for one
+    /// start, so the file cannot give it.
+    // Off by default, because a false word lets in batches that a rescue replaced. Turn it on to fill
+    // a log that no quorum can reach. See journal/bug-old-handovers-let-in-replaced-batches.md.
     #[serde(skip)]
     pub trust_folder: bool,
 }

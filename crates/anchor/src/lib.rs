@@ -10,29 +10,32 @@
 //! last batch, so no anchored batch is ever replaced.
 //!
 //! The validators reach agreement without the log. If it loses its disk, they fill it again. So
-//! at each start it holds a *roll call* before it takes a batch, or says that one is missing.
+//! at each start it holds a *roll call* before it takes a batch, or says that one is missing. It
+//! keeps *spare handovers* apart from that disk, so that it still knows whose answers count.
 
+mod batches;
 mod config;
+mod eras;
 mod log;
 mod patches;
 mod pins;
 mod roll_call;
 mod routes;
 mod seldom;
+mod spares;
 mod stamp;
 mod state;
 mod survivors;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::anyhow;
 pub use config::Config;
 use tidemark_http::ServerLimits;
+use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::files::read_genesis;
-use tidemark_types::{BusyReason, Genesis, Handover, Teller};
 use tokio::sync::mpsc;
 
 use crate::log::{Log, Rejection};
@@ -44,14 +47,14 @@ const WAIT_FOR_VALIDATORS: Duration = Duration::from_secs(3);
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let genesis = read_genesis(&config.genesis)?;
-    let saved = read_handovers(&genesis, &config.handovers)?;
+    let saved = eras::read_saved(&genesis, &config.handovers)?;
     // Bind the port before opening the folder, so that nothing on disk changes if the port is
     // taken.
     let address = config.listen;
     let listener = tidemark_http::listen(address).map_err(|error| {
         anyhow!("cannot listen on {address} ({error}): free that port, or change `listen`")
     })?;
-    let log = Arc::new(Log::open(genesis, config, saved)?);
+    let log = Arc::new(Log::open(genesis, config, saved.as_ref())?);
     tracing::info!(%address, next = log.next().0, state = ?log.state(), "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
@@ -74,21 +77,4 @@ async fn end_wait(log: Arc<Log>) -> Result<(), Rejection> {
     let ended = tokio::task::spawn_blocking(move || log.end_wait()).await;
     // The task is cancelled only when the process is stopping.
     ended.unwrap_or(Ok(()))
-}
-
-/// Reads and verifies the handovers that the operator has saved, if any file is named.
-fn read_handovers(genesis: &Genesis, files: &[PathBuf]) -> anyhow::Result<Option<Vec<Handover>>> {
-    let (mut eras, mut all) = (genesis.clone(), Vec::new());
-    for path in files {
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-        let listed: Vec<Handover> =
-            read().with_context(|| format!("cannot read the handovers in {}", path.display()))?;
-        ensure!(
-            eras.believe(&listed, Teller::Log).len() == listed.len(),
-            "the handovers in {} do not follow from the genesis and the files before it",
-            path.display()
-        );
-        all.extend(listed);
-    }
-    Ok((!files.is_empty()).then_some(all))
 }

@@ -29,11 +29,15 @@ pub struct RollCall {
 pub type Lineage = Vec<Hash>;
 
 pub fn lineage(eras: &Genesis) -> Lineage {
-    let hash = |handover: &Handover| match handover {
+    eras.handovers_after(0).map(hash_of).collect()
+}
+
+/// The hash that names a handover, whichever quorum has signed it.
+pub fn hash_of(handover: &Handover) -> Hash {
+    match handover {
         Handover::Batch(signed) => signed.header.hash(),
         Handover::Rescue(signed) => signed.rescue.hash(),
-    };
-    eras.handovers_after(0).map(hash).collect()
+    }
 }
 
 /// A verified answer.

@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -66,6 +67,18 @@ impl Network {
             keys,
             _folder: folder,
         }
+    }
+
+    /// The folder in which the log keeps its spare handovers.
+    pub fn spares(&self) -> PathBuf {
+        let network = &self.genesis.hash().to_string()[..8];
+        let name = format!("network-{network}.handovers");
+        self.config.genesis.with_file_name(name)
+    }
+
+    /// Deletes that folder, so that the log knows only what its data folder holds.
+    pub fn lose_spares(&self) {
+        std::fs::remove_dir_all(self.spares()).unwrap();
     }
 
     /// Batches from epoch 0 on, each with a result for the first `projects` even projects.

@@ -8,7 +8,7 @@ use tidemark_types::{Genesis, Handover, SignedRescue};
 use crate::fixture::Network;
 
 #[track_caller]
-fn assert_refused(answer: Result<u64, Problem>, code: RequestCode) {
+pub fn assert_refused(answer: Result<u64, Problem>, code: RequestCode) {
     assert_eq!(answer.map_err(|it| it.code), Err(code.into()));
 }
 
@@ -28,13 +28,13 @@ pub fn chain_after(network: &Network, signed: &SignedRescue) -> Vec<Offer> {
 }
 
 /// Names a file with this one rescue in the log's settings.
-fn save(network: &mut Network, signed: &SignedRescue) {
+pub fn save(network: &mut Network, signed: &SignedRescue) {
     let path = network.config.genesis.with_file_name("handovers.json");
     fs::write(&path, serde_json::to_vec(&[signed]).unwrap()).unwrap();
     network.config.handovers = vec![path];
 }
 
-async fn reason_for_not_starting(network: &Network) -> String {
+pub async fn reason_for_not_starting(network: &Network) -> String {
     let run = tidemark_anchor::run(&network.config, async {});
     run.await.unwrap_err().to_string()
 }
@@ -124,6 +124,7 @@ async fn assert_stops_after(harm: fn(&mut Vec<u8>), saying: &str) {
     let mut bytes = fs::read(&records).unwrap();
     harm(&mut bytes);
     fs::write(&records, bytes).unwrap();
+    network.lose_spares();
     for _ in 0..2 {
         let reason = reason_for_not_starting(&network).await;
         assert!(reason.contains(saying), "{reason}");
@@ -147,6 +148,7 @@ async fn a_log_whose_batches_name_an_era_that_it_has_lost_does_not_start() {
     for file in ["handovers.records", "tally.records"] {
         fs::remove_file(network.config.data_dir.join(file)).unwrap();
     }
+    network.lose_spares();
     let reason = reason_for_not_starting(&network).await;
     assert!(reason.contains("handovers are missing"), "{reason}");
 }

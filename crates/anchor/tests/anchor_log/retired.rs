@@ -108,7 +108,7 @@ async fn a_forger_neither_fills_an_emptied_log_nor_keeps_it_from_being_filled() 
 async fn with_saved_handovers_that_holds_although_the_forger_answers_the_roll_call_first() {
     let (mut network, real, forged) = histories();
     real.save_handovers(&mut network);
-    let (log, _running) = network.start_alone().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
     network.attend(&log, 0..4, &network.genesis, 0).await;
     let rescue = network.rescue(&forged.chain[2], 4);
     let rescued = crate::rescues::eras_after(&network, &rescue);
@@ -202,8 +202,35 @@ async fn a_log_that_was_down_for_a_handover_takes_no_rescue_from_those_who_retir
     assert_eq!(log.offer(&real.chain).await, Ok(12));
 }
 
-/// All that the log sees is what it would see if the founders had never retired.
-// Open bug: journal/bug-retired-keys-answer-the-roll-call.md
+#[tokio::test]
+async fn retired_keys_neither_fill_nor_stop_a_log_whose_data_folder_is_lost_or_old() {
+    for is_restored in [false, true] {
+        let (network, real, forged) = histories();
+        let data = &network.config.data_dir;
+        let backup = data.with_file_name("backup");
+        let (log, running) = network.start().await;
+        crate::roll_calls::copy(data, &backup);
+        log.offer(&real.chain).await.unwrap();
+        running.stop().await;
+        fs::remove_dir_all(data).unwrap();
+        if is_restored {
+            fs::rename(backup, data).unwrap();
+        }
+
+        let (log, _running) = network.start_alone().await;
+        network.attend(&log, 0..4, &network.genesis, 0).await;
+        let answer = log.offer(&forged.chain[..1]).await;
+        assert!(answer.is_err(), "the log took a forged batch");
+        network.attend(&log, 0..4, &forged.eras, 0).await;
+        network.attend(&log, 4..7, &real.eras, 12).await;
+        assert_takes_only(&real, &forged, &log).await;
+        assert_eq!(log.status().await.state, AnchorState::Ready);
+    }
+}
+
+/// The log has lost its spare handovers as well as its data folder. All that it sees is what it would
+/// see if the founders had never retired.
+// A limit, with its proof: journal/bug-retired-keys-answer-the-roll-call.md
 #[tokio::test]
 #[should_panic(expected = "the log took a forged batch")]
 async fn retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing() {

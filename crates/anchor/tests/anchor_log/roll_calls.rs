@@ -33,7 +33,7 @@ async fn assert_denies_nothing(log: &Client) {
     }
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();
@@ -86,6 +86,7 @@ async fn a_backup_is_told_from_the_logs_own_folder_even_if_it_is_copied_over_tha
     running.stop().await;
 
     copy(&backup, data);
+    network.lose_spares();
     let (log, _running) = network.start_trusting_the_folder().await;
     assert_eq!(log.status().await.state, AnchorState::Recovering);
     assert_denies_nothing(&log).await;
@@ -400,6 +401,7 @@ async fn a_log_from_a_snapshot_takes_nothing_that_a_later_rescue_replaced() {
     for (file, bytes) in files.iter().zip(snapshot) {
         fs::write(file, bytes).unwrap();
     }
+    network.lose_spares();
 
     let (log, _running) = network.start_alone().await;
     let answer = log.offer(&chain).await;
@@ -424,10 +426,8 @@ async fn nor_do_handovers_that_have_stayed_in_its_settings_since_a_refill_let_it
     assert_eq!(log.offer(&chain).await, Ok(10));
 }
 
-/// The log has lost its disk, and only the validator that slept through the rescue reaches it.
-// Open bug: journal/bug-old-handovers-let-in-replaced-batches.md
+/// The log has lost both its folders, and only the validator that slept through the rescue reaches it.
 #[tokio::test]
-#[should_panic(expected = "it anchors batches that a rescue replaced")]
 async fn an_emptied_log_with_handovers_from_before_a_rescue_takes_nothing_that_it_replaced() {
     let mut network = Network::new(4);
     let chain = network.chain(10, 3);
@@ -436,6 +436,7 @@ async fn an_emptied_log_with_handovers_from_before_a_rescue_takes_nothing_that_i
     log.rescue(&network.rescue(&chain[4], 3)).await.unwrap();
     running.stop().await;
     fs::remove_dir_all(&network.config.data_dir).unwrap();
+    network.lose_spares();
     let saved = network.config.genesis.with_file_name("handovers.json");
     fs::write(&saved, "[]").unwrap();
     network.config.handovers = vec![saved];

@@ -238,7 +238,10 @@ async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() 
     let saved = rig.folder.path().join("saved.json");
     let handovers = rig.mesh.get(VALIDATORS[0], "/v1/handovers").await.unwrap();
     std::fs::write(&saved, handovers).unwrap();
-    let settings = [("TIDEMARK_HANDOVERS", saved.as_ref())];
+    let settings = [
+        ("TIDEMARK_HANDOVERS", saved.as_ref()),
+        ("TIDEMARK_TRUST_FOLDER", "true".as_ref()),
+    ];
     rig.mesh.launch_with(Node::Anchor, &settings).unwrap();
     rig.until_anchor_has_started().await;
     until("a refill", async || {

@@ -225,6 +225,7 @@ async fn an_anchor_log_with_a_damaged_handover_stops_with_a_sentence_that_says_h
     let rig = Rig::start().await;
     change_a_limit(&rig).await;
     damage_the_handovers(&rig, Node::Anchor);
+    crate::logs::lose_spares(&rig);
     rig.launch(&[Node::Anchor]);
     let death = until("it to stop", async || rig.mesh.deaths().pop()).await;
     assert!(

@@ -193,6 +193,13 @@ async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody
     assert!(said.contains("the anchor log needs epoch 0"), "{said}");
 }
 
+/// Deletes the stopped log's spare handovers, so that it knows only what its data folder holds.
+pub fn lose_spares(rig: &Rig) {
+    let network = &rig.client.genesis().hash().to_string()[..8];
+    let name = format!("network-{network}.handovers");
+    std::fs::remove_dir_all(rig.folder.path().join(name)).unwrap();
+}
+
 /// A mesh whose four founders have been replaced, the newcomers, and an epoch that they have reached.
 async fn replace_every_founder() -> (Rig, Vec<Node>, Epoch) {
     let (rig, newcomers) = begin_to_replace(4).await;
@@ -217,6 +224,7 @@ async fn retired_keys_plant_no_batch_in_a_log_that_is_being_refilled() {
     until("the client to learn of the handover", has_learned).await;
     rig.mesh.kill(&[&VALIDATORS[..], &newcomers].concat());
     rig.wipe(&[Node::Anchor]);
+    lose_spares(&rig);
     rig.resume_anchor().await;
     rig.answer_roll_call_as(&newcomers, next).await;
 
@@ -240,6 +248,7 @@ async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left()
     until("the newcomers to make batches", has_gone_on).await;
     rig.mesh.kill(&VALIDATORS);
     rig.wipe(&[Node::Anchor]);
+    lose_spares(&rig);
     rig.launch(&[Node::Anchor]);
     rig.until_ready(Node::Anchor).await;
     let status = rig.client.anchor().anchor_status().await.unwrap();
@@ -278,6 +287,7 @@ async fn one_good_disk_refills_an_emptied_log_after_a_change_of_committee() {
     let (rig, newcomers, next) = replace_every_founder().await;
     rig.mesh.kill(&[&VALIDATORS[..], &newcomers].concat());
     rig.wipe(&[&newcomers[1..], &[Node::Anchor]].concat());
+    lose_spares(&rig);
     // The lost disks must not learn of the handover from the good one, so they answer alone.
     rig.resume_anchor().await;
     let sign = |node: &Node| _ = rig.sign_rescue(*node, &["--accept-the-risk"]);

@@ -75,12 +75,30 @@ fn each_unit_starts_a_command_that_accepts_its_example_settings() {
         let line = unit
             .lines()
             .find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/tidemark"));
-        let error = error_of(&mut desk.command(&line.unwrap().replace("/etc/tidemark/", "")));
+        let home = format!("{}/", setting(&unit, "ReadWritePaths"));
+        let error = error_of(&mut desk.command(&line.unwrap().replace(&home, "")));
         assert!(
             error.contains("genesis.json"),
             "it should get as far as the genesis: {error}"
         );
     }
+}
+
+fn setting<'a>(unit: &'a str, name: &str) -> &'a str {
+    let value = |line: &'a str| line.strip_prefix(name)?.strip_prefix('=');
+    unit.lines().find_map(value).expect(name)
+}
+
+#[test]
+fn the_units_share_no_user_and_no_folder_and_neither_dumps_core() {
+    let units = [
+        include_str!("../../../../deploy/tidemark-validator.service"),
+        include_str!("../../../../deploy/tidemark-anchor.service"),
+    ];
+    for name in ["User", "StateDirectory", "ReadWritePaths"] {
+        assert_ne!(setting(units[0], name), setting(units[1], name));
+    }
+    assert_eq!(units.map(|it| setting(it, "LimitCORE")), ["0"; 2]);
 }
 
 /// Linux drops a signal for a container's first process unless that catches it, and a server does
