@@ -23,6 +23,7 @@ mod roll_call;
 mod routes;
 mod seldom;
 mod spares;
+mod stalls;
 mod stamp;
 mod state;
 mod survivors;

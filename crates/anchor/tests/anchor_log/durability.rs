@@ -1,10 +1,13 @@
 //! Tests of what the anchor log keeps on its disk.
 
 use std::fs;
+use std::time::Duration;
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use tidemark_store::Archive;
 use tidemark_types::Epoch;
-use tidemark_types::api::{BatchReply, RequestCode};
+use tidemark_types::api::{AnchorState, BatchReply, RequestCode};
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::Network;
 
@@ -170,4 +173,39 @@ async fn a_stream_gives_the_batches_before_a_damaged_one() {
     let (log, _running) = network.start().await;
     let stream = log.request("/v1/stream?from=0&to=30").await.unwrap();
     assert_eq!(stream.text().await.unwrap().lines().count(), 8);
+}
+
+/// A named pipe stands in for the disk, since opening one hangs until its other end is opened.
+#[tokio::test]
+async fn a_log_whose_disk_hangs_is_not_ready_until_the_write_ends() {
+    let network = Network::new(4);
+    let chain = network.chain(5, 3);
+    let (log, _running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    let pipe = network.spares().join("era-1000000.json");
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+
+    let meanwhile = async {
+        let until_noticed = async {
+            while log.status().await.state == AnchorState::Ready {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let noticed = timeout(Duration::from_secs(30), until_noticed).await;
+        let mut codes = Vec::new();
+        for path in [
+            "/readyz",
+            "/v1/batches/latest",
+            "/v1/batches/5",
+            "/v1/batches/4",
+        ] {
+            codes.push(log.request(path).await.unwrap().status().as_u16());
+        }
+        fs::write(&pipe, "").unwrap();
+        noticed.expect("it says that it is ready");
+        assert_eq!(codes, [503, 503, 503, 200]);
+    };
+    let signed = network.rescue(&chain[4], 3);
+    assert_eq!(tokio::join!(log.rescue(&signed), meanwhile).0, Ok(5));
+    assert_eq!(log.status().await.state, AnchorState::Ready);
 }
