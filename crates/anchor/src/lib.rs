@@ -33,6 +33,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 pub use config::Config;
+pub use log::FORMAT;
 use tidemark_http::ServerLimits;
 use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;

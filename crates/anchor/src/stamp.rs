@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tidemark_store::{Archive, Folder, Result};
 
@@ -15,31 +15,45 @@ pub struct Stamp {
     folder: PathBuf,
 }
 
-impl Stamp {
-    /// Whether batches have been written to this folder since its label last changed. Ask before they
-    /// are opened, since that writes the last of them again.
-    pub fn was_in_use(folder: &Folder) -> bool {
-        let read = |name| fs::metadata(folder.path().join(name)).ok();
+/// How a folder looked before it was opened, which may raise its label and writes its last batches again.
+pub struct Unopened {
+    stamp: Option<Vec<u8>>,
+    /// Whether batches had been written since its label last changed.
+    was_in_use: bool,
+}
+
+impl Unopened {
+    pub fn look_at(folder: &Path) -> Self {
+        let read = |name| fs::metadata(folder.join(name)).ok();
         let files = read("LABEL").zip(read("batches.records"));
-        files.is_some_and(|(label, batches)| {
+        let was_in_use = files.is_some_and(|(label, batches)| {
             batches.len() > 0
                 && (label.ctime(), label.ctime_nsec()) <= (batches.mtime(), batches.mtime_nsec())
-        })
+        });
+        Self {
+            stamp: due(folder),
+            was_in_use,
+        }
     }
+}
 
+impl Stamp {
     /// Returns the stamp, and whether the folder is the log's own. One that has never been stamped was
-    /// written by an older program, and is taken for its own if it [was in use](Self::was_in_use).
-    pub fn open(folder: &Folder, was_in_use: bool) -> Result<(Self, bool)> {
+    /// written by an older program, and is taken for its own if it was in use.
+    pub fn open(folder: &Folder, found: Unopened) -> Result<(Self, bool)> {
         let stamp = Self {
             records: Archive::open(folder, "stamps")?,
             folder: folder.path().to_owned(),
         };
         let is_own = match stamp.records.count() {
-            0 => was_in_use,
-            _ => stamp.due().is_some_and(|due| stamp.last() == Some(due)),
+            0 => found.was_in_use,
+            _ => found.stamp.is_some() && stamp.last() == found.stamp,
         };
         if !is_own {
             stamp.void()?;
+        } else if due(&stamp.folder) != found.stamp {
+            // The label has just been raised.
+            stamp.renew()?;
         }
         Ok((stamp, is_own))
     }
@@ -51,7 +65,7 @@ impl Stamp {
 
     /// Records that the log is ready on this folder.
     pub fn renew(&self) -> Result<()> {
-        self.write(self.due().unwrap_or_default())
+        self.write(due(&self.folder).unwrap_or_default())
     }
 
     fn write(&self, stamp: Vec<u8>) -> Result<()> {
@@ -66,15 +80,15 @@ impl Stamp {
         let last = self.records.count().checked_sub(1)?;
         self.records.read(last).ok()?
     }
+}
 
-    /// The label is never written again, so its time of change shows a copy that was made over it.
-    fn due(&self) -> Option<Vec<u8>> {
-        let read = |name| fs::metadata(self.folder.join(name)).ok();
-        let (label, batches) = (read("LABEL")?, read("batches.records")?);
-        let label = (label.ino(), label.ctime(), label.ctime_nsec());
-        let born = batches.created().ok();
-        let born = born.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-        let batches = (batches.ino(), born.unwrap_or_default().as_nanos());
-        Some(tidemark_types::encode(&(label, batches)))
-    }
+/// Only an upgrade writes the label again, so its time of change shows a copy that was made over it.
+fn due(folder: &Path) -> Option<Vec<u8>> {
+    let read = |name| fs::metadata(folder.join(name)).ok();
+    let (label, batches) = (read("LABEL")?, read("batches.records")?);
+    let label = (label.ino(), label.ctime(), label.ctime_nsec());
+    let born = batches.created().ok();
+    let born = born.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+    let batches = (batches.ino(), born.unwrap_or_default().as_nanos());
+    Some(tidemark_types::encode(&(label, batches)))
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use tidemark_store::{Archive, Folder, Label};
 use tidemark_types::api::{AnchorState, BatchReply, Progress, RequestCode, RollCallAnswer};
 use tidemark_types::files::write_genesis;
 use tidemark_types::{
@@ -116,6 +117,29 @@ async fn a_folder_from_before_there_were_stamps_is_its_own_unless_its_label_has_
         log.offer(&[]).await.unwrap();
         assert_eq!(log.status().await.state, state);
     }
+}
+
+#[tokio::test]
+async fn a_folder_of_the_last_format_opens_whole_and_is_still_its_own_once_its_label_is_raised() {
+    let network = Network::new(4);
+    let (chain, data) = (network.chain(7, 3), &network.config.data_dir);
+    let label = Label {
+        format: "anchor log 3",
+        genesis: network.genesis.hash().0,
+        key: None,
+    };
+    let open = |name| Archive::open(&Folder::open(data, label).unwrap(), name).unwrap();
+    let [batches, _] = ["batches", "handovers"].map(open);
+    batches
+        .append(&Vec::from_iter(chain[..5].iter().map(encode)))
+        .unwrap();
+
+    for next in [6, 7] {
+        let (log, running) = network.start_trusting_the_folder().await;
+        assert_eq!(log.offer(&chain[next - 1..next]).await, Ok(next as u64));
+        running.stop().await;
+    }
+    assert!(Folder::open(data, label).is_err());
 }
 
 #[tokio::test]

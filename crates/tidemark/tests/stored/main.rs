@@ -32,8 +32,11 @@ fn a_validators_label_rises_with_its_encodings() {
 #[test]
 fn the_anchor_logs_label_rises_with_its_encodings() {
     assert_eq!(
-        fingerprint(&[shape::<Rival>(), shape::<Parcel>()]),
-        "b14085d0909c36ac"
+        (
+            tidemark_anchor::FORMAT,
+            &*fingerprint(&[shape::<Rival>(), shape::<Parcel>()])
+        ),
+        ("anchor log 4", "b14085d0909c36ac")
     );
 }
 
