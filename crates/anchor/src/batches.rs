@@ -1,23 +1,41 @@
 //! The anchored batches on disk.
+//!
+//! A copy of a damaged batch is believed if the next batch names its hash. Signatures are not enough,
+//! since lost disks are just what can make a quorum sign twice. But the last batch has no next. The
+//! archive cuts a damaged end back to its last mark, so only a batch just before a mark can be both last
+//! and damaged at a start. The hash of each such batch is stored apart, as a *landmark*.
 
 use tidemark_store::{Archive, Error, Folder, Result};
 use tidemark_types::api::Offer;
-use tidemark_types::{Epoch, SignedHeader, decode, encode};
+use tidemark_types::{Epoch, Hash, SignedHeader, decode, encode};
 
 use crate::patches::Patches;
+
+pub const OURS: &str = "the log decodes what it encoded";
 
 pub struct Batches {
     /// Each record's number is its batch's epoch.
     archive: Archive,
+    /// Each record is an epoch and the hash of its batch.
+    landmarks: Archive,
     pub patches: Patches,
 }
 
 impl Batches {
     pub fn open(folder: &Folder) -> Result<Self> {
-        Ok(Self {
+        let this = Self {
             archive: Archive::open(folder, "batches")?,
+            landmarks: Archive::open(folder, "landmarks")?,
             patches: Patches::open(folder)?,
-        })
+        };
+        // An older program wrote no landmarks, and a crash may have come before the last.
+        if let Some(epoch) = (0..this.next().0).map(Epoch).rfind(|it| is_landmark(*it))
+            && let Some(Offer { batch, .. }) = unless_damaged(this.read(epoch))?
+            && this.landmark(epoch)? != Some(batch.header.hash())
+        {
+            this.landmarks.append(&[landmark_of(&batch)])?;
+        }
+        Ok(this)
     }
 
     /// The first epoch that is not here.
@@ -33,7 +51,27 @@ impl Batches {
     /// Appends batches that have been checked, and syncs them.
     pub fn append(&self, offers: &[Offer]) -> Result<()> {
         self.archive
-            .append(&Vec::from_iter(offers.iter().map(encode)))
+            .append(&Vec::from_iter(offers.iter().map(encode)))?;
+        let marked = offers
+            .iter()
+            .filter(|it| is_landmark(it.batch.header.epoch));
+        self.landmarks
+            .append(&Vec::from_iter(marked.map(|it| landmark_of(&it.batch))))
+    }
+
+    /// The hash of the batch that was last anchored for this epoch, if it has a landmark.
+    pub fn landmark(&self, epoch: Epoch) -> Result<Option<Hash>> {
+        for number in (0..self.landmarks.count()).rev() {
+            // An earlier record may be for a batch that was cut off since.
+            let Some(record) = unless_damaged(self.landmarks.read(number))?.flatten() else {
+                break;
+            };
+            let (marked, hash): (Epoch, Hash) = decode(&record).expect(OURS);
+            if marked <= epoch {
+                return Ok((marked == epoch).then_some(hash));
+            }
+        }
+        Ok(None)
     }
 
     /// An anchored batch.
@@ -44,17 +82,31 @@ impl Batches {
             }
             record => record?.expect("only anchored epochs are read"),
         };
-        Ok(decode(&record).expect("the log decodes what it encoded"))
+        Ok(decode(&record).expect(OURS))
     }
 
     /// The last batch that can be read. Validators will be asked for any after it.
     pub fn last_sound(&self) -> Result<Option<SignedHeader>> {
         for epoch in (0..self.next().0).rev() {
-            match self.read(Epoch(epoch)) {
-                Err(Error::Damaged { .. }) => {}
-                read => return Ok(Some(read?.batch)),
+            if let Some(offer) = unless_damaged(self.read(Epoch(epoch)))? {
+                return Ok(Some(offer.batch));
             }
         }
         Ok(None)
+    }
+}
+
+fn is_landmark(epoch: Epoch) -> bool {
+    epoch.next().0.is_multiple_of(Archive::MOST_UNPROVED.into())
+}
+
+fn landmark_of(batch: &SignedHeader) -> Vec<u8> {
+    encode(&(batch.header.epoch, batch.header.hash()))
+}
+
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged { .. }) => Ok(None),
+        read => read.map(Some),
     }
 }

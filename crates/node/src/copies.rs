@@ -46,6 +46,10 @@ async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoc
     {
         eras.believe(&handovers, Teller::Other(None));
     }
+    mend(log, async |epoch| {
+        final_batch(server, epoch, &mut eras.clone()).await
+    })
+    .await;
     while next < end
         && let Some(copy) = final_batch(server, next, &mut eras).await
         && let Ok(after) = offer(log, &[copy], read).await
@@ -68,6 +72,17 @@ async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoc
     // It cannot give the batch that the log needs, but its last header shows what would be lost.
     let last = server.header(end.minus(1)).await.ok()??.batch;
     last.verify(&eras).ok().map(|()| last.header.epoch.next())
+}
+
+/// Gives the log copies of its damaged batches, last first, for as long as that works. A rescue must
+/// name the last batch, so a failure shows when the rescue is drafted.
+pub async fn mend(log: &Server, copy_of: impl AsyncFn(Epoch) -> Option<Offer>) {
+    let mut tried = BTreeSet::new();
+    while let Ok(status) = log.anchor_status().await
+        && let Some(epoch) = status.damaged.into_iter().find(|it| tried.insert(*it))
+        && let Some(copy) = copy_of(epoch).await
+        && log.offer(&[copy]).await.is_ok()
+    {}
 }
 
 /// A server's batch for an epoch. Only a header that a quorum has signed can say how long a

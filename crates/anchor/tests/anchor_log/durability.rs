@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tidemark_store::Archive;
 use tidemark_types::Epoch;
-use tidemark_types::api::{AnchorState, BatchReply, RequestCode};
+use tidemark_types::api::{AnchorState, BatchReply, Offer, RequestCode};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::Network;
@@ -90,7 +90,7 @@ async fn one_bad_block_never_takes_the_log_back_further_than_validators_keep_bat
         "it needs epoch {next}, which validators may have deleted"
     );
 
-    // Nothing says yet what the damaged last batch was, so no copy is believed.
+    // Signatures do not show what the damaged last batch was.
     assert_eq!(log.status().await.damaged, [Epoch(15)]);
     let rival = network.chain(16, 2).remove(15);
     log.offer(std::slice::from_ref(&rival)).await.unwrap_err();
@@ -105,11 +105,8 @@ async fn one_bad_block_never_takes_the_log_back_further_than_validators_keep_bat
     assert_eq!(mended.batch, chain[15].batch);
 }
 
-// Open bug: journal/bug-damaged-last-batch-blocks-a-rescue.md
-#[tokio::test]
-#[should_panic(expected = "no rescue can name the last batch")]
-async fn a_damaged_last_batch_is_mended_although_nobody_has_the_next() {
-    let network = Network::new(4);
+/// Anchors 17 batches. Once the log has stopped and `meanwhile` has run, one bad block damages the last two.
+async fn damage_the_end(network: &Network, meanwhile: impl AsyncFnOnce()) -> Vec<Offer> {
     let chain = network.chain(17, 3);
     let records = network.config.data_dir.join("batches.records");
     let (log, running) = network.start().await;
@@ -117,29 +114,44 @@ async fn a_damaged_last_batch_is_mended_although_nobody_has_the_next() {
     let mark = fs::metadata(&records).unwrap().len() as usize;
     log.offer(&chain[16..]).await.unwrap();
     running.stop().await;
+    meanwhile().await;
 
     let mut bytes = fs::read(&records).unwrap();
     bytes[mark - 100..mark + 100].fill(0xff);
     fs::write(&records, bytes).unwrap();
-    let (log, _running) = network.start().await;
-    let mended = log.offer(&chain[15..16]).await;
-    mended.expect("no rescue can name the last batch");
+    chain
+}
+
+fn lose_landmarks(network: &Network) {
+    fs::remove_file(network.config.data_dir.join("landmarks.records")).unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_last_batch_is_mended_although_nobody_has_the_next() {
+    for is_upgraded in [false, true] {
+        let network = Network::new(4);
+        let upgrade = async || {
+            if is_upgraded {
+                lose_landmarks(&network);
+                network.start_alone().await.1.stop().await;
+            }
+        };
+        let chain = damage_the_end(&network, upgrade).await;
+        let (log, _running) = network.start().await;
+        let rivals = network.chain_in(&network.genesis, chain[14].batch.header.hash(), 15..17, 2);
+        log.offer(&rivals[..1]).await.unwrap_err();
+        log.offer(&rivals[1..]).await.unwrap_err();
+        let mended = log.offer(&chain[15..16]).await;
+        mended.expect("no rescue can name the last batch");
+        assert_eq!(log.rescue(&network.rescue(&chain[15], 3)).await, Ok(16));
+    }
 }
 
 #[tokio::test]
 async fn a_rival_history_that_follows_a_damaged_last_batch_is_recorded_and_mends_nothing() {
     let network = Network::new(4);
-    let (chain, rivals) = (network.chain(17, 3), network.chain(17, 2));
-    let records = network.config.data_dir.join("batches.records");
-    let (log, running) = network.start().await;
-    log.offer(&chain[..16]).await.unwrap();
-    let mark = fs::metadata(&records).unwrap().len() as usize;
-    log.offer(&chain[16..]).await.unwrap();
-    running.stop().await;
-
-    let mut bytes = fs::read(&records).unwrap();
-    bytes[mark - 100..mark + 100].fill(0xff);
-    fs::write(&records, bytes).unwrap();
+    let rivals = network.chain(17, 2);
+    damage_the_end(&network, async || lose_landmarks(&network)).await;
     let (log, _running) = network.start().await;
     assert_eq!(log.offer(&rivals[16..]).await, Ok(17));
     let refusal = log.offer(&rivals[15..16]).await.unwrap_err();
