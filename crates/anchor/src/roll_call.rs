@@ -53,7 +53,7 @@ pub struct Answer {
 
 /// What the answers say of a log.
 pub struct Count {
-    /// The eras up to the present one.
+    /// The eras up to the present one, less any whose handover has been given up.
     pub eras: Genesis,
     /// Whether their newest committee has made batches. It is `None` if none of its validators says so,
     /// and no quorum denies it.
@@ -152,15 +152,23 @@ impl RollCall {
         };
         // Just after a handover the next batch is still the old committee's, whom newcomers may lag.
         let signers = eras.at(next);
+        // If every copy of the batches up to a handover is lost, a rescue must undo it. Only the newest
+        // committee can allow that, by a quorum that says that it has none of them.
+        let mut ends = Vec::from_iter(self.members(newest).map(|it| it.progress.next));
+        ends.sort();
+        let end = ends
+            .into_iter()
+            .find(|end| has_quorum(newest, &|it| it.progress.next <= *end));
+        let standing = end.map_or_else(|| eras.clone(), |it| eras.announced_before(it.max(next)));
         // The one disk that is left may lack a batch that the others had only just made.
-        let has_begun = |it: &Answer| it.latest > newest.first_epoch.next();
+        let has_begun = |it: &Answer| it.latest > standing.newest().first_epoch.next();
         let has_begun = if has_quorum(newest, &|it| !has_begun(it)) {
             Some(false)
         } else {
             self.members(newest).any(has_begun).then_some(true)
         };
         let count = Count {
-            eras: eras.clone(),
+            eras: standing,
             has_begun,
             knows_rescues: has_quorum(newest, &|_| true),
             hears_of_rescue: (self.answers.values())
@@ -169,7 +177,7 @@ impl RollCall {
             is_behind: is_ahead(newest) || is_ahead(signers),
         };
         if count.knows_rescues {
-            self.agreed = Some(count.eras.clone());
+            self.agreed = Some(eras.clone());
         }
         Some(count)
     }

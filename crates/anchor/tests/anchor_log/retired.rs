@@ -228,6 +228,43 @@ async fn retired_keys_neither_fill_nor_stop_a_log_whose_data_folder_is_lost_or_o
     }
 }
 
+#[tokio::test]
+async fn a_rescue_undoes_a_handover_only_once_a_quorum_of_the_new_committee_has_given_it_up() {
+    let (network, real, _) = histories();
+    let (log, running) = network.start().await;
+    log.offer(&real.chain).await.unwrap();
+    running.stop().await;
+    fs::remove_dir_all(&network.config.data_dir).unwrap();
+
+    let (log, running) = network.start_alone().await;
+    let rescue = Rescue::after(&network.genesis, None);
+    let approve = |key| rescue.approve(&network.genesis, key);
+    let signatures = network.keys[..4].iter().map(approve).collect();
+    network.attend(&log, 0..6, &network.genesis, 0).await;
+    network.attend(&log, 6..8, &real.eras, 12).await;
+    log.rescue(&SignedRescue { rescue, signatures })
+        .await
+        .unwrap_err();
+    log.offer(&real.chain[..3]).await.unwrap_err();
+
+    // The batches that are left are kept, although no headers lead back to them from the handover.
+    network.attend(&log, 6..7, &real.eras, 3).await;
+    assert_eq!(log.offer(&real.chain[..3]).await, Ok(3));
+    let signed = network.rescue(&real.chain[2], 3);
+    assert_eq!(log.rescue(&signed).await, Ok(3));
+    running.stop().await;
+
+    // The spare of the handover does not bring it back.
+    for is_lost in [false, true] {
+        if is_lost {
+            fs::remove_dir_all(&network.config.data_dir).unwrap();
+        }
+        let (log, running) = network.start_alone().await;
+        assert_eq!(log.get("/v1/handovers").await, Ok(vec![signed.clone()]));
+        running.stop().await;
+    }
+}
+
 /// The log has lost its spare handovers as well as its data folder. All that it sees is what it would
 /// see if the founders had never retired.
 // A limit, with its proof: journal/bug-retired-keys-answer-the-roll-call.md

@@ -1,5 +1,4 @@
 //! A change of committee that the anchor log missed, and of which every batch is then lost.
-//! Open bug: journal/bug-rescue-cannot-give-up-a-handover.md
 
 use std::fs;
 use std::path::PathBuf;
@@ -8,7 +7,7 @@ use tidemark_lab::mesh::Node;
 use tidemark_types::Change;
 use tidemark_types::files::read_key;
 
-use crate::rig::{Rig, VALIDATORS, until};
+use crate::rig::{Rig, VALIDATORS, assert_fails_saying, until};
 
 /// Changes a limit while the log is down, and then wipes every validator's data folder. Returns the
 /// file of the handovers that were saved just before that.
@@ -45,7 +44,7 @@ async fn lose_a_handover(rig: &Rig) -> PathBuf {
     saved
 }
 
-fn assert_can_be_given_up(rig: &Rig) {
+async fn assert_can_be_given_up(rig: &Rig) {
     let flags = ["--accept-the-risk", "--give-up-before=1000000"];
     let round = || VALIDATORS.map(|node| rig.sign_rescue(node, &flags));
     let [.., signed] = [round(), round(), round()];
@@ -54,19 +53,23 @@ fn assert_can_be_given_up(rig: &Rig) {
         submitted.status.success(),
         "the rescue is refused: {signed:?} {submitted:?}"
     );
+    rig.launch(&VALIDATORS);
+    rig.save().await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rescue is refused")]
 async fn a_rescue_gives_up_a_lost_handover_after_a_plain_restart_of_the_log() {
     let rig = Rig::start().await;
     lose_a_handover(&rig).await;
     rig.resume_anchor().await;
-    assert_can_be_given_up(&rig);
+    for node in VALIDATORS {
+        let refused = rig.sign_rescue(node, &["--accept-the-risk"]);
+        assert_fails_saying(refused, "--give-up-before");
+    }
+    assert_can_be_given_up(&rig).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rescue is refused")]
 async fn a_rescue_gives_up_a_lost_handover_that_the_log_has_been_told_of() {
     let rig = Rig::start().await;
     let saved = lose_a_handover(&rig).await;
@@ -74,5 +77,5 @@ async fn a_rescue_gives_up_a_lost_handover_that_the_log_has_been_told_of() {
     let settings = [("TIDEMARK_HANDOVERS", saved.as_os_str())];
     rig.mesh.launch_with(Node::Anchor, &settings).unwrap();
     rig.until_anchor_has_started().await;
-    assert_can_be_given_up(&rig);
+    assert_can_be_given_up(&rig).await;
 }
