@@ -1,6 +1,6 @@
 # A rescue that must give up a change of committee can be refused for ever
 
-**Status:** open.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
 **How it showed.** A limit was changed while the anchor log was down, and then every validator lost its data folder. `--give-up-before` did not help, in two ways.
 Nothing more was lost, but the mesh stayed stopped.
@@ -11,7 +11,14 @@ Nothing more was lost, but the mesh stayed stopped.
 **Cause.** In the first, each signer answers the roll call with the era that its key folder records. The log does not count an answer from an era that nobody can
 show it. In the second, the log takes no rescue while it knows of a handover that its batches have yet to reach.
 
-**What was tried.** Both errors now point to a way round, which [the guide](../docs/operators.md#rescue) gives. No cure was tried. A signer that has given up could
-name an earlier era, and the log could drop the handover. But both rules keep a retired committee from undoing what came after it, so neither is safe to loosen without more study.
+**Fix.** Both rules keep a retired committee from undoing what came after it, so each yields only to those who may give the change up.
 
-**Test.** The two in `crates/tidemark/tests/disks/lost_handover.rs` are expected to fail.
+1. A signer whose `--give-up-before` covers all that was final there answers with the log's era. It never does so if it knows of a rescue that the log lacks. A forger
+   gains nothing, since it could always name any era. Once a quorum has answered, the log takes batches, so a copy that is in reach is still anchored and not given up.
+2. The log takes a rescue that drops a handover once a quorum of the *newest* committee has told the roll call that it has no batch from that handover on.
+   Retired keys cannot say that. The earlier committee is then in office again, so the batches of it that are left need only their signatures.
+
+**What else was considered.** The log could forget the handover once it is given up. But a roll call would then erase something for good, before any rescue had happened.
+
+**Test.** The two in `crates/tidemark/tests/disks/lost_handover.rs`, and `a_rescue_undoes_a_handover_only_once_a_quorum_of_the_new_committee_has_given_it_up`, in
+`crates/anchor/tests/anchor_log/retired.rs`.
