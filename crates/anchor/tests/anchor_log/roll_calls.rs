@@ -411,6 +411,26 @@ async fn nor_does_it_serve_them_after_a_restart_unless_they_have_gone() {
     assert!(log.get::<BatchReply>("/v1/batches/5").await.is_ok());
 }
 
+#[tokio::test]
+async fn nor_after_it_has_cut_off_the_last_of_them_as_damaged() {
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+    let (log, running) = network.start_alone().await;
+    let rescued = eras_after(&network, &network.rescue(&chain[4], 3));
+    network.attend(&log, 0..2, &rescued, 10).await;
+    running.stop().await;
+
+    let records = network.config.data_dir.join("batches.records");
+    let bytes = fs::read(&records).unwrap();
+    fs::write(&records, &bytes[..bytes.len() - 1]).unwrap();
+    let (log, _running) = network.start_alone().await;
+    let replaced = log.get::<BatchReply>("/v1/batches/5").await;
+    assert!(replaced.is_err(), "it serves a replaced batch again");
+}
+
 /// The snapshot is from before a rescue, and only the validator that slept through that reaches the log.
 #[tokio::test]
 async fn a_log_from_a_snapshot_takes_nothing_that_a_later_rescue_replaced() {
