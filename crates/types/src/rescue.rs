@@ -21,7 +21,7 @@ data! {
     pub struct Rescue {
         /// The number of the era that it begins.
         pub era: u64,
-        /// The hash that names the newest era in the anchor log.
+        /// The hash that names the newest era that the anchor log's batches have announced.
         pub previous: Hash,
         /// The last header in the anchor log, unless the log is empty.
         pub last: Option<BatchHeader>,

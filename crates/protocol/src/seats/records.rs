@@ -134,7 +134,15 @@ pub(super) fn is_void_mark(genesis: &Genesis, record: &Record) -> bool {
         return false;
     };
     let is_rescued = |era| genesis.numbered(era).is_some_and(|it| it.restart.is_some());
-    **inner == Record::first_start() && is_rescued(era - era % Rescue::STRIDE) && !is_rescued(*era)
+    // Damage to the write-ahead log adds a copy of the mark that says "forgotten". In an era that a
+    // handover has begun since, that may be a real seat's.
+    let forgotten = Record::RestartState(RestartState {
+        archived: Archived::Forgotten,
+        ..RestartState::default()
+    });
+    let is_mark = **inner == Record::first_start()
+        || **inner == forgotten && genesis.numbered(*era).is_none();
+    is_mark && is_rescued(era - era % Rescue::STRIDE) && !is_rescued(*era)
 }
 
 /// Whether a seat had forgotten nothing, or was due to finish sitting out by this many agreements.

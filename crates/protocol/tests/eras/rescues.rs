@@ -1,6 +1,6 @@
 //! A rescue keeps what it can, and nothing that it replaced can be used again.
 
-use tidemark_protocol::{Input, Message, Packet, Phase, Recalled, Record};
+use tidemark_protocol::{Archived, Input, Message, Packet, Phase, Recalled, Record};
 use tidemark_types::{Hash, Receipt, Rescue, ValidatorId};
 
 use crate::world::{FOUNDERS, World};
@@ -206,12 +206,30 @@ fn a_liar_cannot_keep_the_others_from_pulling_a_parcel_that_survived() {
 /// The log then moved on, and the rescue that it took begins only one.
 #[test]
 fn one_who_had_signed_for_an_era_that_never_began_still_records_its_final_batches() {
+    assert_records_its_final_batches_after(|_| {});
+}
+
+/// A validator that finds its write-ahead log damaged marks every era there as forgotten.
+#[test]
+fn and_so_it_does_after_damage_to_its_write_ahead_log() {
+    assert_records_its_final_batches_after(|wal| {
+        for (era, record) in wal.clone().into_iter().map(Record::split_era) {
+            if let Record::RestartState(mut state) = record {
+                state.archived = Archived::Forgotten;
+                wal.push(Record::RestartState(state).in_era(era));
+            }
+        }
+    });
+}
+
+fn assert_records_its_final_batches_after(harm: fn(&mut Vec<Record>)) {
     let mut world = World::new();
     world.run_for(3);
     world.stop(&FOUNDERS);
     let marks = [0, 1].map(|it| Record::first_start().in_era(Rescue::STRIDE + it));
     world.hosts[0].data.wal.extend(marks);
     world.rescue(&FOUNDERS);
+    harm(&mut world.hosts[0].data.wal);
     let rescued_at = world.hosts[0].secrets.final_before;
     world.start(&FOUNDERS);
     world.run_for(8);
