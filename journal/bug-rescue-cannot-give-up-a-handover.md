@@ -18,6 +18,10 @@ show it. In the second, the log takes no rescue while it knows of a handover tha
 2. The log takes a rescue that drops a handover once a quorum of the *newest* committee has told the roll call that it has no batch from that handover on.
    Retired keys cannot say that. The earlier committee is then in office again, so the batches of it that are left need only their signatures.
 
+**A wrong first try.** The log counted the lowest epoch that each validator had named, as it does to get ready. But newcomers name a low one
+until they have caught up. A log that had heard them then went on taking the retired committee's batches on their signatures alone, long after the newcomers had begun.
+It now counts each one's last answer: `newcomers_who_were_only_slow_to_catch_up_have_not_given_up_their_handover`.
+
 **What else was considered.** The log could forget the handover once it is given up. But a roll call would then erase something for good, before any rescue had happened.
 
 **Test.** The two in `crates/tidemark/tests/disks/lost_handover.rs`, and `a_rescue_undoes_a_handover_only_once_a_quorum_of_the_new_committee_has_given_it_up`, in

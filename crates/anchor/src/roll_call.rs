@@ -153,12 +153,13 @@ impl RollCall {
         // Just after a handover the next batch is still the old committee's, whom newcomers may lag.
         let signers = eras.at(next);
         // If every copy of the batches up to a handover is lost, a rescue must undo it. Only the newest
-        // committee can allow that, by a quorum that says that it has none of them.
-        let mut ends = Vec::from_iter(self.members(newest).map(|it| it.progress.next));
+        // committee can allow that, by a quorum that says that it has none of them. Only its last word
+        // counts, since a newcomer says the same before it has caught up.
+        let mut ends = Vec::from_iter(self.members(newest).map(|it| it.latest));
         ends.sort();
         let end = ends
             .into_iter()
-            .find(|end| has_quorum(newest, &|it| it.progress.next <= *end));
+            .find(|end| has_quorum(newest, &|it| it.latest <= *end));
         let standing = end.map_or_else(|| eras.clone(), |it| eras.announced_before(it.max(next)));
         // The one disk that is left may lack a batch that the others had only just made.
         let has_begun = |it: &Answer| it.latest > standing.newest().first_epoch.next();

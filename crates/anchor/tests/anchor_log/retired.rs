@@ -265,6 +265,23 @@ async fn a_rescue_undoes_a_handover_only_once_a_quorum_of_the_new_committee_has_
     }
 }
 
+/// The log loses its data folder just after the handover, and hears the newcomers before they have any batch.
+#[tokio::test]
+async fn newcomers_who_were_only_slow_to_catch_up_have_not_given_up_their_handover() {
+    let (network, real, forged) = histories();
+    let (log, running) = network.start().await;
+    log.offer(&real.chain[..6]).await.unwrap();
+    running.stop().await;
+    fs::remove_dir_all(&network.config.data_dir).unwrap();
+
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 4..8, &real.eras, 0).await;
+    network.attend(&log, 4..8, &real.eras, 12).await;
+    let state = network.attend(&log, 0..4, &network.genesis, 0).await;
+    assert_takes_only(&real, &forged, &log).await;
+    assert_eq!(state, AnchorState::Behind);
+}
+
 /// The log has lost its spare handovers as well as its data folder. All that it sees is what it would
 /// see if the founders had never retired.
 // A limit, with its proof: journal/bug-retired-keys-answer-the-roll-call.md
