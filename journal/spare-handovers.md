@@ -25,6 +25,7 @@ The choices below were made by reasoning, and none was timed. The cost is two mo
 
 **A log that can write in neither place warns, and runs without them.** That is so under the earlier systemd unit, and an upgrade must not stop it.
 Once the folder has been found writable, a failed write stops the log, as on its data disk.
+So does a folder of spares that is there but cannot be read, as after a change of user. At first the log took that for no spares at all.
 
 **A wrong guess.** We expected the spares to be pure gain. But a log that remembers a handover refused any rescue from before it, so
 [a rare bug](bug-rescue-cannot-give-up-a-handover.md) became the default after the loss of every data folder. That had to be fixed with them.

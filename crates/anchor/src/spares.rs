@@ -16,7 +16,7 @@ use std::io::ErrorKind::{
 };
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use rustix::fs::{Access, access};
 use tidemark_store::{Result, failed};
 use tidemark_types::files::{FileError, folder_of, read_text, sync_folder_of, write_whole};
@@ -36,7 +36,7 @@ pub struct Spares {
 impl Spares {
     /// Finds the spares, and makes their folder. If the genesis's folder is read-only, that goes
     /// beside the data folder, which must exist.
-    pub fn open(genesis: &Genesis, config: &Config) -> Result<Self> {
+    pub fn open(genesis: &Genesis, config: &Config) -> anyhow::Result<Self> {
         let real = |path: &Path| path.canonicalize().map_err(failed("open", path));
         let (home, data) = (real(folder_of(&config.genesis))?, real(&config.data_dir)?);
         let name = format!("network-{}.handovers", &genesis.hash().to_string()[..8]);
@@ -46,8 +46,15 @@ impl Spares {
 
         let (mut folder, mut found) = (None, Vec::new());
         for place in places {
-            let listed = unless_barred(list(&place)).map_err(failed("read", &place))?;
-            found.extend(listed.into_iter().flatten());
+            if place.is_dir() || place.is_symlink() {
+                found.extend(list(&place).map_err(|cause| {
+                    anyhow!(
+                        "cannot read the spare handovers in {} ({cause}): give that folder to the \
+                         log's user, or check its disk",
+                        place.display()
+                    )
+                })?);
+            }
             if folder.is_none() {
                 let made = unless_barred(make(&place)).map_err(failed("create", &place))?;
                 folder = made.map(|()| place);

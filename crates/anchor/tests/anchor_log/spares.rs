@@ -108,6 +108,21 @@ async fn a_damaged_spare_that_is_the_only_copy_stops_the_log_until_it_is_given_a
     }
 }
 
+/// The folder is a link to a disk that is not mounted, since no folder's mode keeps root out.
+#[tokio::test]
+async fn a_log_that_cannot_read_its_spares_does_not_start_as_if_there_were_none() {
+    let network = Network::new(4);
+    let signed = take_a_rescue(&network).await;
+    lose_data(&network);
+    let [away, mounted] = ["away", "mounted"].map(|it| network.spares().with_file_name(it));
+    fs::rename(network.spares(), &away).unwrap();
+    std::os::unix::fs::symlink(&mounted, network.spares()).unwrap();
+    let reason = reason_for_not_starting(&network).await;
+    assert!(reason.contains(".handovers"), "{reason}");
+    fs::rename(away, mounted).unwrap();
+    assert_remembers(&network, &signed).await;
+}
+
 #[tokio::test]
 async fn a_saved_rescue_that_was_called_off_does_not_replace_the_one_that_the_log_took() {
     let mut network = Network::new(4);
