@@ -22,6 +22,10 @@ won, and our wrong guesses.
 | [eras.md](eras.md) | one floor, one follower, a rescue as a new era, and how an era ends |
 | [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
 | [ceremony.md](ceremony.md) | a coin key with no dealer, and how its secrets end |
+| [ceremony-by-proposal.md](ceremony-by-proposal.md) | a ceremony that runs by itself, without f of its operators |
+| [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
+| [freshness.md](freshness.md) | one rule for when a server may say "not final" |
+| [contract.md](contract.md) | a proof that a contract can afford |
 | [links.md](links.md) | delays, cuts and processes without root |
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
 | [signature-checks.md](signature-checks.md) | everyone checks, against sharing the work |
@@ -33,6 +37,7 @@ won, and our wrong guesses.
 | [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
 | [overload.md](overload.md) | shedding what the mesh cannot take |
 | [gate.md](gate.md) | admission by Little's law, and telling a queue from a long link |
+| [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [simulated-costs.md](simulated-costs.md) | charging for work and bytes in the simulator, and searching for the worst attack |
@@ -49,39 +54,47 @@ won, and our wrong guesses.
 
 ## Open bugs
 
-Each has a test that is expected to fail, and a line in [the known issues](../README.md#known-issues).
+Each has a test that is expected to fail. [The README](../README.md#known-issues) has those that a user is likely to meet.
 
 | bug | found by |
 |---|---|
-| [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bug-absent-disk-returns-too-late.md) | the outside check |
 | [Two validators that each have a wrong address for the other never connect](bug-both-addresses-wrong.md) | a review |
 | [A rescue is refused if the anchor log's last batch is damaged and no server has the next one](bug-damaged-last-batch-blocks-a-rescue.md) | a tester on real processes, and a review |
 | [Liars slow receipts by faking crowds for their clients](bug-faked-crowds.md) | the simulator |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bug-late-wave-loses-votes.md) | a tester on real processes |
-| [Whoever has the URLs of validators that have just left is believed for 20 s](bug-leavers-are-believed-for-twenty-seconds.md) | a review |
-| [One liar can make a validator that is cut off together with the anchor log deny final batches](bug-liar-feigns-a-pause.md) | a review |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bug-long-outage-resumes-slowly.md) | a tester on real processes |
 | [A flood from many addresses can keep out large requests that come on new connections](bug-many-addresses-keep-out-large-requests.md) | a review |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bug-named-crowd-on-slow-validators.md) | a tester on real processes |
-| [A liar whose URL is all that a reader knows can show it a rescue that was called off](bug-named-log-tells-of-a-called-off-rescue.md) | a review |
 | [A flood from many addresses can delay a newcomer's introduction](bug-newcomers-wait-behind-strangers.md) | a review |
-| [A validator can go on lacking an old batch that a peer has](bug-old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
 | [An emptied anchor log with handovers from before a rescue anchors replaced batches](bug-old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
 | [One stranger can keep rescued validators `voting`](bug-one-stranger-holds-validators-at-voting.md) | a tester on real processes |
-| [After a power cut, a server with nobody in reach withholds anchored batches](bug-power-cut-loses-the-anchored-mark.md) | a tester on real processes |
 | [Receipts can resume a little late after a rescue](bug-receipts-late-after-a-rescue.md) | the simulator |
 | [Receipts can resume a moment too late after many faults at once](bug-receipts-resume-just-too-late.md) | the simulator, in one seed of 200,000 |
-| [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bug-replaced-committee-gives-void-receipts.md) | the outside check |
 | [One liar slows every batch by replaying submissions at the cutoff](bug-replays-at-the-cutoff.md) | the simulator |
 | [A rescue that must give up a change of committee can be refused for ever](bug-rescue-cannot-give-up-a-handover.md) | a tester on real processes |
 | [A process that is starting afresh after a rescue can die of a broken pipe](bug-restart-dies-of-a-broken-pipe.md) | a review |
-| [A retired committee's keys can answer an empty anchor log's roll call before any validator does](bug-retired-keys-answer-the-roll-call.md) | a review |
-| [Short answers end the search for a signed copy of an amendment](bug-short-answers-end-the-search-for-signatures.md) | a review |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bug-sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bug-slow-links-multiply-copies.md) | the simulator |
-| [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bug-snapshots-revive-an-era.md) | the outside check |
 | [A client that asks nine validators without naming them has its first submissions sent round many times](bug-unnamed-crowd-multiplies-copies.md) | the simulator |
+
+These have no test yet:
+
+- An observer that starts from a liar's URL can be [made to drop good batches](bug-named-log-tells-of-a-called-off-rescue.md). Give it a `mesh.json`, and a new folder.
+- A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
+- An emptied anchor log takes no amendment whose signatures nobody has kept.
+- Only `rescue submit` checks that a quorum has copied each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.
+
+## Limits
+
+Each page proves that no fix can keep the five promises, so [faults.md](../docs/faults.md#what-is-not-promised) states these as limits. Their tests are kept, and are expected to fail.
+
+| limit | found by |
+|---|---|
+| [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bug-absent-disk-returns-too-late.md) | the outside check |
+| [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bug-replaced-committee-gives-void-receipts.md) | the outside check |
+| [A retired committee's keys can answer the roll call of an anchor log that has no copy of their handover](bug-retired-keys-answer-the-roll-call.md) | a review |
+| [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bug-snapshots-revive-an-era.md) | the outside check |
 
 ## Fixed bugs
 
@@ -107,10 +120,12 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [One liar could crash the Python client with a reply that broke half way](bug-broken-reply-crashes-python.md) | a tester on real processes |
 | [A rescue that was called off could be given to an anchor log that was being refilled](bug-called-off-rescue.md) | a review |
 | [The ceremony's hints sent an operator to the founding folder](bug-ceremony-hint-names-wrong-folder.md) | a review |
+| [A client believed the URLs of validators that had just left](bug-clients-believe-leavers-for-twenty-seconds.md) | a review |
 | [After all clocks had been ahead together, validators said that they were ready and gave no receipts](bug-clocks-ahead-together.md) | a tester on real processes |
 | [After one overloaded epoch the mesh stayed collapsed](bug-collapse-outlasts-overload.md) | the simulator |
 | [With one validator's URL, four commands went by that validator's word](bug-commands-trust-a-named-log.md) | a review |
 | [In a container, a validator that was still starting ignored SIGTERM](bug-container-misses-sigterm.md) | a review |
+| [A core dump held the key](bug-core-dump-holds-the-key.md) | a review |
 | [Validators that were not yet upgraded refused every request that named its crowd](bug-crowd-refused-by-older-validators.md) | a tester on real processes |
 | [One damaged batch hid the good ones before it from a stream](bug-damage-hides-a-streams-batches.md) | a tester on real processes |
 | [One damaged batch near the end of the archive took the sound ones after it](bug-damage-takes-sound-batches.md) | a tester on real processes |
@@ -129,7 +144,9 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [An anchor log on an empty folder took batches that a rescue had replaced](bug-empty-log-takes-replaced-batches.md) | the outside check |
 | [A validator without a quorum denied final batches on the word of a peer that had lost its disk](bug-empty-peer-shows-a-pause.md) | a tester on real processes |
 | [Entries that only an observer or a long-retired validator had never came back](bug-entries-only-at-an-observer.md) | the outside check |
+| [Honest snapshotters cancelled their own votes](bug-epoch-from-the-clock-makes-conflicts.md) | a review, on real processes |
 | [One failed announcement sent an observer back to its largest offers](bug-failed-announcement-resets-offers.md) | a review |
+| [A failed write in the key folder was only a warning](bug-failed-records-were-only-warnings.md) | a tester on real processes |
 | [Clients that always asked nine validators had each submission delivered over 100 times](bug-fanout-multiplies-copies.md) | a tester on real processes |
 | [A liar could have a validator keep an amendment without its signature](bug-fetched-amendment-is-unsigned.md) | a review |
 | [A validator that had been away refused good submissions for good, by its old registry](bug-final-refusal-by-old-registry.md) | the outside check |
@@ -187,6 +204,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A rescue broke a receipt that its last signer had kept, if the anchor log lost its disk before the mesh started](bug-last-signers-parcels.md) | a review |
 | [A rescue broke the receipts that an intact disk held, if that disk started late](bug-late-disk-breaks-receipts.md) | the outside check |
 | [Validators that had joined since a listener's start waited behind strangers](bug-later-validators-wait-behind-strangers.md) | a review |
+| [Whoever has the URLs of validators that have just left is believed for 20 s](bug-leavers-are-believed-for-twenty-seconds.md) | a review |
 | [Once every founder had left, their URLs could refuse a new client's vote while the anchor log was down](bug-leavers-refuse-while-the-log-is-down.md) | a review |
 | [Whoever had the URLs of validators that had just left could give a name to another project](bug-leavers-rename-a-project.md) | a review |
 | [Whoever had the URLs of validators that had left could hide the new committee from a client](bug-leavers-urls-hide-a-handover.md) | a tester on real processes |
@@ -194,6 +212,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [One liar could make the Rust client, an observer or a validator take 500 to 800 MB](bug-liar-bloats-rust-client.md) | a review |
 | [A liar could choose the error of a read that no server could answer](bug-liar-chooses-a-reads-error.md) | a review |
 | [One liar could crash the Python client](bug-liar-crashes-python.md) | a review |
+| [One liar can make a validator that is cut off together with the anchor log deny final batches](bug-liar-feigns-a-pause.md) | a review |
 | [One liar could freeze the Python client for 50 s, or make it take gigabytes](bug-liar-freezes-python.md) | a review |
 | [One liar could pass off the batch before the latest as the latest](bug-liar-hides-the-latest-batch.md) | a review |
 | [One liar could hold up `rescue sign` for over a minute, or make it take hundreds of megabytes](bug-liar-holds-up-a-rescue.md) | a review |
@@ -223,6 +242,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [Anchoring stopped for as long as a moved log's old address kept its connections](bug-moved-anchor-log.md) | a tester on real processes |
 | [A founder that moved by an amendment was never found again](bug-moved-founder-not-found.md) | a tester on real processes |
 | [A former validator's name could pass to another key](bug-name-passes-to-another-key.md) | a tester on real processes |
+| [A liar whose URL is all that a reader knows can show it a rescue that was called off](bug-named-log-tells-of-a-called-off-rescue.md) | a review |
 | [A name could not be looked up in the first epochs of an outage](bug-names-fail-in-a-short-outage.md) | a tester on real processes |
 | [A backlog never got through a slow link to the anchor log](bug-narrow-link-to-log.md) | a tester on real processes |
 | [Settings that worked were refused once the disk was new](bug-new-disk-refuses-settings.md) | a tester on real processes |
@@ -238,12 +258,16 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A short restart of an observer made the validators give up the entries that only it had](bug-observer-restart-loses-entries.md) | a tester on real processes |
 | [Validators never took back entries that they gave up while the observer that had them was away](bug-observer-returns-too-late.md) | a tester on real processes |
 | [A stranger's two offers grew the anchor log by 700 MB](bug-offers-unfold.md) | a review |
+| [Answers that waited out a pause could show a batch that a rescue had replaced](bug-old-answers-outlast-a-pause.md) | a review |
+| [A validator could go on lacking an old batch that a peer had](bug-old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
 | [A validator without a quorum took a slow peer's old heartbeats for proof that the mesh had paused](bug-old-heartbeats-show-a-pause.md) | a tester on real processes |
 | [A key folder from an old backup revived an era that was over](bug-old-key-folder-revives-an-era.md) | a review |
 | [A validator that was cut off across one cutoff denied that batch as it rejoined](bug-one-batch-behind.md) | a tester on real processes |
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](bug-one-copy-is-not-enough-in-a-rescue.md) | a review |
 | [One hollow batch at an honest peer let a liar have the entries of others given up](bug-one-hollow-batch-excuses-others.md) | a review |
+| [One liar could choose where `batch --follow` began](bug-one-liar-chooses-where-following-begins.md) | a review |
 | [One server could pass off an old registry, or an old batch, as the latest](bug-one-server-rolls-registry-back.md) | a review |
+| [`registry apply` reported success for orders that it had not read](bug-orders-behind-a-comment.md) | a review, on real processes |
 | [`registry apply` could not be run again](bug-orders-cannot-be-run-again.md) | a review |
 | [After a rescue, a validator's own orphans made its first client wait a whole beat](bug-orphans-take-the-first-beat.md) | a review |
 | [The Rust client stopped waiting for a fate when every validator was `recovering` for a moment](bug-outcomes-gives-up-at-once.md) | a test on a busy machine |
@@ -252,7 +276,9 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [After a change of committee, an observer's status page accused an honest validator of forking](bug-page-accuses-an-honest-validator.md) | a tester on real processes |
 | [With a very large `lane_parcels`, the anchor log decoded lists of parcels of any length](bug-parcel-list-check-ignores-the-cap.md) | a tester on real processes |
 | [Strangers' lists of parcels took the anchor log to 480 MB](bug-parcels-bloat-the-log.md) | a tester on real processes |
+| [A password in a URL was shown everywhere, and sent nowhere](bug-password-in-a-url.md) | a review, with the anchor log behind a proxy that wanted a password |
 | [Validators that had been paused gave up entries that an observer was offering](bug-pause-counts-as-the-wait-for-entries.md) | a tester on real processes |
+| [After a power cut, a server with nobody in reach withholds anchored batches](bug-power-cut-loses-the-anchored-mark.md) | a tester on real processes |
 | [A key could be registered although its secret had been published by mistake](bug-published-secret-is-registered.md) | a review |
 | [A lagging log and one liar turned Python's final refusals into `Unavailable`](bug-python-counts-the-lagging-log.md) | a tester on real processes |
 | [Python let the liars of a larger next committee refuse a vote for good](bug-python-counts-the-wrong-committee.md) | a tester on real processes |
@@ -299,6 +325,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [`registry apply` said that a key was revoked while it was alive](bug-revoked-key-is-alive.md) | a review |
 | [Two amendments at once blocked every change of committee for a day](bug-rival-amendments.md) | a tester on real processes |
 | [A liar could break its own receipt in a rescue, if the one disk that kept it signed but did not start](bug-rival-parcel-at-the-log.md) | a review |
+| [A roll call heard of only the first of a run of signed gaps](bug-roll-call-hears-of-one-gap.md) | a review |
 | [The anchor log's roll call could wait for ever during a rescue](bug-roll-call-never-ends.md) | a tester on real processes |
 | [The Rust follower waited for ever on validators that had left](bug-rust-follower-waits-on-leavers.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](bug-rust-keeps-a-replaced-number.md) | a review |
@@ -308,6 +335,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A secret key was taken for a public one, and published](bug-secret-taken-for-public-key.md) | a review |
 | [A setting at the end of the file was ignored](bug-setting-below-peers.md) | a tester on real processes |
 | [A settled submission was called pending, and a final batch not final](bug-settled-submission-called-pending.md) | a review |
+| [Short answers ended the search for a signed copy of an amendment](bug-short-answers-end-the-search-for-signatures.md) | a review |
 | [`rescue sign` told the operator of a good disk to move it aside, though an observer could fill the log](bug-sign-tells-a-pruned-disk-to-move-aside.md) | a tester on real processes |
 | [An operator who had signed a rescue with an older release was told to refill a sound log](bug-signed-before-the-upgrade.md) | a tester on real processes |
 | [`rescue sign` succeeded although it could not copy the earlier signers' submissions](bug-signer-copies-nothing.md) | a tester on real processes |
