@@ -40,6 +40,7 @@ won, and our wrong guesses.
 | [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
+| [parallel-tests.md](parallel-tests.md) | running the tests side by side |
 | [simulated-costs.md](simulated-costs.md) | charging for work and bytes in the simulator, and searching for the worst attack |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
@@ -59,20 +60,17 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 | bug | found by |
 |---|---|
 | [Two validators that each have a wrong address for the other never connect](bug-both-addresses-wrong.md) | a review |
-| [A rescue is refused if the anchor log's last batch is damaged and no server has the next one](bug-damaged-last-batch-blocks-a-rescue.md) | a tester on real processes, and a review |
 | [Liars slow receipts by faking crowds for their clients](bug-faked-crowds.md) | the simulator |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bug-late-wave-loses-votes.md) | a tester on real processes |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bug-long-outage-resumes-slowly.md) | a tester on real processes |
 | [A flood from many addresses can keep out large requests that come on new connections](bug-many-addresses-keep-out-large-requests.md) | a review |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bug-named-crowd-on-slow-validators.md) | a tester on real processes |
 | [A flood from many addresses can delay a newcomer's introduction](bug-newcomers-wait-behind-strangers.md) | a review |
-| [An emptied anchor log with handovers from before a rescue anchors replaced batches](bug-old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
 | [One stranger can keep rescued validators `voting`](bug-one-stranger-holds-validators-at-voting.md) | a tester on real processes |
 | [Receipts can resume a little late after a rescue](bug-receipts-late-after-a-rescue.md) | the simulator |
 | [Receipts can resume a moment too late after many faults at once](bug-receipts-resume-just-too-late.md) | the simulator, in one seed of 200,000 |
 | [One liar slows every batch by replaying submissions at the cutoff](bug-replays-at-the-cutoff.md) | the simulator |
-| [A rescue that must give up a change of committee can be refused for ever](bug-rescue-cannot-give-up-a-handover.md) | a tester on real processes |
 | [A process that is starting afresh after a rescue can die of a broken pipe](bug-restart-dies-of-a-broken-pipe.md) | a review |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bug-sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bug-slow-links-multiply-copies.md) | the simulator |
@@ -118,6 +116,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [`tidemark batch --project` showed a result for a project that does not exist](bug-batch-invents-a-project.md) | a tester on real processes |
 | [A benched validator stopped following the chain](bug-benched-falls-behind.md) | a tester on real processes |
 | [One liar could crash the Python client with a reply that broke half way](bug-broken-reply-crashes-python.md) | a tester on real processes |
+| [Behind a cache, an anchored batch was "not final yet"](bug-caches-keep-refusals.md) | a tester on real processes |
 | [A rescue that was called off could be given to an anchor log that was being refilled](bug-called-off-rescue.md) | a review |
 | [The ceremony's hints sent an operator to the founding folder](bug-ceremony-hint-names-wrong-folder.md) | a review |
 | [A client believed the URLs of validators that had just left](bug-clients-believe-leavers-for-twenty-seconds.md) | a review |
@@ -128,10 +127,12 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [A core dump held the key](bug-core-dump-holds-the-key.md) | a review |
 | [Validators that were not yet upgraded refused every request that named its crowd](bug-crowd-refused-by-older-validators.md) | a tester on real processes |
 | [One damaged batch hid the good ones before it from a stream](bug-damage-hides-a-streams-batches.md) | a tester on real processes |
+| [Damage to a disk brought back two things that a rescue had voided](bug-damage-revives-what-a-rescue-voided.md) | a review |
 | [One damaged batch near the end of the archive took the sound ones after it](bug-damage-takes-sound-batches.md) | a tester on real processes |
 | [A stranger who kept asking for a damaged batch filled the anchor log's standard error](bug-damaged-batch-fills-the-log.md) | a review |
 | [A damaged batch in the anchor log was never mended](bug-damaged-batch-in-the-log.md) | the outside check |
 | [Signing a rescue again did not mend a deposit that the anchor log's disk had damaged](bug-damaged-deposit-stays-damaged.md) | a tester on real processes |
+| [A rescue is refused if the anchor log's last batch is damaged and no server has the next one](bug-damaged-last-batch-blocks-a-rescue.md) | a tester on real processes, and a review |
 | [While the anchor log's last batch was damaged, `rescue sign` copied nothing from an observer](bug-damaged-last-batch-stops-the-copying.md) | a tester on real processes |
 | [Proof that the write-ahead log was damaged was thrown away](bug-damaged-wal-taken-for-torn.md) | a review |
 | [After one validator's pause and another's restart, the mesh stayed stopped for an eighth of the pause](bug-dead-connection-after-a-pause.md) | the outside check |
@@ -184,6 +185,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [The test of hostile clients shared the machine that it measures](bug-hostile-test-measures-its-neighbours.md) | a run of the tests |
 | [One large but legal limit aborted every validator for good](bug-huge-lane-parcels.md) | a tester on real processes |
 | [An anchor log that hung made votes late](bug-hung-log-makes-votes-late.md) | a tester on real processes |
+| [An anchor log whose disk hung said that it was ready](bug-hung-log-says-ready.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](bug-hung-validators-delay-commands.md) | a review |
 | [`init` passed off lost disks as new ones, so their validators could sign twice](bug-init-after-lost-disks.md) | a review |
 | [The amendment of an interrupted `registry apply` could undo what the next run reported](bug-interrupted-amendment-undoes-a-revocation.md) | a tester on real processes |
@@ -191,6 +193,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [A backup of a running validator's key folder failed now and then](bug-key-folder-backup-fails.md) | a tester on real processes |
 | [`keygen` could not be run again after it was killed](bug-keygen-cannot-be-run-again.md) | a tester on real processes |
 | [A kill could leave an empty genesis or card, and the step could not be repeated](bug-kill-leaves-empty-genesis.md) | a review |
+| [The write-ahead log gained records under an unchanged label](bug-label-did-not-rise.md) | a review |
 | [A log that lagged and f validators could call a final batch not final](bug-lagging-log-counts-as-a-witness.md) | a tester on real processes |
 | [An anchor log that was cut off vouched for validators that had left](bug-lagging-log-hides-a-handover.md) | a review |
 | [An old batch passed for the latest on the word of an anchor log that lagged](bug-lagging-log-names-the-latest-batch.md) | a review |
@@ -260,6 +263,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [A stranger's two offers grew the anchor log by 700 MB](bug-offers-unfold.md) | a review |
 | [Answers that waited out a pause could show a batch that a rescue had replaced](bug-old-answers-outlast-a-pause.md) | a review |
 | [A validator could go on lacking an old batch that a peer had](bug-old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
+| [An emptied anchor log with handovers from before a rescue anchors replaced batches](bug-old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [A validator without a quorum took a slow peer's old heartbeats for proof that the mesh had paused](bug-old-heartbeats-show-a-pause.md) | a tester on real processes |
 | [A key folder from an old backup revived an era that was over](bug-old-key-folder-revives-an-era.md) | a review |
 | [A validator that was cut off across one cutoff denied that batch as it rejoined](bug-one-batch-behind.md) | a tester on real processes |
@@ -308,6 +312,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [A process whose program file had been replaced exited when it learned of a rescue](bug-replaced-program-cannot-start-afresh.md) | a tester on real processes |
 | [After a rescue, a liar could answer a resent submission with a void receipt](bug-replayed-receipt-after-a-rescue.md) | a tester on real processes |
 | [A rerun of `registry apply` made an amendment that nobody had ordered](bug-rerun-sends-an-empty-amendment.md) | the outside check |
+| [A rescue that must give up a change of committee can be refused for ever](bug-rescue-cannot-give-up-a-handover.md) | a tester on real processes |
 | [A rescue's signers began its era a second time when their data was put back to just after they signed](bug-rescue-era-begun-twice.md) | the outside check |
 | [A rescued mesh was stuck for want of an amendment](bug-rescue-lacks-amendment.md) | a review |
 | [A rescue replaced final batches in silence, though a copy was left](bug-rescue-replaces-final-batches.md) | a review |
