@@ -1,6 +1,6 @@
-# One in sixteen old key files still passes for a public key
+# One in sixteen old key files passed for a public key
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
 **How it showed.** A key file from before secrets had a mark is bare hex. If its owner sends that to the registrar by
 mistake, it may be published.
@@ -15,6 +15,10 @@ A mark on public keys would help only if bare ones were refused, as every existi
 mark an old file when they read it, but a key that was never registered has had no client, and older clients could not read
 the file afterwards.
 
-**Cost.** Its owner must make a new key.
+**Fix.** Bare keys are now refused after all. `keygen` prints `tidemark-public-` before the hex, and that form is read wherever hex is. Orders,
+`--submitters` and `--registrar` take a new key only with the mark. A key that is public already may stay bare, and JSON is still written as hex.
 
-**Test.** `an_old_key_file_is_never_taken_for_a_public_key`, in `crates/client/src/registrar.rs`, is expected to fail.
+**Cost.** Programs that compute keys and hand them in bare stop working, until they add the mark or set `TIDEMARK_UNMARKED_KEYS=true`. By the
+cause above, no fix could spare them. With that switch the older defences are all that is left, so they stay.
+
+**Tests.** `an_old_key_file_is_never_taken_for_a_public_key`, in `crates/client/src/registrar.rs`, and `crates/tidemark/tests/operators/marked_keys.rs`.

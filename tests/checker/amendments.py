@@ -35,7 +35,8 @@ class Amendments(Scenes):
 
     async def replace_key(self) -> None:
         mesh, orders = self.mesh, self.mesh.folder / "orders.txt"
-        orders.write_text(f"replace {mesh.rekeyed} {bytes(mesh.new_key.verify_key).hex()}\n")
+        key = bytes(mesh.new_key.verify_key).hex()
+        orders.write_text(f"replace {mesh.rekeyed} tidemark-public-{key}\n")
         await mesh.command("registry", "apply", orders, "--key", mesh.folder / "registrar.key")
 
     async def hand_over(self) -> None:

@@ -7,6 +7,7 @@ mod ceremony;
 mod ceremony_files;
 mod config;
 mod found;
+mod keys;
 mod mesh;
 mod output;
 mod registry;
@@ -49,7 +50,7 @@ enum Command {
     #[command(subcommand)]
     Registry(registry::RegistryCommand),
 
-    Keygen(found::Keygen),
+    Keygen(keys::Keygen),
     #[command(subcommand)]
     Ceremony(ceremony::Ceremony),
     Genesis(found::ShowGenesis),
@@ -80,7 +81,7 @@ impl Command {
             Self::Devnet(args) => args.run(),
             Self::Submit(args) => mesh::block_on(args.run()),
             Self::Verify(args) => mesh::block_on(args.run()),
-            Self::Batch(args) => mesh::block_on(args.run()).map(success),
+            Self::Batch(args) => mesh::block_on(args.run()),
             Self::Status(args) => mesh::block_on(args.run()),
             Self::Registry(command) => mesh::block_on(command.run()),
             Self::Keygen(args) => args.run().map(success),
@@ -104,6 +105,17 @@ impl Command {
     }
 }
 
+/// Parses the arguments, or exits. The parser's own error would quote the password in a URL.
+fn parse() -> Command {
+    Command::try_parse().unwrap_or_else(|error| {
+        if !error.use_stderr() {
+            error.exit();
+        }
+        eprint!("{}", without_secrets(&error.to_string()));
+        std::process::exit(error.exit_code())
+    })
+}
+
 fn main() -> ExitCode {
     // A core dump would hold our keys. A limit on its size would not do, since the kernel ignores
     // that when it pipes dumps to a program.
@@ -114,7 +126,7 @@ fn main() -> ExitCode {
         eprintln!("error: an argument is a secret itself: give its file's path, or the public key");
         return ExitCode::FAILURE;
     }
-    let code = Command::parse().run().unwrap_or_else(|error| {
+    let code = parse().run().unwrap_or_else(|error| {
         // A broken pipe only means that a program such as `head` stopped reading our output, so no
         // error is printed for it.
         if !matches!(error.downcast_ref::<std::io::Error>(), Some(io) if io.kind() == ErrorKind::BrokenPipe) {

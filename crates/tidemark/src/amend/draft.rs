@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidemark_client::unix_ms;
-use tidemark_types::{
-    Amendment, Change, Contact, Council, Genesis, Limits, PublicKey, SignedAmendment,
-};
+use tidemark_types::files::HandedKey;
+use tidemark_types::{Amendment, Change, Contact, Council, Genesis, Limits, SignedAmendment};
 
 use super::report::AmendmentReport;
 use crate::ceremony::address;
 use crate::ceremony_files::PublicFiles;
-use crate::found::check_registrar;
+use crate::keys::KeyArgs;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
 
@@ -45,7 +44,9 @@ pub struct ChangeArgs {
     limits: LimitArgs,
     /// The public key of a new registrar.
     #[arg(long, value_name = "KEY")]
-    registrar: Option<PublicKey>,
+    registrar: Option<HandedKey>,
+    #[command(flatten)]
+    keys: KeyArgs,
     // Off by default, because no submitter's key can then be replaced or revoked. Turn it on if the
     // registrar's key is stolen and there is no successor yet, or to fix the registry as it is. No
     // single key can then change who votes. The gain was not measured. See journal/amendments.md.
@@ -94,14 +95,14 @@ impl DraftCommand {
 impl ChangeArgs {
     /// Checks what can be checked before any server is asked.
     pub fn check(&self) -> Result<()> {
-        self.registrar.as_ref().map_or(Ok(()), check_registrar)
+        self.keys.registrar(self.registrar).map(drop)
     }
 
     /// Applies the options to a council that has the next validators and coin. Returns the result,
     /// and the amendment that would put it in office.
     pub fn draft(&self, known: &Genesis, council: Council) -> Result<(Council, Amendment)> {
         let present = &known.newest().membership;
-        if let Some(new) = self.registrar {
+        if let Some(new) = self.keys.registrar(self.registrar)? {
             let mut old = known
                 .eras()
                 .iter()
@@ -137,7 +138,8 @@ impl ChangeArgs {
         contacts.extend(self.address.iter().cloned());
         council.limits = self.limits.applied_to(council.limits)?;
         council.registrar = self
-            .registrar
+            .keys
+            .registrar(self.registrar)?
             .or(council.registrar)
             .filter(|_| !self.no_registrar);
         council.version = self.protocol.unwrap_or(council.version);

@@ -58,7 +58,7 @@ async fn a_validator_that_slept_through_a_change_of_key_does_not_refuse_the_new_
     rig.save().await;
     rig.mesh.set_paused(VALIDATORS[2], true).unwrap();
     let key = || submitter_key(SEED + 1, 0);
-    let orders = format!("replace 0 {}\n", key().public());
+    let orders = format!("replace 0 {}\n", key().public().marked());
     fs::write(rig.folder.path().join("orders"), orders).unwrap();
     let mut command = Command::new(PROGRAM);
     command.args(["registry", "apply", "orders", "--key", "registrar.key"]);

@@ -140,7 +140,7 @@ fn a_newcomer_whose_address_is_wrong_is_refused_or_found() {
     let highest = outsider.json("genesis")["validators"][3]["key"].clone();
     loop {
         fs::remove_file(fir.folder.join("validator.key")).unwrap();
-        if fir.run("keygen validator.key").trim() > highest.as_str().unwrap() {
+        if fir.json("keygen validator.key")["hex"].as_str() > highest.as_str() {
             break;
         }
     }

@@ -92,10 +92,13 @@ fn no_command_prints_a_password_even_one_in_the_wrong_place() {
             "batch --network {hash} --mesh {}",
             url.replace("http://", "")
         ),
+        format!("amend draft change.json --address ash=127.0.0.1:1,{url}"),
+        format!("status {url}"),
     ] {
         let output = desk.attempt(&line);
         assert_hidden(&String::from_utf8([output.stdout, output.stderr].concat()).unwrap());
     }
+    assert!(desk.files_named("change.json").is_empty());
     for line in ["status --help", "validator --help"] {
         let settings = [("TIDEMARK_MESH", &url), ("TIDEMARK_ANCHOR", &url)];
         let help = desk.command(line).envs(settings).output().unwrap();

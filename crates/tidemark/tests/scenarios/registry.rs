@@ -97,7 +97,7 @@ async fn amend_and_vote(mesh: &Mesh, client: &Client) {
     orders.extend(
         registry(NEWCOMERS_SEED, NEWCOMERS)
             .iter()
-            .map(|key| format!("add {key} near\n")),
+            .map(|key| format!("add {} near\n", key.marked())),
     );
     let began = client.current_epoch();
     let in_force = apply(mesh, &orders).await;
@@ -141,8 +141,9 @@ async fn amend_and_vote(mesh: &Mesh, client: &Client) {
     let in_force = apply(
         mesh,
         &format!(
-            "replace {} {new_key}\nrevoke {}\nretire far",
+            "replace {} {}\nrevoke {}\nretire far",
             last.id(),
+            new_key.marked(),
             first.id()
         ),
     )
@@ -339,7 +340,10 @@ async fn a_rescue_brings_the_registry_back_after_every_disk_is_lost() {
     let (client, key) = (mesh.client().unwrap(), submitter_key(NEWCOMERS_SEED, 0));
     let in_force = apply(
         &mesh,
-        &format!("project near restricted\nadd {} near", key.public()),
+        &format!(
+            "project near restricted\nadd {} near",
+            key.public().marked()
+        ),
     )
     .await;
     until_begun(&client, in_force[0].next()).await;
@@ -424,7 +428,10 @@ async fn the_registry_outlives_its_whole_committee_and_its_registrar() {
     });
     apply(
         &mesh,
-        &format!("project near restricted\nadd {} near", key(0).public()),
+        &format!(
+            "project near restricted\nadd {} near",
+            key(0).public().marked()
+        ),
     )
     .await;
 
@@ -446,7 +453,7 @@ async fn the_registry_outlives_its_whole_committee_and_its_registrar() {
     write_key(&mesh.network.registrar_key(), &successor).unwrap();
     until_begun(
         &client,
-        apply(&mesh, &format!("add {} near", key(1).public())).await[0],
+        apply(&mesh, &format!("add {} near", key(1).public().marked())).await[0],
     )
     .await;
     for index in 0..2 {

@@ -1,0 +1,74 @@
+//! `tidemark keygen`, and the rule for the public keys that people hand to other commands.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::builder::BoolishValueParser;
+use serde_json::json;
+use tidemark_types::files::{HandedKey, UnmarkedKeys, read_key, read_text, write_key};
+use tidemark_types::{PublicKey, SecretKey};
+
+use crate::output::OutputArgs;
+
+/// Make a secret key for a validator, a submitter or the registrar, and print its public key.
+#[derive(clap::Args)]
+pub struct Keygen {
+    /// The file to write the secret key to. An existing file is never replaced.
+    file: PathBuf,
+    /// Make no key: print the public key of the one that is in the file.
+    #[arg(long)]
+    show: bool,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+impl Keygen {
+    pub fn run(self) -> Result<()> {
+        if !self.show {
+            write_key(&self.file, &SecretKey::generate(&mut rand::rng()))?;
+        }
+        let key = read_key(&self.file)?.public();
+        self.output
+            .show(&json!({ "key": key.marked(), "hex": key }), key.marked())
+    }
+}
+
+/// The option of every command that publishes keys.
+#[derive(clap::Args)]
+pub struct KeyArgs {
+    // Off by default, because bare hex may be an old secret key file, which would be published for
+    // ever. Turn it on if a program computed the keys, which then need not be changed to mark them.
+    // See journal/bug-old-key-file-passes-for-a-public-key.md.
+    /// Also take public keys as bare hex, without tidemark-public- before it. Only for keys that a
+    /// program computed: what a person sends may be an old secret key file.
+    #[arg(long, env = "TIDEMARK_UNMARKED_KEYS", value_parser = BoolishValueParser::new())]
+    unmarked_keys: bool,
+}
+
+impl KeyArgs {
+    pub fn unmarked(&self) -> UnmarkedKeys {
+        match self.unmarked_keys {
+            true => UnmarkedKeys::Accept,
+            false => UnmarkedKeys::Refuse,
+        }
+    }
+
+    /// The registrar's key, if one was given. An error does not print it.
+    pub fn registrar(&self, key: Option<HandedKey>) -> Result<Option<PublicKey>> {
+        let key = key.map(|it| it.checked(self.unmarked())).transpose();
+        key.context("cannot use --registrar")
+    }
+
+    /// Reads a file with one key on each line.
+    pub fn read_list(&self, path: &Path) -> Result<Vec<PublicKey>> {
+        let checked =
+            |text: &str| anyhow::Ok(text.trim().parse::<HandedKey>()?.checked(self.unmarked())?);
+        let key = |(line, text): (u32, &str)| {
+            checked(text).with_context(|| format!("cannot use line {line} of {}", path.display()))
+        };
+        (1..)
+            .zip(read_text(path)?.trim_end().lines())
+            .map(key)
+            .collect()
+    }
+}
