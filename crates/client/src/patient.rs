@@ -31,12 +31,15 @@ impl Client {
         let (mut pause, mut last) = (POLL, None);
         let trying = async {
             loop {
-                match read().await {
-                    Err(error) if !error.is_for_good() => {
-                        self.rest_after(last.insert(error), &mut pause).await;
-                    }
+                let roster = self.roster();
+                let error = match read().await {
+                    Err(error) => Box::pin(self.unless_doubted(error, &roster)).await,
                     answer => return answer,
+                };
+                if error.is_for_good() {
+                    return Err(error);
                 }
+                Box::pin(self.rest_after(last.insert(error), &mut pause)).await;
             }
         };
         let answer = timeout(self.options.patience, trying).await;
