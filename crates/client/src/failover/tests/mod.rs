@@ -3,3 +3,4 @@
 mod liars;
 mod many_clients;
 mod mesh;
+mod recovery;

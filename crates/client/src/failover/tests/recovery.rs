@@ -1,0 +1,73 @@
+//! One submitter, which must return to its usual habits once trouble has passed.
+
+use super::liars::{HOME, newcomer, requests};
+use super::mesh::{Mesh, Record, Response, committee, ms, round_trip};
+use crate::experience::PROMPT;
+
+fn sound() -> Mesh {
+    Mesh::new(|_| Response::Receipt(ms(300)))
+}
+
+fn counts(records: &[Record]) -> Vec<usize> {
+    records.iter().map(|record| record.asked.len()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_validator_is_the_only_one_asked() {
+    for record in requests(&sound(), &newcomer(0), 3).await {
+        assert_eq!(record.asked, [HOME]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failing_home_is_left_at_once_for_one_that_works_and_tried_again_later() {
+    for failure in [Response::Busy, Response::Refusal(ms(0))] {
+        let mesh = Mesh::new(move |visit| match visit.validator {
+            HOME => failure,
+            _ => Response::Receipt(ms(300)),
+        });
+        let experience = newcomer(0);
+        let records = requests(&mesh, &experience, 2).await;
+        let other = records[0].asked[1];
+        assert!(records[0].wait.unwrap() < round_trip(HOME, other) + ms(400));
+        assert_eq!(records[1].asked, records[0].asked[1..]);
+        assert_eq!(requests(&sound(), &experience, 2).await[1].asked, [HOME]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_home_keeps_its_client_waiting_once_and_has_it_back_when_it_wakes() {
+    let mesh = |home| {
+        Mesh::new(move |visit| match visit.validator {
+            HOME => home,
+            _ => Response::Receipt(ms(300)),
+        })
+    };
+    let experience = newcomer(0);
+    let records = requests(&mesh(Response::Hang), &experience, 30).await;
+    assert!(records[1..].iter().all(|it| it.wait.unwrap() < PROMPT));
+    let a_little_slower = mesh(Response::Receipt(ms(600)));
+    let records = requests(&a_little_slower, &experience, 20).await;
+    assert_eq!(records[19].asked, [HOME]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_mesh_gets_copies_only_once_and_is_soon_forgotten() {
+    let slow = Mesh::new(|_| Response::Receipt(ms(6_500)));
+    for seed in 0..30 {
+        let experience = newcomer(seed);
+        let records = requests(&slow, &experience, 5).await;
+        assert_eq!(counts(&records), [9, 1, 1, 1, 1]);
+        assert_eq!(requests(&sound(), &experience, 5).await[1].asked, [HOME]);
+        assert_eq!(experience.lock().hedge(committee()), PROMPT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_outage_leaves_no_retries_waiting_and_receipts_earn_the_budget_back() {
+    let (outage, experience) = (Mesh::new(|_| Response::Refusal(ms(1_000))), newcomer(0));
+    let asked = counts(&requests(&outage, &experience, 5).await);
+    assert!(asked[0] > 9 && asked[2..] == [9, 9, 9], "{asked:?}");
+    requests(&sound(), &experience, 10).await;
+    assert_eq!(counts(&requests(&outage, &experience, 2).await), [10, 9]);
+}
