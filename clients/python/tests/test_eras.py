@@ -1,34 +1,34 @@
 """Clients that have missed a rescue or a handover, among servers that play the test vectors."""
 
 import asyncio
-import base64
 import contextlib
+import copy
 import json
-import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
+import web
+from forge import CHARTER, VECTORS, answers, batch_reply, set_clock, signed_by
+from web import servers
 
 from tidemark import (
+    AckedReceipt,
     AsyncClient,
     Genesis,
     Invalid,
+    ProjectResult,
     Replaced,
     SecretKey,
     Submission,
     Unavailable,
+    dump,
     load,
     load_receipt,
 )
-from tidemark.codec import Bytes32, encode
-from tidemark.shapes import AckedReceipt, Charter, load_handovers
+from tidemark.shapes import BatchHeader, load_handovers
 
-VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_bytes())
-CHARTER = load(Charter, VECTORS["genesis"][0]["value"])
 CASES = {case["why"]: case for case in VECTORS["rescues"]}
 PLAIN = CASES["a rescue from the anchor log"]
 RESCUE = PLAIN["told"][0]["handovers"]
@@ -41,8 +41,9 @@ Script = Callable[[str], web.Response]
 
 def says(era: int = 0, **routes: Any) -> Script:
     def reply(route: str) -> web.Response:
-        line = json.dumps(routes.get(route, {})) + "\n"
-        return web.Response(text=line, headers={"Tidemark-Era": str(era)})
+        said = routes.get(route, {})
+        body = said if isinstance(said, bytes) else json.dumps(said).encode() + b"\n"
+        return web.Response(body, headers={"Tidemark-Era": str(era)})
 
     return reply
 
@@ -52,25 +53,19 @@ def down(_: str) -> web.Response:
 
 
 def has(batch: Any, era: int = 0) -> Script:
-    reply = {"batch": batch, "results": [], "proof": []}
+    none = dump(ProjectResult(0, None, 0, 0))
+    reply = batch_reply({"batch": batch, "results": [], "result": none, "proof": []})
     return says(era, handovers=RESCUE if era else [], batches=reply, stream=reply)
 
 
 @contextlib.asynccontextmanager
 async def mesh(log: Script, *validators: Script) -> AsyncIterator[AsyncClient]:
-    async def start(script: Script) -> str:
-        async def answer(request: web.BaseRequest) -> web.Response:
-            return script(request.path.split("/")[2])
+    def routed(script: Script) -> web.Script:
+        return lambda request: script(request.path.split("/")[2])
 
-        return str((await stack.enter_async_context(RawTestServer(answer))).make_url(""))
-
-    async with contextlib.AsyncExitStack() as stack:
-        urls = [await start(script) for script in validators]
-        yield await stack.enter_async_context(AsyncClient(Genesis(CHARTER), urls, await start(log)))
-
-
-def set_clock(monkeypatch: pytest.MonkeyPatch, epoch: int) -> None:
-    monkeypatch.setattr(time, "time", lambda: Genesis(CHARTER).cutoff(epoch) - 1)
+    async with servers(*map(routed, [log, *validators])) as (anchor, *urls):
+        async with AsyncClient(Genesis(CHARTER), urls, anchor) as client:
+            yield client
 
 
 @pytest.fixture(autouse=True)
@@ -80,7 +75,7 @@ def long_afterwards(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def test_a_new_client_is_not_fooled_by_validators_that_keep_quiet_about_a_rescue() -> None:
     async def read() -> None:
-        async with mesh(has(NEW, 1_000_000), *[has(OLD)] * 4) as client:
+        async with mesh(says(1_000_000, handovers=RESCUE), *[has(OLD)] * 4) as client:
             await client.result(10, 0, timeout=0.5)
 
     with pytest.raises(Unavailable, match="a rescue has replaced"):
@@ -122,7 +117,7 @@ def test_a_follower_is_told_which_batches_a_rescue_replaced() -> None:
     script = [has(OLD)]
 
     async def read() -> None:
-        async with mesh(lambda route: script[-1](route)) as client:
+        async with mesh(lambda route: script[-1](route), *[down] * 4) as client:
             batches = client.follow(10)
             await anext(batches)
             script.append(has(eleventh, 1_000_000))
@@ -138,25 +133,25 @@ def test_a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_
 ) -> None:
     last = next(c for c in VECTORS["batches"] if c["valid"] and c["batch"]["header"]["epoch"] == 1)
     seven = {"project": 7, "name": "any", "access": "open"}
-    amendments = [{"amendment": VECTORS["amendments"][0]["value"]}]
+    amendments = [{"amendment": VECTORS["amendments"][0]["value"], "signatures": []}]
 
-    async def look_up(name: str) -> int:
-        liars = [says(batches=last, projects=seven, amendments=amendments)] * 4
+    async def look_up(name: str, timeout: float = 30) -> int:
+        liars = [says(batches=batch_reply(last), projects=seven, amendments=amendments)] * 4
         async with mesh(down, *liars) as client:
-            return await client.project(name)
+            return await client.project(name, timeout)
 
     set_clock(monkeypatch, 6)
     assert asyncio.run(look_up("btc-usd")) == 20
     with pytest.raises(Unavailable):
-        asyncio.run(look_up("other"))
+        asyncio.run(look_up("other", timeout=2))
     set_clock(monkeypatch, 4)
     assert asyncio.run(look_up("other")) == 7
 
 
 def test_a_newcomer_whose_era_has_not_begun_sends_the_client_on_at_once() -> None:
     listed = next(c["receipt"] for c in VECTORS["receipts"] if c["receipt"]["kind"] == "listed")
-    not_yet = says(submissions={"outcomes": [{"refused": {"retry_after_ms": 5000}}], "parcels": []})
-    serving = says(submissions={"outcomes": [{"listed": listed}], "parcels": []})
+    not_yet = says(submissions=answers("handed_over", retry_after_ms=5000))
+    serving = says(submissions=answers(load_receipt(listed)))
 
     async def send() -> None:
         async with mesh(down, not_yet, serving, serving, serving) as client:
@@ -169,14 +164,7 @@ def test_a_liar_cannot_answer_a_submission_with_an_old_receipt_that_a_rescue_has
     shown = (it for it in PLAIN["shown"] if "receipt" in it and it["verdict"] == "replaced")
     void = load_receipt(next(shown)["receipt"])
     assert isinstance(void, AckedReceipt)
-    acked = {
-        "parcel": 0,
-        "index": void.index,
-        "signature": void.submission.signature.hex(),
-        "path": base64.b64encode(encode(void.path, list[Bytes32])).decode(),
-    }
-    parcel = base64.b64encode(encode(void.parcel)).decode()
-    replay = says(submissions={"outcomes": [{"acked": acked}], "parcels": [parcel]})
+    replay = says(submissions=answers(void))
 
     async def send(log: Script, timeout: float) -> None:
         async with mesh(log, *[replay] * 4) as client:
@@ -205,12 +193,22 @@ def test_a_name_is_looked_up_again_after_a_rescue_that_may_have_replaced_its_ame
 ) -> None:
     numbers, handovers = [21], list[Any]()
 
-    async def agreed(*_: Any) -> int:
-        return numbers[-1]
+    def validator(route: str) -> web.Response:
+        """It has the last epoch's batch, and keeps quiet about any rescue."""
+        (genesis := Genesis(CHARTER)).believe(load_handovers(handovers), from_log=True)
+        header, now = copy.deepcopy((NEW if handovers else OLD)["header"]), genesis.current_epoch()
+        header["epoch"] = now - 1
+        for epoch, terms in enumerate(header["schedule"]["open"], now):
+            terms["epoch"] = epoch
+        signed = dump(signed_by(genesis.eras[-1], load(BatchHeader, header)))
+        return says(
+            batches=batch_reply({"batch": signed}),
+            projects={"project": numbers[-1], "name": "eth", "access": "open"},
+            submitters={"submitter": numbers[-1], "key": None, "projects": []},
+        )(route)
 
     async def look_up() -> None:
-        async with mesh(lambda route: says(handovers=handovers)(route), *[down] * 4) as client:
-            monkeypatch.setattr(client, "_agreed", agreed)
+        async with mesh(lambda route: says(handovers=handovers)(route), *[validator] * 4) as client:
             submitter = client.submitter(SecretKey(bytes(32)))
 
             async def both() -> tuple[int, int]:

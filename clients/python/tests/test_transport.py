@@ -1,30 +1,32 @@
 """What a lying server can make a client fetch."""
 
 import asyncio
+import dataclasses
 
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
+import pytest
+import web
+from forge import CHARTER, set_clock
+from test_one_liar import USES, down, honest
+from web import servers
 
-from tidemark import Genesis
-from tidemark.shapes import Charter, Limits
-from tidemark.transport import Http
+from tidemark import AsyncClient, Genesis
 
 
-def test_a_liar_that_names_an_era_in_every_reply_is_asked_to_show_it_once() -> None:
+def test_a_liar_that_names_an_era_in_every_reply_is_asked_to_show_it_once(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    set_clock(monkeypatch, 2)
     asked = []
 
-    async def answer(request: web.BaseRequest) -> web.Response:
+    def answer(request: web.Request) -> web.Response:
         asked.append(request.path)
-        return web.json_response([], headers={"Tidemark-Era": "1"})
+        return dataclasses.replace(honest(request), headers={"Tidemark-Era": "1"})
 
     async def ask_twenty_times() -> None:
-        limits = Limits(3, 4, 1, 1, 1, 1, 1, 1, 1)
-        http = Http(Genesis(Charter(0, 1000, limits, [], b"", 0, [], [], [], None)))
-        async with RawTestServer(answer) as server:
-            url = str(server.make_url("/v1/status"))
-            for _ in range(2):
-                await asyncio.gather(*(http.fetch(url) for _ in range(10)))
-            await http.aclose()
+        async with servers(down, answer, down, down, down) as (anchor, *validators):
+            async with AsyncClient(Genesis(CHARTER), validators, anchor) as client:
+                for _ in range(2):
+                    await asyncio.gather(*(USES["fate"](client) for _ in range(10)))
 
     asyncio.run(ask_twenty_times())
     assert asked.count("/v1/handovers") == 1

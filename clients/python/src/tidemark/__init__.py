@@ -4,24 +4,26 @@
 validators, and reads results. README.md has examples.
 """
 
+from ._native import SecretKey
 from .aio import AsyncClient, AsyncSubmitter
 from .client import Client, Submitter
-from .codec import Invalid, dump, load
+from .codec import dump, load
+from .errors import Invalid, Refused, Replaced, SecondHash, Unavailable
+from .genesis import Genesis
 from .hashes import parse_hash, to_cid
-from .keys import SecretKey
 from .shapes import (
     AckedReceipt,
     Batch,
     Claim,
+    Entry,
     Fate,
     ListedReceipt,
+    Listing,
     ProjectResult,
     Receipt,
     Submission,
     load_receipt,
 )
-from .transport import Refused, Unavailable
-from .verify import Genesis, Replaced
 
 __all__ = [
     "AckedReceipt",
@@ -30,14 +32,17 @@ __all__ = [
     "Batch",
     "Claim",
     "Client",
+    "Entry",
     "Fate",
     "Genesis",
     "Invalid",
     "ListedReceipt",
+    "Listing",
     "ProjectResult",
     "Receipt",
     "Refused",
     "Replaced",
+    "SecondHash",
     "SecretKey",
     "Submission",
     "Submitter",

@@ -1,10 +1,11 @@
-"""The data types that `docs/formats.md` specifies. Fields are encoded in the order declared."""
+"""The data types that `docs/formats.md` specifies."""
 
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
 from typing import Any, Generic, TypeVar
 
-from .codec import U8, U32, U64, Bytes32, Bytes64, Invalid, ValidatorSet, load
+from .codec import U8, U32, U64, Bytes32, Bytes64, ValidatorSet, load
+from .errors import Invalid
 
 T = TypeVar("T")
 
@@ -44,15 +45,6 @@ class Project:
 
 
 @dataclass(frozen=True)
-class Registration:
-    """What the registry says of one submitter. A revoked one has no key."""
-
-    submitter: U32
-    key: Bytes32 | None
-    projects: list[U32]
-
-
-@dataclass(frozen=True)
 class Charter:
     start_ms: U64
     epoch_ms: U32
@@ -86,14 +78,6 @@ class Submission:
 class Quorum:
     signers: ValidatorSet
     signatures: list[Bytes64]
-
-
-@dataclass(frozen=True)
-class JamProof:
-    """A quorum's signed statement that they were overloaded in one second of Unix time."""
-
-    second: U64
-    signatures: Quorum
 
 
 @dataclass(frozen=True)
@@ -271,31 +255,15 @@ def load_handovers(json: Any) -> list[Handover]:
 
 
 @dataclass(frozen=True)
-class RegistryChange:
-    projects: list[Project]
-    submitters: list[Registration]
+class Era:
+    """A run of epochs that share one committee. It lasts until the next era begins."""
 
-
-@dataclass(frozen=True)
-class Change:
-    """Only a change to the registry is read. It is encoded just as a value that is present."""
-
-    registry: RegistryChange | None
-
-
-@dataclass(frozen=True)
-class Amendment:
     number: U64
-    previous: Bytes32
-    expires: U64
-    change: Change
-
-
-@dataclass(frozen=True)
-class HeaderReply:
-    """A batch without its results."""
-
-    batch: SignedHeader
+    first_epoch: U64
+    # What its validators' signatures cover: a hash of the genesis, an amendment or a rescue.
+    hash: Bytes32
+    validators: list[Member]
+    contacts: list[Contact]
 
 
 @dataclass(frozen=True)
@@ -372,17 +340,3 @@ class FateProof:
     batch: SignedHeader
     entries: list[Page[Entry]]
     results: list[Page[ProjectResult]]
-
-
-@dataclass(frozen=True)
-class ClaimProof:
-    entries: list[Page[Entry]]
-    results: list[Page[ProjectResult]]
-
-
-@dataclass(frozen=True)
-class Outcomes:
-    """Consecutive batches, and for each of several claims a proof from the first few of them."""
-
-    batches: list[SignedHeader]
-    proofs: list[list[ClaimProof]]

@@ -1,0 +1,72 @@
+//! Turns the Rust client's errors into the exceptions of `tidemark.errors`.
+
+use pyo3::PyErr;
+use pyo3::exceptions::{PyOSError, PyRuntimeError};
+use tidemark_client::{Error, Failure, SignError};
+use tidemark_types::RefusalCode;
+use tidemark_types::api::Problem;
+use tidemark_types::files::FileError;
+
+pyo3::import_exception!(tidemark.errors, Invalid);
+pyo3::import_exception!(tidemark.errors, Refused);
+pyo3::import_exception!(tidemark.errors, Replaced);
+pyo3::import_exception!(tidemark.errors, SecondHash);
+pyo3::import_exception!(tidemark.errors, Unavailable);
+
+pub fn closed() -> PyErr {
+    PyRuntimeError::new_err("the client is closed")
+}
+
+pub fn invalid(why: impl ToString) -> PyErr {
+    Invalid::new_err(why.to_string())
+}
+
+fn refused(problem: impl Into<Problem>) -> PyErr {
+    let Problem { code, message, .. } = problem.into();
+    let code = serde_json::json!(code).as_str().map(String::from);
+    Refused::new_err((code, message))
+}
+
+/// The exception for a client that could not be made, or a read that failed.
+pub fn raised(error: impl Into<Error>) -> PyErr {
+    match error.into() {
+        Error::Genesis(FileError::Read(path, why)) => {
+            PyOSError::new_err((why.raw_os_error(), why.to_string(), path.into_os_string()))
+        }
+        Error::UnknownProject(_) => refused(RefusalCode::UnknownProject),
+        Error::Unregistered(_) => refused(RefusalCode::UnknownSubmitter),
+        Error::Replaced(epoch) => Replaced::new_err(epoch.0),
+        ref error @ Error::Problem(ref problem) if error.is_for_good() => refused(problem.clone()),
+        error @ (Error::File { .. }
+        | Error::Genesis(_)
+        | Error::ValidatorCount { .. }
+        | Error::Url(_)
+        | Error::AmbiguousUrl(_)
+        | Error::OtherNetwork(_)
+        | Error::BlockTime(_)
+        | Error::Invalid(_)
+        | Error::Rival(_)) => invalid(error),
+        error => Unavailable::new_err(error.to_string()),
+    }
+}
+
+/// The exception for a submission that got no receipt.
+pub fn no_receipt(failure: Failure) -> PyErr {
+    match failure {
+        Failure::Refused(it) if it.retry_after_ms.is_none() => refused(it),
+        Failure::Refused(it) => Unavailable::new_err(format!("{}: {it}", it.code.name())),
+        Failure::Unanswered => Unavailable::new_err(failure.to_string()),
+    }
+}
+
+/// The exception for a hash that the client would not sign.
+pub fn unsigned(error: SignError) -> PyErr {
+    let code = match error {
+        SignError::SecondHash { .. } => {
+            return SecondHash::new_err(("second_hash", error.to_string()));
+        }
+        SignError::Forgotten(_) => RefusalCode::TooLate,
+        SignError::TooFarAhead(_) => RefusalCode::TooEarly,
+    };
+    refused(Problem::new(code, error.to_string()))
+}
