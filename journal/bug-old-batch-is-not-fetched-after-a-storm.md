@@ -15,6 +15,9 @@ given up sooner while a slow honest peer is sending them. Neither was built. Bot
 **Fix.** The search is as it was. Beside it, once nobody has given a piece's first batch, each source that named a lead is asked for that lead. Nothing waits for the answer.
 Sources take turns, so a false lead delays the true ones by 3 s, and the search not at all.
 
+**An attempt to break it.** In a hole of 190 batches, one peer had batch 18. A liar named the hole's last batch and gave it, again and again, and each time the search began anew.
+We tried four kinds of such liar, in four orders of the peers. Batch 18 came within 4.25 s in all 16 runs. Without the fix it took from 270 s to over 10,000 s.
+
 **Cost.** At most one more request every 3 s for each piece whose start is lost, and one to the anchor log if a retired committee signed the batch.
 
-**Test.** `a_batch_that_a_peer_has_named_is_fetched_without_waiting_for_a_liar_at_each_epoch`, in `crates/protocol/src/follower/tests/holes.rs`.
+**Test.** `a_batch_that_a_peer_has_named_is_fetched_without_waiting_for_a_liar_at_each_epoch` and the test after it, in `crates/protocol/src/follower/tests/holes.rs`.

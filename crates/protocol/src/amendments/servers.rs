@@ -4,6 +4,8 @@
 //! Each *turn* asks the anchor log and one other server. A copy without its signature is taken only
 //! once every server has had a whole turn to give that very amendment.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_types::{
@@ -19,11 +21,11 @@ pub(crate) struct AmendmentSearch {
     pub held: Edition,
     /// What we lack after that.
     missing: Option<MissingAmendments>,
-    /// The amendment that `turns` counts for.
-    sought: Hash,
-    /// How many turns have begun.
-    turns: usize,
-    /// The same, for all amendments. It says whose turn is next.
+    /// The turns that have begun for each amendment, since a newer one may interrupt the search for
+    /// an older. A turn's number says which server it asks.
+    turns: BTreeMap<Hash, Range<usize>>,
+    /// How many turns have begun in all. Each amendment's are numbered from here, so that the same
+    /// server is not always first.
     all_turns: usize,
     turn_ms: u64,
     due_at: u64,
@@ -35,8 +37,7 @@ impl AmendmentSearch {
         Self {
             held: genesis.editions().registry,
             missing: None,
-            sought: Hash::ZERO,
-            turns: 0,
+            turns: BTreeMap::new(),
             all_turns: 0,
             turn_ms: tuning.silence_ms,
             due_at: 0,
@@ -50,14 +51,14 @@ impl AmendmentSearch {
         match log.path(named.with(AmendmentKind::Registry, self.held), named) {
             Ok(path) => {
                 (self.held, self.missing) = (named.registry, None);
+                self.turns.clear();
                 self.signatures.check(&path);
                 path
             }
             Err(missing) => {
-                if missing.last != self.sought {
-                    (self.sought, self.turns, self.due_at) = (missing.last, 0, 0);
+                if self.missing.replace(missing) != Some(missing) {
+                    self.due_at = 0;
                 }
-                self.missing = Some(missing);
                 Vec::new()
             }
         }
@@ -73,10 +74,11 @@ impl AmendmentSearch {
         let with_log = || [vec![Server::Log], servers()].concat();
         let mut asks = Vec::from_iter(self.signatures.step(now_ms, held, with_log));
         if let Some(missing) = self.missing.filter(|_| now_ms >= self.due_at) {
-            (self.turns, self.due_at) = (self.turns + 1, now_ms + self.turn_ms);
-            let servers = servers();
-            let next = self.all_turns.checked_rem(servers.len());
-            self.all_turns += 1;
+            let (servers, first) = (servers(), self.all_turns);
+            let turns = self.turns.entry(missing.last).or_insert(first..first);
+            let next = turns.end.checked_rem(servers.len());
+            turns.end += 1;
+            (self.all_turns, self.due_at) = (first + 1, now_ms + self.turn_ms);
             asks.extend(next.map(|it| (servers[it].clone(), missing)));
             asks.push((Server::Log, missing));
         }
@@ -91,23 +93,63 @@ impl AmendmentSearch {
         servers: usize,
         answer: Vec<Arc<SignedAmendment>>,
     ) -> Vec<Arc<SignedAmendment>> {
-        if !self.missing.is_some_and(|it| it.are_met_by(&answer)) {
+        let Some(missing) = self.missing.filter(|it| it.are_met_by(&answer)) else {
             return Vec::from_iter(self.signatures.take(genesis, &answer));
-        }
+        };
+        let turns = self.turns.get(&missing.last).cloned().unwrap_or_default();
         let mut taken = Vec::new();
         for copy in answer {
             if !genesis.has_authorized(&copy) {
-                if self.turns <= servers {
+                if turns.len() <= servers {
                     break;
                 }
                 // The turns go on counting, or a history of unsigned copies would wait for every
                 // server at each answer.
-                (self.sought, self.due_at) = (copy.amendment.previous, 0);
+                self.turns.insert(copy.amendment.previous, turns.clone());
             }
             if log.get(&copy.amendment.hash()).is_none() {
                 taken.push(copy);
             }
         }
         taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::{Change, Epoch, Membership};
+
+    use super::*;
+    use crate::fixtures::Network;
+
+    /// No copy of the first amendment is signed. The chain names a new one after each turn.
+    #[test]
+    fn newer_amendments_do_not_restart_the_search_for_an_old_one() {
+        let (genesis, tuning) = (Network::new().genesis, Tuning::default());
+        let mut membership = Membership::clone(&genesis);
+        let mut amend = || {
+            let amendment = membership.draft(Change::Registry(Default::default()), Epoch(9));
+            membership = membership.apply(&amendment).unwrap();
+            (
+                Arc::new(amendment.sign(&genesis, [])),
+                membership.editions(),
+            )
+        };
+        let (old, mut log) = (amend().0, AmendmentLog::default());
+        let servers = ["a", "b", "c", "d"].map(|it| Server::Url(it.into()));
+        let (mut search, mut asked) = (AmendmentSearch::new(&genesis, tuning), Vec::new());
+        let is_taken = |turn: &u64| {
+            let (now_ms, (new, named)) = (turn * tuning.silence_ms, amend());
+            search.update(named, &log);
+            search.step(now_ms, (&genesis, &log), || servers.to_vec());
+            log.insert(new);
+            search.update(named, &log);
+            let mut queries = search.step(now_ms, (&genesis, &log), || servers.to_vec());
+            asked.push(queries.remove(0).0);
+            let taken = search.take((&genesis, &log), servers.len(), vec![old.clone()]);
+            !taken.is_empty()
+        };
+        assert_eq!((0..20).find(is_taken), Some(4));
+        assert!(servers.iter().all(|it| asked[..4].contains(it)));
     }
 }
