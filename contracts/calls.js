@@ -25,8 +25,8 @@ export function postArguments({ statement: { epoch, batch, results, successor },
   return [statement, `0x${key}`, `0x${signature}`];
 }
 
-/** The `proof` that `result` takes, from the batch's attestation and the `proof` of a project's result. */
-export function packProof({ statement: { batch, results } }, pages) {
+/** The `proof` that `result` takes, from a batch's hash, its header's `results`, and the `proof` of a project's result. */
+export function packProof(batch, results, pages) {
   const item = ({ project, hash, backers, submitters }) =>
     u32(project) + (hash ? `01${hash}` : "00") + u32(backers) + u32(submitters);
   const leaves = pages.map(({ items }) => u32(items.length) + items.map(item).join(""));

@@ -1,11 +1,14 @@
 #!/usr/bin/env bash
-# Lints and compiles the contracts, and tests them on anvil with signatures that the Rust code has made.
+# Lints and compiles the contracts, and tests them on anvil with signatures from the Rust code.
 # It needs Node.js 20.11 or later with npm, and installs the rest.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-# These tests write the cases under target/tmp. They run while the tools are installed.
-(cd .. && cargo test --quiet --locked --workspace --test vectors for_the_contract) &
+# The runner sets TIDEMARK when it has built everything.
+[[ -n ${TIDEMARK:-} ]] || ../tests/rust build
+
+# This test writes the cases under target/tmp. It runs while the tools are installed.
+../tests/rust logic -E 'binary(vectors) & test(for_the_contract)' &
 cases=$!
 npm ci --silent --no-audit --no-fund
 npx biome ci --error-on-warnings

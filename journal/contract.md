@@ -48,3 +48,23 @@ which needs two pages whose paths share little. We first took that for the middl
 | the worst absence with a whole path for each page, computed | about 92,500 | about 102,700 |
 
 That is why the proof is packed bytes in which the two paths are merged, and not the API's pages in Solidity's own encoding.
+
+## How the mesh makes attestations
+
+The key needs n − f shares. So if f liars vote but withhold their shares, an attestation needs every honest validator, including one that was
+restarting just then. Only the last option below was built.
+
+| option | why not |
+|---|---|
+| Send a share with each signature on a header | It is on the lag's path, and a rescue could replace the batch. |
+| Send shares over the peer links once the batch is anchored | Links and seats end with their era, just when its last shares are due. Lost messages would need a repair of their own in the protocol. |
+| Sign on request, and let the asker combine | A stranger decides how much is signed, and when the leavers have erased their keys, whatever nobody asked for is lost. |
+| Let the anchor log collect them | Every validator knows its URL, which is a real gain. But its disk may be lost, so validators would have to keep and refill them anyway. |
+| **Sign once, store, and let every server pull over HTTP** | Chosen. One loop serves for new batches, restarts, newcomers and lost disks. It needs `directory`. |
+
+We first meant to keep shares only in memory, since the key can make them again, and to put off erasing a key until all its attestations existed. But
+then f + 1 validators that never sign one old batch, because they have pruned it, would keep every retired share alive for ever. A share on the
+disk is as good as the key, so erasure waits only for our own shares, and for the one attestation without which a contract is stuck.
+
+A liar could make each round check every share of 64 epochs that can never be completed, by repeating others' good shares so that there seemed to be a quorum. So
+signers are counted, not shares, and a server's answer is dropped at its first bad share.

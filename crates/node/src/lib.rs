@@ -17,6 +17,7 @@
 
 mod anchoring;
 mod api;
+mod attesting;
 mod commit;
 mod config;
 mod copies;

@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use tidemark_client::Server;
 use tidemark_protocol::{HistorySetup, ProcessSetup, Tuning, VERSION};
 use tidemark_types::api::Addresses;
-use tidemark_types::{Epoch, Evidence, Genesis, Hash, Member, files};
+use tidemark_types::{Epoch, Era, Evidence, Genesis, Hash, Member, files};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -150,7 +150,12 @@ fn any_validator(genesis: &Genesis, founders: &[String]) -> Option<Server> {
 
 /// The URLs that are known of the newest committee's validators.
 pub(crate) fn validator_urls(genesis: &Genesis, founders: &[String]) -> Vec<String> {
-    let council = genesis.newest().membership.council();
+    urls_of(genesis, genesis.newest(), founders)
+}
+
+/// The same for any era.
+pub(crate) fn urls_of(genesis: &Genesis, era: &Era, founders: &[String]) -> Vec<String> {
+    let council = era.membership.council();
     let url = |member: &Member| {
         let founder = || {
             genesis

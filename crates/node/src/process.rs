@@ -22,6 +22,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use crate::attesting::attest;
 use crate::driver::{Ending, Exits, drive};
 use crate::keys::KeyFolder;
 use crate::offering::offer_history;
@@ -124,6 +125,8 @@ impl Process {
             setup.history.preferred.clone(),
         ));
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
+        let founders = setup.history.founders.clone();
+        let attesting = attest(handle.history.clone(), self.key_folder.clone(), founders);
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
         let exits = Exits {
             outbox: self.outbox,
@@ -158,6 +161,7 @@ impl Process {
                         Ending::MustRestart => Err(start_afresh()),
                     },
                     error = upkeep => Err(error.into()),
+                    error = attesting => Err(error.into()),
                 }
             });
             handle.inbox.close();

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
+use std::sync::{Arc, LazyLock};
 
 use blst::min_sig;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode, EncodeFixed};
@@ -16,6 +17,7 @@ use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharin
 use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
+use quick_cache::sync::Cache;
 
 use crate::hex::hex_bytes;
 use crate::{
@@ -25,6 +27,9 @@ use crate::{
 
 /// It differs from the coin's tag, so no signature here is a coin or a share of one.
 const TAG: &[u8] = b"tidemark/v1/attestation";
+
+/// The coins that have been read. Reading one takes milliseconds, which no stranger's request may cost.
+static COINS: LazyLock<Cache<Hash, Attesters>> = LazyLock::new(|| Cache::new(1024));
 
 hex_bytes! {
     /// The public key of a whole committee's coin: a point of G2, as EIP-2537 encodes it.
@@ -91,8 +96,8 @@ impl Statement {
                 |era| matches!(&era.handover, Some(Handover::Batch(it)) if it.header == *header),
             );
             let next = next.ok_or(Invalid::Era)?;
-            let (first_epoch, key) = (next.first_epoch, Attesters::of(&next.membership)?.key());
-            if key != Attesters::of(&genesis.at(header.epoch).membership)?.key() {
+            let (first_epoch, key) = (next.first_epoch, *Attesters::of(&next.membership)?.key());
+            if key != *Attesters::of(&genesis.at(header.epoch).membership)?.key() {
                 successor = Some(Successor { first_epoch, key });
             }
         }
@@ -148,7 +153,8 @@ impl SignaturePart {
 #[derive(Clone)]
 pub struct Attesters {
     genesis: Hash,
-    sharing: Sharing<MinSig>,
+    sharing: Arc<Sharing<MinSig>>,
+    key: Arc<GroupKey>,
 }
 
 /// One validator's secret share of a coin's key.
@@ -168,25 +174,31 @@ pub struct Combined {
 }
 
 impl Attesters {
-    /// Reads a council's coin. That takes milliseconds, so keep the result.
+    /// Those of a council's coin.
     pub fn of(membership: &Membership) -> Result<Self, Invalid> {
-        let committee = membership.committee();
+        let (genesis, committee) = (membership.genesis_hash(), membership.committee());
         let size = NonZeroU32::new(committee.size() as u32).expect("a committee has members");
-        let coin = Copying(&membership.council().coin);
-        let sharing = Sharing::<MinSig>::decode_cfg(coin, &(size, ModeVersion::v0()))
-            .ok()
-            .filter(|it| it.total() == size && it.required() as usize == committee.quorum())
-            .ok_or(Invalid::Encoding)?;
-        let genesis = membership.genesis_hash();
-        Ok(Self { genesis, sharing })
+        let coin = &membership.council().coin;
+        let read = || {
+            let sharing = Sharing::<MinSig>::decode_cfg(Copying(coin), &(size, ModeVersion::v0()))
+                .ok()
+                .filter(|it| it.total() == size && it.required() as usize == committee.quorum())
+                .ok_or(Invalid::Encoding)?;
+            let point = min_sig::PublicKey::uncompress(&sharing.public().encode());
+            let bytes = point.expect("it was decoded as a point").serialize();
+            Ok(Self {
+                genesis,
+                sharing: sharing.into(),
+                // EIP-2537 has the two halves of each coordinate the other way round.
+                key: GroupKey(padded(&bytes, &[1, 0, 3, 2])).into(),
+            })
+        };
+        COINS.get_or_insert_with(&Hash::of(&encode(&(genesis, size.get(), coin))), read)
     }
 
     /// The whole committee's key.
-    pub fn key(&self) -> GroupKey {
-        let point = min_sig::PublicKey::uncompress(&self.sharing.public().encode());
-        let bytes = point.expect("it was decoded as a point").serialize();
-        // EIP-2537 has the two halves of each coordinate the other way round.
-        GroupKey(padded(&bytes, &[1, 0, 3, 2]))
+    pub fn key(&self) -> &GroupKey {
+        &self.key
     }
 
     /// The signer with this secret, if it is a share of this coin.
@@ -248,7 +260,7 @@ impl Attesters {
     ) -> Option<ShortSignature> {
         let shares = shares.iter().filter_map(|(_, part)| part.share());
         let distinct = BTreeMap::from_iter(shares.map(|share| (share.index, share)));
-        let point = threshold::recover(&self.sharing, distinct.values(), &Sequential).ok()?;
+        let point = threshold::recover(&*self.sharing, distinct.values(), &Sequential).ok()?;
         let whole = SignaturePart::whole(ShortSignature(point.encode_fixed()));
         self.check(statement, &whole).ok()?;
         Some(whole.signature)
@@ -263,7 +275,7 @@ impl Attesters {
         let point = min_sig::Signature::uncompress(&signature.0).map_err(|_| Invalid::Encoding)?;
         Ok(Attestation {
             statement: statement.clone(),
-            key: self.key(),
+            key: *self.key,
             signature: GroupSignature(padded(&point.serialize(), &[0, 1])),
         })
     }

@@ -6,6 +6,7 @@
 //! receipt.
 
 mod amend;
+mod attestations;
 mod door;
 mod operate;
 mod outcomes;
@@ -109,6 +110,8 @@ fn router(
         .routes(routes!(read::fate))
         .routes(routes!(read::entries))
         .routes(routes!(read::binary))
+        .routes(routes!(attestations::attestation))
+        .routes(routes!(attestations::signature_parts))
         .routes(routes!(wanted::wanted, wanted::offer))
         .routes(routes!(wanted::offer_piece))
         .routes(routes!(operate::directory))

@@ -97,7 +97,7 @@ impl History {
 
     /// Notes that the log has this batch, if it is the one that we have. The batch stands only once
     /// the mark is synced, so no power cut can take that back. It blocks.
-    fn note_anchored(&self, epoch: Epoch, hash: Hash) {
+    pub(crate) fn note_anchored(&self, epoch: Epoch, hash: Hash) {
         if self.is_ours((epoch, hash)) {
             match self.standing.save((epoch, hash)) {
                 Ok(()) => _ = self.standing.before.fetch_max(epoch.next().0, SeqCst),

@@ -4,6 +4,7 @@
 //! The scripts are for seven validators, of which two may fail, and epochs of four seconds. A run
 //! that fails leaves its report, record, logs and plots under `target/tmp`.
 
+mod attestations;
 mod clocks;
 mod committee;
 mod crashes;

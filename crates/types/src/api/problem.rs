@@ -49,6 +49,8 @@ json! {
         TooSlow,
         /// This server has no batch for that epoch yet.
         NotFinal,
+        /// This server has no attestation for that batch.
+        NotAttested,
         /// This server's operator keeps only later epochs. Another server may have that one.
         NotKept,
         /// The batch's entries were lost when more than f validators lost their disks. Only its
@@ -94,6 +96,7 @@ impl Code {
             Self::Refusal(Refused::OverQuota) => 429,
             Self::Refusal(Refused::Busy | Refused::NoQuorum | Refused::Recovering) => 503,
             Self::Request(RequestCode::NotFound | RequestCode::NotFinal) => 404,
+            Self::Request(RequestCode::NotAttested) => 404,
             Self::Request(RequestCode::WrongMethod) => 405,
             Self::Request(RequestCode::TooSlow) => 408,
             Self::Request(RequestCode::OutOfOrder | RequestCode::Rival) => 409,

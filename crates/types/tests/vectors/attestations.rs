@@ -126,3 +126,11 @@ fn a_handover_has_a_statement_only_once_followed_and_a_successor_only_with_a_new
         assert_eq!(successor.map(|it| it.first_epoch), first_epoch);
     }
 }
+
+/// Any stranger can ask for a handover's attestation, which has two keys in it.
+#[test]
+fn a_coin_is_read_only_once() {
+    let network = Attested::new(4);
+    let [first, again] = [1, 2].map(|epoch| network.attesters(epoch));
+    assert!(std::ptr::eq(first.key(), again.key()));
+}

@@ -74,7 +74,7 @@ fn the_cases_for_the_contract_are_ones_that_this_crate_accepts() {
         results(count, |place| 60 - place % 5 * 10, &everything)
     });
     // The dearest absence lies between two large subtrees, where the pages' paths share least.
-    let large = [2000_u32, 20_000].map(|count| {
+    let large = [2000, 20_000, Registry::MOST_PROJECTS].map(|count| {
         let middle = count.next_power_of_two();
         let asked = [0, 1, 1001, 1002, 1056, middle / 2, middle, 2 * count];
         results(count, |_| 60, &asked)
@@ -86,5 +86,6 @@ fn the_cases_for_the_contract_are_ones_that_this_crate_accepts() {
         "large": large,
     });
     let file = concat!(env!("CARGO_TARGET_TMPDIR"), "/contract-cases.json");
-    std::fs::write(file, cases.to_string()).unwrap();
+    // Two parts of the tests run this, and one may be reading the file while the other writes it.
+    files::write_whole(file.as_ref(), cases.to_string().as_bytes()).unwrap();
 }

@@ -1,0 +1,343 @@
+//! Tests of both chores over a real archive, as validator 0 of 7. The tests play the other six.
+
+use std::fs;
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use tempfile::TempDir;
+use tidemark_ceremony::CeremonyCoin;
+use tidemark_protocol::Erasure;
+use tidemark_store::Folder;
+use tidemark_types::attestation::{SignaturePart, Statement};
+use tidemark_types::files::{write_key, write_secret};
+use tidemark_types::*;
+
+use super::gathering::{Answer, combine};
+use super::signing::{LONGEST_WAIT, Retirement, Signer, WaitFor};
+use super::sweep::Sweep;
+use super::*;
+use crate::{Config, disk};
+
+/// The validators' keys, and two coins that they share.
+static SECRETS: LazyLock<(Vec<SecretKey>, [CeremonyCoin; 2])> = LazyLock::new(|| {
+    let keys = |seeds: Range<u8>| {
+        let mut keys = Vec::from_iter(seeds.map(|seed| SecretKey::from_seed([seed; 32])));
+        keys.sort_by_key(SecretKey::public);
+        keys
+    };
+    // The same keys would make the same coin again.
+    let coins = [0..7, 7..14].map(|seeds| tidemark_ceremony::in_memory(&keys(seeds)));
+    (keys(0..7), coins)
+});
+
+fn secret(coin: usize, validator: usize) -> Vec<u8> {
+    SECRETS.1[coin].shares[validator].clone()
+}
+
+struct Desk {
+    history: Arc<History>,
+    config: Config,
+    folder: (Folder, TempDir),
+}
+
+impl Desk {
+    fn new() -> Self {
+        let member = |key: &SecretKey| Member {
+            name: key.public().to_string(),
+            key: key.public(),
+        };
+        let genesis = Genesis::new(Charter {
+            start_ms: 0,
+            epoch_ms: 1000,
+            limits: Limits::for_submitters(0),
+            validators: SECRETS.0.iter().map(member).collect(),
+            coin: SECRETS.1[0].public.clone(),
+            projects: 1,
+            submitters: Vec::new(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
+        });
+        Self::open(&genesis.unwrap(), TempDir::new().unwrap())
+    }
+
+    fn open(genesis: &Genesis, scratch: TempDir) -> Self {
+        let config = Config {
+            data_dir: scratch.path().join("data"),
+            key: scratch.path().join("validator.key"),
+            coin_share: scratch.path().join("coin.share"),
+            ..Config::default()
+        };
+        let (folder, history) = disk::open(&config, genesis, SECRETS.0[0].public()).unwrap();
+        Self {
+            history,
+            config,
+            folder: (folder, scratch),
+        }
+    }
+
+    fn restart(self) -> Self {
+        let genesis = Genesis::new(self.history.genesis().charter().clone()).unwrap();
+        drop((self.history, self.folder.0));
+        Self::open(&genesis, self.folder.1)
+    }
+
+    /// Six batches, of which the second hands over to the other coin from epoch 4.
+    fn with_a_handover() -> Self {
+        Self::with_a_handover_from(0)
+    }
+
+    /// The same, with or without the first batch.
+    fn with_a_handover_from(first: u64) -> Self {
+        let desk = Self::new();
+        (first..1).for_each(|it| desk.finalize(it..1, |_| {}));
+        desk.finalize(1..2, |header| {
+            header.schedule.open[2].editions.committee = Edition {
+                number: 1,
+                hash: Hash::of(b"an amendment"),
+            };
+            header.handover = Some(Arc::new(Council {
+                coin: SECRETS.1[1].public.clone(),
+                ..desk.history.genesis().council().clone()
+            }));
+        });
+        desk.finalize(2..6, |_| {});
+        desk
+    }
+
+    fn finalize(&self, epochs: Range<u64>, change: impl Fn(&mut BatchHeader)) {
+        let eras = self.history.genesis();
+        let batch = |epoch: Epoch| {
+            let (results, entries) = (Paged::new(Vec::new()), Entries::default());
+            let era = &eras.at(epoch).membership;
+            let mut header = BatchHeader {
+                epoch,
+                previous: Hash::ZERO,
+                results: results.commitment(),
+                entries: entries.commitment(),
+                totals: Totals::default(),
+                digests: era.committee().everyone(),
+                schedule: Schedule::at_genesis(era),
+                handover: None,
+            };
+            for terms in &mut header.schedule.open {
+                terms.epoch.0 += epoch.next().0;
+            }
+            change(&mut header);
+            let sign = |key: &SecretKey| key.sign(era, Domain::Batch, &header.hash());
+            let signatures = era.committee().members().zip(SECRETS.0.iter().map(sign));
+            let quorum = Quorum::gather(era, &signatures.collect()).unwrap();
+            let batch = Batch {
+                header,
+                results,
+                entries,
+            };
+            Arc::new(batch.with_signatures(quorum))
+        };
+        let batches = Vec::from_iter(epochs.map(Epoch).map(batch));
+        let first = Handover::Batch(batches[0].signed.clone());
+        self.history.handovers.add(&first).unwrap();
+        self.history.append(&batches).unwrap();
+    }
+
+    fn header(&self, epoch: u64) -> BatchHeader {
+        header(&self.history, Epoch(epoch)).unwrap().header
+    }
+
+    fn anchor_through(&self, epoch: u64) {
+        (self.history).note_anchored(Epoch(epoch), self.header(epoch).hash());
+    }
+
+    fn rescue_after(&self, epoch: u64) {
+        let rescue = Rescue::after(&self.history.genesis(), Some(self.header(epoch)));
+        let signatures = Vec::new();
+        let handover = Handover::Rescue(Arc::new(SignedRescue { rescue, signatures }));
+        self.history.handovers.add(&handover).unwrap();
+    }
+
+    fn signer(&self, coins: &[usize]) -> Signer<'_> {
+        Signer::new(&self.history, coins.iter().map(|&coin| secret(coin, 0)))
+    }
+
+    /// Signs all that it can with our shares of these coins, and returns whether there was anything.
+    fn sign(&self, coins: &[usize]) -> bool {
+        let (signer, mut sweep) = (self.signer(coins), Sweep::default());
+        let rounds = std::iter::repeat_with(|| signer.sign_some(&mut sweep).unwrap());
+        rounds.take_while(|has_signed| *has_signed).count() > 0
+    }
+
+    fn statement(&self, epoch: u64) -> Statement {
+        Statement::of(&self.history.genesis(), &self.header(epoch)).unwrap()
+    }
+
+    /// A validator's shares for these epochs, by the first coin.
+    fn answer(&self, validator: usize, epochs: Range<u64>) -> Answer {
+        let attesters = attestation::Attesters::of(&self.history.genesis()).unwrap();
+        let attester = attesters.attester(&secret(0, validator)).unwrap();
+        let share = |epoch| (Epoch(epoch), attester.sign(&self.statement(epoch)));
+        Answer {
+            url: validator.to_string(),
+            parts: epochs.map(share).collect(),
+        }
+    }
+
+    fn combine(&self, epochs: Range<u64>, answers: impl IntoIterator<Item = Answer>) {
+        let epochs = Vec::from_iter(epochs.map(Epoch));
+        combine(&self.history, &epochs, Vec::from_iter(answers)).unwrap();
+    }
+
+    /// A letter for each slot: whole, share, unsigned, gap or empty. Each signature is verified.
+    fn slots(&self) -> String {
+        let (eras, slots) = (self.history.genesis(), &self.history.attestations);
+        let letter = |(epoch, slot): (Epoch, _)| match slot {
+            Some(Slot::Signed(part)) => {
+                let attesters = attesters(&eras, epoch).unwrap();
+                attesters.check(&self.statement(epoch.0), &part).unwrap();
+                if part.is_whole() { 'W' } else { 's' }
+            }
+            Some(Slot::Unsigned) => 'u',
+            Some(Slot::Gap) => 'g',
+            None => '.',
+        };
+        let all = slots.read(&eras, 0..self.history.next().0);
+        all.into_iter().map(letter).collect()
+    }
+}
+
+#[test]
+fn only_agreed_batches_that_the_log_holds_are_signed_and_each_only_once() {
+    let desk = Desk::new();
+    desk.finalize(0..1, |header| header.digests = ValidatorSet::EMPTY);
+    desk.finalize(1..5, |_| {});
+    assert!(!desk.sign(&[0]));
+    desk.anchor_through(2);
+    assert!(desk.sign(&[0]));
+    assert_eq!(desk.slots(), "gss..");
+    assert!(!desk.restart().sign(&[0]));
+}
+
+#[test]
+fn a_long_backlog_is_signed_and_so_are_damaged_slots_and_those_from_before_the_share_came() {
+    let desk = Desk::new();
+    desk.finalize(0..150, |_| {});
+    desk.anchor_through(149);
+    desk.sign(&[]);
+    assert_eq!(desk.slots(), "u".repeat(150));
+    desk.sign(&[0]);
+    let file = desk.config.data_dir.join("attestations");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[64 + 30] ^= 1;
+    fs::write(file, &bytes[..bytes.len() - 1]).unwrap();
+    assert_eq!(desk.slots(), format!("s.{}.", "s".repeat(147)));
+    desk.sign(&[0]);
+    assert_eq!(desk.slots(), "s".repeat(150));
+}
+
+/// Here the rescue even gives up batches that were anchored.
+#[test]
+fn a_replaced_batch_is_neither_signed_nor_gathered_and_its_replacement_is() {
+    let desk = Desk::new();
+    desk.finalize(0..4, |_| {});
+    desk.anchor_through(2);
+    desk.sign(&[0]);
+    desk.rescue_after(1);
+    desk.sign(&[0]);
+    desk.combine(0..3, (1..7).map(|it| desk.answer(it, 0..3)));
+    assert_eq!(desk.slots(), "WW..");
+
+    let desk = desk.restart();
+    desk.finalize(2..4, |header| header.totals.late = 1);
+    desk.anchor_through(3);
+    desk.sign(&[0]);
+    assert_eq!(desk.slots(), "WWss");
+}
+
+#[test]
+fn liars_spoil_no_signature_and_each_is_dropped_at_its_first_lie() {
+    let desk = Desk::new();
+    desk.finalize(0..3, |_| {});
+    desk.anchor_through(2);
+    desk.sign(&[0]);
+    let mut liars = [1, 2].map(|it| desk.answer(it, 0..3));
+    let lies = [
+        |it| it,
+        |it: SignaturePart| SignaturePart::whole(it.signature),
+    ];
+    for (liar, lie) in liars.iter_mut().zip(lies) {
+        liar.parts.insert(Epoch(0), lie(liar.parts[&Epoch(1)]));
+    }
+    // The last epoch would need the liars' shares, which are good.
+    let honest = [(3, 3), (4, 3), (5, 3), (6, 2)].map(|(it, end)| desk.answer(it, 0..end));
+    desk.combine(0..3, liars.into_iter().chain(honest));
+    assert_eq!(desk.slots(), "WWs");
+}
+
+#[test]
+fn a_retired_coin_signs_nothing_of_the_next_era() {
+    let desk = Desk::with_a_handover();
+    desk.anchor_through(5);
+    desk.sign(&[0]);
+    desk.combine(0..6, (1..7).map(|it| desk.answer(it, 0..6)));
+    assert_eq!(desk.slots(), "WWWWuu");
+}
+
+#[test]
+fn a_share_is_finished_once_its_era_is_signed_and_its_handover_is_whole() {
+    let desk = Desk::with_a_handover();
+    let finished = |wait| desk.signer(&[0, 1]).finished(wait).unwrap();
+    desk.anchor_through(2);
+    desk.sign(&[0, 1]);
+    desk.anchor_through(5);
+    assert!(finished(WaitFor::AllOurShares).is_empty());
+    desk.sign(&[0, 1]);
+    assert_eq!(finished(WaitFor::AllOurShares), [secret(0, 0)]);
+    assert!(finished(WaitFor::WholeHandovers).is_empty());
+    desk.combine(1..2, (1..5).map(|it| desk.answer(it, 1..2)));
+    assert_eq!(finished(WaitFor::WholeHandovers), [secret(0, 0)]);
+
+    // With the secret gone, the shares that it made still complete a bare quorum.
+    let desk = desk.restart();
+    desk.sign(&[1]);
+    desk.combine(0..4, (1..5).map(|it| desk.answer(it, 0..4)));
+    assert_eq!(desk.slots(), "WWWWss");
+}
+
+#[test]
+fn a_batch_that_nobody_keeps_and_a_handover_that_is_never_whole_delay_an_erasure_only_for_a_time() {
+    let desk = Desk::with_a_handover_from(1);
+    let (start, mut retirement) = (Instant::now(), Retirement::default());
+    let mut finished = |waits: u32| {
+        let signer = desk.signer(&[0, 1]);
+        let wait = retirement.wait(&signer, true, start + LONGEST_WAIT * waits);
+        signer.finished(wait).unwrap()
+    };
+    // The time counts from the era's end, and the handover is signed however late it is.
+    assert!(finished(0).is_empty());
+    desk.anchor_through(5);
+    assert!(finished(5).is_empty() && finished(6).is_empty());
+    desk.sign(&[0, 1]);
+    assert_eq!(desk.slots(), ".sssss");
+    assert!(finished(5).is_empty());
+    assert_eq!(finished(6), [secret(0, 0)]);
+}
+
+#[test]
+fn a_share_is_erased_only_once_it_is_finished() {
+    let Desk { config, .. } = &Desk::new();
+    write_key(&config.key, &SECRETS.0[0]).unwrap();
+    write_secret(&config.coin_share, &secret(0, 0)).unwrap();
+    let folder = KeyFolder::open(config, Hash::ZERO, &SECRETS.0[0].public()).unwrap();
+    let erasure = Erasure {
+        ended_before: 1,
+        shares: vec![secret(0, 0)],
+    };
+    // A share is needed again if a later council goes back to its coin.
+    folder.release(&erasure.shares);
+    folder.release(&[]);
+    folder.end(&erasure).unwrap();
+    assert!(config.coin_share.exists());
+    folder.release(&erasure.shares);
+    folder.end(&erasure).unwrap();
+    assert!(!config.coin_share.exists());
+}
