@@ -66,7 +66,6 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 | [A flood from many addresses can keep out large requests that come on new connections](bug-many-addresses-keep-out-large-requests.md) | a review |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bug-named-crowd-on-slow-validators.md) | a tester on real processes |
 | [A flood from many addresses can delay a newcomer's introduction](bug-newcomers-wait-behind-strangers.md) | a review |
-| [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
 | [One stranger can keep rescued validators `voting`](bug-one-stranger-holds-validators-at-voting.md) | a tester on real processes |
 | [Receipts can resume a little late after a rescue](bug-receipts-late-after-a-rescue.md) | the simulator |
 | [Receipts can resume a moment too late after many faults at once](bug-receipts-resume-just-too-late.md) | the simulator, in one seed of 200,000 |
@@ -265,6 +264,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [A validator could go on lacking an old batch that a peer had](bug-old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
 | [An emptied anchor log with handovers from before a rescue anchors replaced batches](bug-old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [A validator without a quorum took a slow peer's old heartbeats for proof that the mesh had paused](bug-old-heartbeats-show-a-pause.md) | a tester on real processes |
+| [One in sixteen old key files passed for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
 | [A key folder from an old backup revived an era that was over](bug-old-key-folder-revives-an-era.md) | a review |
 | [A validator that was cut off across one cutoff denied that batch as it rejoined](bug-one-batch-behind.md) | a tester on real processes |
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](bug-one-copy-is-not-enough-in-a-rescue.md) | a review |
