@@ -155,6 +155,7 @@ Reading the tests at `81a23fb` showed that several no longer tested anything, an
 | No client named a crowd | A third of the runs have false crowds, and a sixth true ones |
 | The number of seeds depended on the machine's cores | Always 16,000 |
 | Regressions were pinned to 22 seeds, and asserted only success | Scripted tests, as below |
+| Nothing noticed if a planted bug no longer matched the code | `tests/lint` does |
 
 We first meant to keep the 16 batches in every run. But a run makes 10 on average: of the 4,000 runs that keep them and have thrifty operators, 199 deleted
 anything, against 3,426 of the 4,000 that do not. So that alone would have ended the testing of deletion. Both kinds are now counted, as `Situation`s, and the sweep fails if either is rare.
@@ -173,7 +174,7 @@ Any change to a timer or a draw gives a seed another run, so a pinned seed soon 
 
 For the 14 we also wrote a sweep of 192 rescues, with every set of limits and a silent validator. It passed with all three bugs put back, so we dropped it.
 
-We expected the five attacks to find something. With them, seeds 0 to 15,999 all passed at once.
+We expected the five attacks to find something. With them, seeds 0 to 15,999 all passed at once, and so did the 10,600 from 7,100,000 on, at `bae1f16`.
 
 Every run now also checks that no honest process would deny a batch that has been final for 3 s, plus the error of its clock. An observer has 6 s. About three runs
 in ten have a process that is that far behind. With f + 1 answers taken for a confirmation, in place of a quorum's, seed 936 failed.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
+use strum::VariantArray;
 use tidemark_protocol::Mark::*;
 use tidemark_sim::Situation::*;
 use tidemark_sim::liar::Attack;
@@ -72,7 +73,8 @@ fn those_seeds_play_every_attack() {
             Role::Liar(attacks) => attacks,
             _ => Vec::new(),
         });
-    assert_eq!(Vec::from_iter(BTreeSet::from_iter(played)), Attack::ALL);
+    let played = Vec::from_iter(BTreeSet::from_iter(played));
+    assert_eq!(played, Attack::VARIANTS);
 }
 
 #[test]
