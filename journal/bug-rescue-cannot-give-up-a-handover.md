@@ -22,7 +22,10 @@ show it. In the second, the log takes no rescue while it knows of a handover tha
 until they have caught up. A log that had heard them then went on taking the retired committee's batches on their signatures alone, long after the newcomers had begun.
 It now counts each one's last answer: `newcomers_who_were_only_slow_to_catch_up_have_not_given_up_their_handover`.
 
+At first, too, a newcomer gave its word only while the log wanted headers. It wants none if the handover is the very next batch, so
+a wholly new committee could not give that one up. A newcomer now gives its word once it has looked for copies.
+
 **What else was considered.** The log could forget the handover once it is given up. But a roll call would then erase something for good, before any rescue had happened.
 
-**Test.** The two in `crates/tidemark/tests/disks/lost_handover.rs`, and `a_rescue_undoes_a_handover_only_once_a_quorum_of_the_new_committee_has_given_it_up`, in
+**Test.** Those in `crates/tidemark/tests/disks/lost_handover.rs`, and `a_rescue_undoes_a_handover_only_once_a_quorum_of_the_new_committee_has_given_it_up`, in
 `crates/anchor/tests/anchor_log/retired.rs`.

@@ -65,7 +65,7 @@ impl Spares {
             Some(folder) => tracing::info!(folder = %folder.display(), "keeping spare handovers"),
             None => tracing::warn!(
                 "cannot keep spare handovers, so a log that loses its data folder will need \
-                 --handovers: put the genesis in another folder in which the log may write"
+                 --handovers: let it write in the genesis's folder, and in {name} there"
             ),
         }
         Ok(Self { folder, found })

@@ -4,10 +4,13 @@ use std::fs;
 use std::path::PathBuf;
 
 use tidemark_lab::mesh::Node;
-use tidemark_types::Change;
+use tidemark_store::{Archive, Folder, Label};
 use tidemark_types::files::read_key;
+use tidemark_types::{Change, Handover};
 
 use crate::rig::{Rig, VALIDATORS, assert_fails_saying, until};
+
+const GIVE_UP: [&str; 2] = ["--accept-the-risk", "--give-up-before=1000000"];
 
 /// Changes a limit while the log is down, and then wipes every validator's data folder. Returns the
 /// file of the handovers that were saved just before that.
@@ -45,8 +48,7 @@ async fn lose_a_handover(rig: &Rig) -> PathBuf {
 }
 
 async fn assert_can_be_given_up(rig: &Rig) {
-    let flags = ["--accept-the-risk", "--give-up-before=1000000"];
-    let round = || VALIDATORS.map(|node| rig.sign_rescue(node, &flags));
+    let round = || VALIDATORS.map(|node| rig.sign_rescue(node, &GIVE_UP));
     let [.., signed] = [round(), round(), round()];
     let submitted = rig.submit_rescue(&VALIDATORS, &[]);
     assert!(
@@ -78,4 +80,58 @@ async fn a_rescue_gives_up_a_lost_handover_that_the_log_has_been_told_of() {
     rig.mesh.launch_with(Node::Anchor, &settings).unwrap();
     rig.until_anchor_has_started().await;
     assert_can_be_given_up(&rig).await;
+}
+
+/// Every founder is replaced, and then every data folder is lost. The log has its spare of the handover,
+/// and a backup that lacks this many batches before that one.
+async fn assert_newcomers_can_give_up_their_seats(missing: u32) {
+    // The founders keep their shares until the newcomers' first batch, a window after the handover.
+    let rig = Rig::start_with_newcomers(Vec::from_iter(0..4), |charter| {
+        (charter.limits.window, charter.epoch_ms) = (8, 1000);
+    })
+    .await;
+    let newcomers = [0, 1, 2, 3].map(|it| rig.mesh.take_newcomer(it).unwrap());
+    let all_have_it = async || {
+        let Handover::Batch(signed) = rig.client.anchor().handovers(0).await.ok()?.pop()? else {
+            unreachable!("there has been no rescue")
+        };
+        for node in newcomers {
+            (rig.status(node).await?.next > signed.header.epoch.next()).then_some(())?;
+        }
+        Some(signed.header.epoch)
+    };
+    let handover = tokio::select! {
+        biased;
+        epoch = until("the handover", all_have_it) => epoch,
+        Err(error) = rig.mesh.amend(&VALIDATORS, &newcomers, |_| {}) => panic!("{error}"),
+    };
+    rig.mesh.kill(&[Node::Anchor]);
+    rig.wipe(&[VALIDATORS, newcomers].concat());
+    let label = Label {
+        format: tidemark_anchor::FORMAT,
+        genesis: rig.client.genesis().hash().0,
+        key: None,
+    };
+    let folder = Folder::open(&rig.mesh.network.disk(Node::Anchor), label).unwrap();
+    for (name, end) in [("batches", handover.minus(missing).0), ("handovers", 0)] {
+        Archive::open(&folder, name).unwrap().cut(end).unwrap();
+    }
+    drop(folder);
+    rig.resume_anchor().await;
+
+    for node in [newcomers, newcomers].concat() {
+        let refused = rig.sign_rescue(node, &GIVE_UP);
+        assert_fails_saying(refused, "let the earlier committee sign");
+    }
+    assert_can_be_given_up(&rig).await;
+}
+
+#[tokio::test]
+async fn a_wholly_new_committee_can_give_up_the_handover_that_seated_it() {
+    assert_newcomers_can_give_up_their_seats(1).await;
+}
+
+#[tokio::test]
+async fn and_also_if_that_is_the_first_batch_that_the_log_lacks() {
+    assert_newcomers_can_give_up_their_seats(0).await;
 }
