@@ -193,7 +193,9 @@ impl BatchReader {
         Ok(epoch)
     }
 
-    async fn wait_until_it_stands(&self, epoch: Epoch) -> Result<()> {
+    /// Fails if a rescue may have replaced this epoch's batch, but first gives the server time to
+    /// learn that none has.
+    pub async fn wait_until_it_stands(&self, epoch: Epoch) -> Result<()> {
         let give_up = Instant::now() + LONGEST_DOUBT;
         while self.source.require_standing(epoch).is_err() && Instant::now() < give_up {
             sleep(GLANCE).await;

@@ -25,7 +25,8 @@ pub enum Fate {
     Pending,
     /// No batch lists it, and none ever will.
     Absent,
-    /// The validator that was asked lacks the batches or entries that would tell.
+    /// The validator that was asked lacks the batches or entries that would tell, or cannot tell
+    /// whether a later batch is final.
     Unknown,
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_http::{Account, BatchReader, Line, Result};
 use tidemark_types::api::MAX_CLAIMS;
-use tidemark_types::{Epoch, FinalBatch};
+use tidemark_types::{Claim, Epoch, FinalBatch};
 use tokio::task::yield_now;
 
 use crate::Handle;
@@ -38,6 +38,16 @@ impl BatchLender {
             reader,
             expanded: Arc::default(),
             provers: Line::new(MAX_CLAIMS as u32),
+        }
+    }
+
+    /// Gives a server that has just started or woken time to learn that its batches which could list
+    /// this claim still stand. Any that stay in doubt are not lent.
+    pub async fn wait_for_standing(&self, claim: &Claim) {
+        let window = claim.window(self.validator.genesis());
+        let last = self.validator.history.next().minus(1).min(*window.end());
+        if window.contains(&last) {
+            _ = self.reader.wait_until_it_stands(last).await;
         }
     }
 
