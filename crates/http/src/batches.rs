@@ -153,10 +153,14 @@ impl BatchReader {
 
     /// Fails, saying when to ask again, unless this epoch's batch is here.
     pub fn require(&self, epoch: Epoch) -> Result<()> {
-        if epoch < *self.next().borrow() {
+        let is_here = || epoch < *self.next().borrow();
+        if !is_here() {
+            self.source.vouch()?;
+        }
+        // Look again, since the server may have vouched only because it has just caught up.
+        if is_here() {
             return self.source.require_kept(epoch);
         }
-        self.source.vouch()?;
         let now = SystemTime::now()
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default();
@@ -345,4 +349,45 @@ async fn result(
     reader
         .read_in_turn(&account, move |this| this.write_result(epoch, project))
         .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A server that finishes catching up just as it is asked whether it has.
+    struct CatchingUp(watch::Sender<Epoch>);
+
+    impl BatchSource for CatchingUp {
+        fn next(&self) -> watch::Receiver<Epoch> {
+            self.0.subscribe()
+        }
+
+        fn vouch(&self) -> Result<()> {
+            self.0.send_replace(Epoch(10));
+            Ok(())
+        }
+
+        fn genesis(&self) -> &Genesis {
+            panic!("only a denial needs the genesis, for its retry time")
+        }
+
+        fn library(&self) -> &Library {
+            unreachable!()
+        }
+
+        fn eras(&self) -> Arc<Genesis> {
+            unreachable!()
+        }
+
+        fn outline(&self, _: Epoch) -> Result<Offer> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn a_server_that_catches_up_during_a_read_does_not_deny_what_it_has_fetched() {
+        let reader = BatchReader::new(CatchingUp(watch::Sender::new(Epoch(0))));
+        assert!(reader.require(Epoch(3)).is_ok());
+    }
 }
