@@ -33,7 +33,9 @@ json! {
         pub epoch: Epoch,
         /// The epoch after its last final batch.
         pub next: Epoch,
-        /// Whether a quorum has just confirmed that no later batch is final.
+        /// Whether a quorum has just confirmed that no later batch is final. A status that does not
+        /// say so is unconfirmed.
+        #[serde(default)]
         pub confirmed: bool,
         /// The first epoch that the anchor log lacked when the log last answered this validator.
         pub anchor_next: Option<Epoch>,
