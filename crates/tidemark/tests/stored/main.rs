@@ -3,12 +3,15 @@
 //! If a fingerprint below has changed, a program that has been released would open the folder and
 //! then fail to read it. Raise the label's number, have the folders of the old format upgraded, and
 //! put both the new label and the new fingerprint here.
+//!
+//! A fingerprint does not see two fields of one size change places, nor an encoding that is written by
+//! hand, nor a new file. `tests/releases` looks for those.
 
 mod shape;
 
 use shape::shape;
 use tidemark_protocol::Record;
-use tidemark_types::api::{Offer, Rival};
+use tidemark_types::api::{Deposit, Offer, Rival};
 use tidemark_types::{Handover, Hash, Parcel, SignedAmendment};
 
 /// The fingerprint of a folder that holds these, besides batches, amendments and handovers.
@@ -34,9 +37,9 @@ fn the_anchor_logs_label_rises_with_its_encodings() {
     assert_eq!(
         (
             tidemark_anchor::FORMAT,
-            &*fingerprint(&[shape::<Rival>(), shape::<Parcel>()])
+            &*fingerprint(&[shape::<Rival>(), shape::<Parcel>(), shape::<Deposit>()])
         ),
-        ("anchor log 4", "b14085d0909c36ac")
+        ("anchor log 4", "b6c1df8aae9fe1e5")
     );
 }
 

@@ -32,7 +32,8 @@ impl Read for Feed<'_> {
 fn explore<T: BorshDeserialize>(values: &[u8], depth: usize, out: &mut Vec<u8>) -> bool {
     let sizes = Vec::new();
     let mut feed = Feed { values, sizes };
-    if T::deserialize_reader(&mut feed).is_err() {
+    // A decoder that fails only on the zeros after `values` has accepted those values.
+    if T::deserialize_reader(&mut feed).is_err() && feed.sizes.len() <= values.len() {
         return false;
     }
     borsh::to_writer(&mut *out, &(values, &feed.sizes)).unwrap();
@@ -59,4 +60,16 @@ pub fn shape<T: BorshDeserialize>() -> Vec<u8> {
     let mut shape = Vec::new();
     assert!(explore::<T>(&[], DEPTH, &mut shape));
     shape
+}
+
+#[test]
+fn a_variant_that_zeros_cannot_fill_is_noticed_and_hides_no_later_one() {
+    use std::num::NonZeroU32;
+    // Borsh numbers `Err` before `Ok`.
+    type Hiding<T> = Option<Result<T, NonZeroU32>>;
+    assert_ne!(shape::<Hiding<u16>>(), shape::<Hiding<u64>>());
+    assert_ne!(
+        shape::<Option<NonZeroU32>>(),
+        shape::<Option<(u64, NonZeroU32)>>()
+    );
 }
