@@ -15,11 +15,11 @@ use super::Node;
 const LIBRARY: &str = "clock.so";
 
 /// The folder that holds the library, and each process's offset from the true time.
-pub(super) struct Clocks(PathBuf);
+pub struct Clocks(PathBuf);
 
 impl Clocks {
     /// Builds the library with the system's C compiler, and sets every clock right.
-    pub(super) fn build(folder: &Path, nodes: impl Iterator<Item = Node>) -> Result<Self> {
+    pub fn build(folder: &Path, nodes: impl Iterator<Item = Node>) -> Result<Self> {
         let (clocks, source) = (Self(folder.to_owned()), folder.join("clock.c"));
         fs::create_dir_all(folder)?;
         fs::write(&source, include_str!("clock.c"))?;
@@ -38,14 +38,14 @@ impl Clocks {
     }
 
     /// Makes a process that is about to start go by its own clock.
-    pub(super) fn attach(&self, node: Node, command: &mut Command) {
+    pub fn attach(&self, node: Node, command: &mut Command) {
         command
             .env("LD_PRELOAD", self.0.join(LIBRARY))
             .env("CLOCK_OFFSET", self.offset_file(node));
     }
 
     /// Moves a process's wall clock at once: forward, or back if `by_ms` is negative.
-    pub(super) fn step(&self, node: Node, by_ms: i64) -> Result<()> {
+    pub fn step(&self, node: Node, by_ms: i64) -> Result<()> {
         let file = File::options()
             .read(true)
             .write(true)

@@ -24,7 +24,7 @@ use tidemark_types::Epoch;
 use tidemark_types::api::{State, Status};
 use tokio::time::{Instant, sleep};
 
-use self::clock::Clocks;
+pub use self::clock::Clocks;
 pub use self::disk::DataFolder;
 pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
