@@ -1,0 +1,194 @@
+// Shows that each check can fail: small lies are put, one at a time, into copies of a real record.
+// To try them on a saved record of faults.js, or of the scenes `wipe-f` and `rescue`: node doctor.js DIR
+'use strict';
+const { KINDS, check, load } = require('./check');
+const { batchHash, compareClaims, parcelHash, secretKey } = require('./formats');
+
+const WRONG = 'ab'.repeat(32);
+
+const is = (type) => (event) => event.type === type;
+const isAcked = ({ items }) => items?.[0].receipt?.kind === 'acked';
+const inEra = (era) => (event) => isAcked(event) && event.items[0].receipt.parcel.header.epoch >= era.from;
+const isAnchored = (epoch) => (event) => event.source === 'anchor' && event.via === 'stream' && event.epoch === epoch;
+
+/**
+ * `event`, `batch` and `entry` give private copies, which a lie then changes. `event` gives only what honest servers
+ * said. `outage` and `lost` are when the long outage began and the first disk was lost. A quorum came back to stay at `calm`.
+ */
+const LIES = [
+  ['rival_batches', ({ event }) => (event(is('report')).batch.header.previous = WRONG)],
+  ['rival_batches', ({ event }) => (event((e) => e.source === 'observer' && e.type === 'report').batch.header.previous = WRONG)],
+  ['unsigned_batch', ({ event }) => event(is('report')).batch.signatures.signatures.reverse()],
+  ['unsigned_batch', ({ event, net }) => (event(isAnchored(net.eras[1].from)).batch.signatures = event(isAnchored(net.eras[1].from - 1)).batch.signatures)],
+  ['wrong_contents', ({ event }) => event((e) => e.type === 'report' && e.results?.length).results.pop()],
+  ['wrong_contents', ({ event }) => (event(is('body')).body = WRONG)],
+  ['wrong_contents', ({ batch }) => batch(0).entries.pop()],
+  ['invalid_receipt', ({ event }) => (event(isAcked).items[0].receipt.parcel.header.height += 1)],
+  ['invalid_receipt', ({ event, net }) => event(inEra(net.eras[2])).items[0].receipt.parcel.acks.checkers.splice(net.eras[2].f)],
+  ['receipt_not_honoured', ({ event, drop }) => drop(event(isAcked).items[0])],
+  ['receipt_not_honoured', ({ event, drop, net }) => drop(event(inEra(net.eras[1])).items[0])],
+  ['wrong_late_mark', ({ entry }) => (entry(({ listing }) => listing === 'late').listing = 'counted')],
+  ['wrong_fate', ({ event }) => (event((e) => e.fate === 'outvoted').fate = 'backed')],
+  ['wrong_fate', ({ event }) => event((e) => e.type === 'fate' && !e.fate && e.proofs?.length).proofs[0].entries[0].items.pop()],
+  ['too_few_digests', ({ batch, net }) => batch(0).batch.header.digests.splice(net.eras[0].quorum - 1)],
+  ['listed_twice', ({ batch }) => batch(0).entries.unshift(batch(0).entries[0])],
+  ['listed_twice', ({ batch }) => batch(1).entries.unshift({ ...batch(0).entries[0], listing: 'late' })],
+  ['never_signed', ({ slipIn, cast }) => slipIn(0, { project: 0, epoch: 0, submitter: cast.replaced, hash: WRONG })],
+  ['not_allowed', ({ slipIn, cast }) => slipIn(cast.from, { project: cast.club, epoch: cast.from, submitter: 0, hash: WRONG })],
+  ['not_allowed', ({ slipIn, refused }) => slipIn(...refused('revoked'))],
+  ['not_allowed', ({ slipIn, refused }) => slipIn(...refused('bad_signature'))],
+  ['wrong_conflict_mark', ({ entry }) => (entry(({ listing }) => listing === 'conflict').listing = 'counted')],
+  ['wrong_result', ({ batch }) => (batch(0).results.find(({ hash }) => hash === null).hash = WRONG)],
+  ['wrong_result', ({ event }) => (event(is('result')).result.backers += 1)],
+  ['wrong_totals', ({ batch }) => (batch(0).batch.header.totals.late += 1)],
+  ['out_of_order', ({ event }) => (event(isAnchored(2)).asked = 1)],
+  ['broken_link', ({ batch }) => (batch(1).batch.header.previous = WRONG)],
+  ['gap_not_empty', ({ batch }) => (batch(0).batch.header.digests = [])],
+  ['batch_lost', ({ event }) => (event((e) => e.via === 'restart' && e.source === 'anchor').type = 'missing')],
+  ['history_missing', ({ event }) => Object.assign(event(is('body')), { type: 'missing', source: 'stranger', via: 'end' })],
+  ['early_batch', ({ retime, net }) => retime(1, net.time(2) - 500)],
+  ['receipt_without_quorum', ({ event, outage, sentOnce }) => Object.assign(event(sentOnce), { sent: outage + 1, at: outage + 9 })],
+  ['batch_without_quorum', ({ retime, outage, net }) => retime(net.epochAt(outage), net.time(net.epochAt(outage) + 1) + 300)],
+  ['not_refused', ({ event, outage }) => (event((e) => e.sent > outage && e.items?.[0].code === 'no_quorum').at += 4000)],
+  ['slow_resume', ({ retime, net, calm }) => retime(net.epochAt(calm) - 1, calm + 2.05 * net.genesis.epoch_ms)],
+  ['stalled', ({ retime, net, calm }) => retime(net.epochAt(calm), net.time(net.epochAt(calm) + 3) + 1)],
+  ['wrong_handover', ({ batch, net }) => (batch(net.eras[2].announced).batch.header.handover.validators[0].key = WRONG)],
+  ['wrong_handover', ({ event }) => event(is('handovers')).answer.pop()],
+  ['wrong_amendment', ({ event }) => (event(is('applied')).from += 1)],
+  ['wrong_amendment', ({ event }) => event((e) => e.type === 'ordered' && e.kind === 'committee').meant.pop()],
+  ['wrong_amendment', ({ event }) => event((e) => e.type === 'ordered' && e.kind === 'committee').signed.signatures.splice(1)],
+  ['wrong_amendment', ({ event }) => (event(is('forged amendment')).status = 200)],
+  ['amendment_stalled', ({ event }) => (event(is('ordered')).number = 3)],
+  ['false_success', ({ event }) => ['ordered', 'applied'].forEach((type) => (event(is(type)).number = 3))],
+  ['wrong_registry', ({ event, cast }) => (event((e) => e.type === 'submitters' && e.subject === cast.replaced).answer.key = WRONG)],
+  ['wrongly_refused', ({ event }) => (event(isAcked).items[0].code = 'revoked')],
+  ['observer_differs', ({ event }) => (event((e) => e.type === 'answer' && e.source === 'observer').answer = `200 ${WRONG}`)],
+  ['honest_accused', ({ batch, net }) => (batch(0).batch.header.schedule.open[0].barred = [...net.eras[0].keys.keys()])],
+  ['honest_accused', ({ event }) => {
+    const ask = event(isAcked);
+    const { header, acks } = ask.items[0].receipt.parcel;
+    const signed = { header, signature: acks.signatures[acks.signers.indexOf(header.lane)] };
+    Object.assign(ask, { type: 'evidence', evidence: { first: signed, second: { ...signed, header: { ...header, root: WRONG } } } });
+  }],
+  ['honest_accused', ({ event }) => Object.assign(event(is('body')), { type: 'muted', peers: [event(isAcked).validator] })],
+  ['voted_too_soon', ({ batch, net, lost }) => (batch(net.epochAt(lost)).batch.header.digests = [...net.eraOf(net.epochAt(lost)).keys.keys()])],
+  ['never_recovered', ({ event }) => (event(is('ready'), true).type = 'nothing')],
+  ['died_unasked', ({ event }) => (event(is('body')).type = 'died')],
+  ['rival_batches', ({ event, twin }) => twin(event((e) => e.type === 'report' && e.source === 'observer'))],
+  ['log_rewritten', ({ event, twin }) => twin(event((e) => e.via === 'restart' && e.source === 'anchor', true))],
+  ['entries_lost', ({ event }) => (event(is('body')).hollow = true)],
+  ['stale_answer', ({ probe }) => probe('batch', 'not_final')],
+  ['stale_answer', ({ probe }) => probe('latest', 0)],
+  ...[{ type: 'probe', what: 'batch', said: 'not_final' }, { type: 'probe', what: 'latest', said: 1e6 }].map((answer) => ['denied_without_quorum', ({ event, outage, net, stays }) => {
+    const ask = event((e) => e.sent > outage + 3 * net.genesis.epoch_ms && e.items?.[0].code === 'no_quorum' && stays(e.validator));
+    Object.assign(ask, answer, { source: ask.validator });
+  }]),
+  ['cacheable', ({ event }) => (event(is('body')).type = 'cacheable')],
+  ['ready_too_soon', ({ probe }) => probe('ready', 'recovering')],
+  ['false_verdict', ({ event }) => Object.assign(event(is('body')), { type: 'verdict', allowed: [1], status: 0 })],
+  ['secret_taken', ({ event }) => (event(is('body')).type = 'secret taken')],
+  ['procedure_failed', ({ event }) => (event(is('body')).type = 'stuck')],
+];
+
+/** Lies for the record of the scene `wipe-f`. */
+const RECOVERY_LIES = [
+  ['slow_recovery', ({ event, net }) => (event(is('ready')).at += 3 * net.genesis.epoch_ms)],
+  ...LIES.filter(([kind]) => ['voted_too_soon', 'never_recovered'].includes(kind)),
+];
+
+/** Lies for the record of the scene `rescue`. What era 0 signs for a later epoch has been replaced. */
+const RESCUE_LIES = [
+  ['rival_batches', ({ event, twin, net }) => twin(event((e) => e.type === 'report' && e.source === 0 && e.epoch === net.eras[1].from), net.eras[0])],
+  ['replaced_served', ({ event, twin, net }) => twin(event((e) => e.type === 'report' && e.source === 0, true), net.eras[0])],
+  ['void_receipt', ({ event, net, secretOf }) => {
+    const { header, acks } = event(isAcked, true).items[0].receipt.parcel;
+    Object.assign(acks, net.eras[0].forge(() => 'ack', parcelHash(header), secretOf), { checkers: [...net.eras[0].keys.keys()] });
+  }],
+  ['receipt_thrown_away', ({ event, drop, net }) => drop(event(inEra(net.eras[1])).items[0])],
+  ['receipt_not_honoured', ({ event, drop }) => drop(event(isAcked, true).items[0])],
+  ['wrong_handover', ({ event }) => event(is('rescue')).signed.signatures.splice(2)],
+  ['wrong_handover', ({ event }) => event(is('handovers')).answer.pop()],
+];
+
+/** The tools of a lie. They change `events` and `batches`, which begin as shallow copies of the record's. */
+function tools(record, { net, figures, sound }, events, batches) {
+  const honest = (item) => !record.liars.includes(item.source ?? item.validator);
+  function event(wanted, last = false) {
+    const i = events[last ? 'findLastIndex' : 'findIndex']((item) => honest(item) && wanted(item));
+    return events[i] === record.events[i] ? (events[i] = structuredClone(events[i])) : events[i];
+  }
+  function batch(epoch) {
+    const { entries, ...rest } = record.batches[epoch];
+    if (batches[epoch] === record.batches[epoch]) batches[epoch] = { ...structuredClone(rest), entries: [...entries] };
+    return batches[epoch];
+  }
+  const [{ meant } = {}, { from } = {}] = [record.events.find(is('ordered')), figures['registry 1']];
+  const outage = record.events.find(is('long outage'))?.at;
+  const secretOf = (key) => secretKey(record.seeds[record.keys.indexOf(key)]);
+  return {
+    event, batch, net, outage, secretOf,
+    stays: (validator) => net.eras.slice(-2).every(({ keys }) => keys.includes(record.keys[validator])),
+    lost: record.events.find(({ action }) => action === 'wipe').at,
+    calm: sound.findLast(({ from, to }) => to > Math.max(from + 2.1 * net.genesis.epoch_ms, net.time(net.epochAt(from) + 3.01)))?.from,
+    cast: meant && { from, club: meant.projects[1].project, replaced: meant.submitters[0].submitter },
+    /** Turns a report into one of another batch for the same epoch, which every validator of `era` has really signed. */
+    twin(report, era = net.eraOf(report.epoch)) {
+      report.batch.header.totals.late += 1;
+      report.hash = batchHash(report.batch.header);
+      report.batch.signatures = era.forge(() => 'batch', report.hash, secretOf);
+    },
+    /** What the log said about epoch 2, just after it had lost its disk. */
+    probe(what, said) {
+      const { at } = record.events.find(({ action, servers }) => action === 'wipe' && servers.includes('anchor'));
+      events.push({ type: 'probe', source: 'anchor', sent: at + 100, at: at + 110, what, epoch: 2, said });
+    },
+    entry(wanted) {
+      const { entries } = batch(record.batches.findIndex((whole) => whole.entries.some(wanted)));
+      const i = entries.findIndex(wanted);
+      return (entries[i] = { ...entries[i] });
+    },
+    slipIn: (epoch, claim) => batch(epoch).entries.push({ claim, listing: 'counted' }),
+    drop({ claim, receipt }) {
+      for (let epoch = claim.epoch; epoch <= receipt.parcel.header.epoch; epoch++) {
+        batch(epoch).entries = batch(epoch).entries.filter((entry) => compareClaims(entry.claim, claim));
+      }
+    },
+    retime: (epoch, at) => events.forEach((item, i) => item.type === 'report' && item.epoch === epoch && (events[i] = { ...item, at })),
+    /** A claim of ours that was refused once the first amendment was in force, and that no other key signed. */
+    refused(code) {
+      const wanted = ({ claim, key, code: got }) => key && got === code && claim.epoch > from && claim.project === meant.projects[0].project + 1;
+      const [{ claim }] = record.events.find((e) => honest(e) && e.items && wanted(e.items[0])).items;
+      return [claim.epoch, claim];
+    },
+    /** A receipt from the first request for its claim, after the outage: the volleys are sent only once. */
+    sentOnce: (e) => isAcked(e) && e.sent > outage && e.items[0].claim.project === record.genesis.described.length,
+  };
+}
+
+/** Gives how many lies were told, and the kinds of violation that should have been seen and were not. */
+function doctor(record, honest) {
+  const times = ({ violations }, kind) => violations.filter((violation) => violation.kind === kind).length;
+  const has = (type) => record.events.some(is(type));
+  const lies = has('long outage') || has('ordered') ? LIES : has('rescue') ? RESCUE_LIES : RECOVERY_LIES;
+  const missed = Object.keys(KINDS).filter((kind) => ![...LIES, ...RECOVERY_LIES, ...RESCUE_LIES].some(([name]) => name === kind));
+  for (const [kind, lie] of lies) {
+    const [events, batches] = [[...record.events], [...record.batches]];
+    try {
+      lie(tools(record, honest, events, batches));
+      if (times(check({ ...record, events, batches }), kind) <= times(honest, kind)) missed.push(kind);
+    } catch (error) {
+      missed.push(`${kind} (${error.message})`);
+    }
+  }
+  return { lies: lies.length, missed };
+}
+
+module.exports = { doctor };
+
+if (require.main === module) {
+  load(process.argv[2]).then((record) => {
+    const { lies, missed } = doctor(record, check(record));
+    console.log(`caught ${lies - missed.length} of ${lies} doctored records ${missed}`);
+    process.exitCode = missed.length ? 1 : 0;
+  });
+}

@@ -1,0 +1,375 @@
+// A mesh of real processes on loopback. A server is 'anchor', an observer's name, or a validator's number.
+// Those numbers are ours and never change: first the genesis's validators in order, and then the newcomers.
+'use strict';
+const { execFile, fork, spawn } = require('node:child_process');
+const { once } = require('node:events');
+const fs = require('node:fs');
+const tcp = require('node:net');
+const os = require('node:os');
+const path = require('node:path');
+const { parseArgs, promisify } = require('node:util');
+const { Network, need, publicHex, secretKey, sha256 } = require('./formats');
+
+const OBSERVERS = ['observer', 'latecomer'];
+
+const run = promisify(execFile);
+const range = (n) => [...Array(n).keys()];
+const without = (items, others) => items.filter((item) => !others.includes(item));
+const keyOf = (seed, i) => secretKey(sha256(`outsider key ${seed} ${i}`));
+
+/** Numbers in [0, 1) that depend only on `name`. */
+function random(name) {
+  let drawn = 0;
+  const next = () => parseInt(sha256(`${name} ${drawn++}`).slice(0, 12), 16) / 2 ** 48;
+  next.below = (n) => Math.floor(next() * n);
+  next.one = (items) => items[next.below(items.length)];
+  next.shuffled = (items) => items.map((item) => [next(), item]).sort((a, b) => a[0] - b[0]).map(([, item]) => item);
+  next.some = (count, items) => next.shuffled(items).slice(0, count);
+  return next;
+}
+
+/** The command line: the given numbers, which may each be overridden, and a few words. `--small` swaps in other defaults. */
+function options(numbers, small = {}) {
+  const defaults = { seed: 1, validators: 25, scale: 1, 'epoch-ms': 12000, port: 21000, ...numbers };
+  const typed = (type, names) => names.map((name) => [name, { type }]);
+  const { values } = parseArgs({ options: Object.fromEntries([
+    ...typed('string', ['bin', 'liar-bin', 'plans', 'only', 'scene', 'logs', ...Object.keys(defaults)]), ...typed('boolean', ['small', 'keep']),
+  ]) });
+  need(values.bin ?? process.env.TIDEMARK, 'name the tidemark binary with --bin or TIDEMARK');
+  const bin = path.resolve(values.bin ?? process.env.TIDEMARK);
+  for (const name in defaults) values[name] = Number(values[name] ?? (values.small ? small[name] : undefined) ?? defaults[name]);
+  return { ...values, bin, 'liar-bin': path.resolve(values['liar-bin'] ?? `${bin}-liar`) };
+}
+
+// Nothing that we start outlives us.
+const children = new Set();
+function adopt(child) {
+  children.add(child.once('exit', () => children.delete(child)));
+  return child;
+}
+process.on('exit', () => children.forEach((child) => child.kill(child.hasChildren ? 'SIGTERM' : 'SIGKILL')));
+for (const signal of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.on(signal, () => process.exit(2));
+
+/** Refuses to begin on a port that something else is listening on. */
+async function needFree(port) {
+  const server = tcp.createServer().listen(port, '127.0.0.1');
+  await once(server, 'listening');
+  await once(server.close(), 'close');
+}
+
+class Mesh {
+  #running = new Map();
+  #relays = [];
+  #hidden = false;
+  #watch;
+  /** For each server that reaches the anchor log through a gate of ours: whether it is shut, and the connections in it. */
+  #gates = new Map();
+  events = [];
+  /** The validators that run as `tidemark-liar`, and their plans, of which they follow the first. */
+  liars = [];
+  plans = [];
+  /** The servers that ought to be running, faults aside. */
+  servers = [];
+  /** More flags for each server's next start. */
+  flags = {};
+
+  /** Lays out a network whose genesis has `keys` submitters and `projects` open projects after the load's own. */
+  static async create(opts, { keys, projects, newcomers = 0, relays, gates, leadMs }) {
+    const mesh = Object.assign(new Mesh(), { opts, founders: range(opts.validators), all: range(opts.validators + newcomers) });
+    mesh.newcomers = without(mesh.all, mesh.founders);
+    await Promise.all(range(4 * mesh.all.length + 8).map((i) => needFree(opts.port + i)));
+    mesh.dir = fs.mkdtempSync(path.join(os.tmpdir(), `outsider-${opts.scene ?? 'run'}-`));
+    await mesh.tidemark(['layout', 'mesh', '--hosts', mesh.founders.map(() => '127.0.0.1').join(), '--anchor', '127.0.0.1',
+      '--listen', '127.0.0.1', ...['scale', 'seed', 'epoch-ms', 'port'].flatMap((name) => [`--${name}`, opts[name]])]);
+
+    mesh.genesisFile = mesh.file('genesis.json');
+    const genesis = JSON.parse(fs.readFileSync(mesh.genesisFile));
+    mesh.first = { submitter: genesis.submitters.length, project: genesis.projects };
+    mesh.secrets = range(keys).map((i) => keyOf(opts.seed, i));
+    genesis.submitters.push(...mesh.secrets.map(publicHex));
+    genesis.projects += projects;
+    genesis.start_ms = Date.now() + leadMs;
+    fs.writeFileSync(mesh.genesisFile, JSON.stringify(genesis));
+    mesh.net = new Network(genesis);
+
+    for (const server of [...mesh.newcomers, ...OBSERVERS]) fs.mkdirSync(mesh.folder(server));
+    await Promise.all(mesh.newcomers.map((i) => mesh.tidemark(['keygen', 'validator.key'], i)));
+    mesh.keys = mesh.all.map((i) => publicHex(mesh.secret(i)));
+    mesh.#watchMachine();
+    mesh.seeds = mesh.all.map((i) => mesh.#seed(i));
+    if (relays) mesh.#startRelays();
+    if (gates) await Promise.all([...mesh.all, 'observer'].map((server) => mesh.#openGate(server)));
+    await Promise.all(mesh.founders.map((i) => mesh.configure(i, mesh.founders)));
+    return mesh;
+  }
+
+  /** Notes each second how busy the machine is, and how late we ourselves are. That excuses nothing, but it may explain. */
+  #watchMachine() {
+    let last = Date.now();
+    this.#watch = setInterval(() => {
+      this.note('machine', { load: os.loadavg()[0] / os.cpus().length, late: Date.now() - last - 1000 });
+      last = Date.now();
+    }, 1000);
+  }
+
+  note(type, fields) {
+    this.events.push({ type, at: Date.now(), ...fields });
+  }
+
+  say(text, time = Date.now()) {
+    console.log(`epoch ${((time - this.net.time(0)) / this.net.genesis.epoch_ms).toFixed(3)}: ${text}`);
+  }
+
+  /** Runs a command in a server's folder, as its operator would. */
+  tidemark(args, server) {
+    const env = { ...process.env, TIDEMARK_MESH: this.file('mesh.json') };
+    const running = run(this.opts.bin, args.map(String), { cwd: server === undefined ? this.dir : this.folder(server), env });
+    adopt(running.child);
+    return running;
+  }
+
+  /** Signs with one of our keys, by default the submitter's first. The record needs to know which `key` it was. */
+  sign(claim, secret = this.secrets[claim.submitter - this.first.submitter]) {
+    return Object.defineProperty(this.net.sign(claim, secret), 'key', { value: publicHex(secret) });
+  }
+
+  /** The committee of an epoch, as far as we have followed the handovers. */
+  committee = (epoch) => this.net.eraOf(epoch).keys.map((key) => this.keys.indexOf(key));
+  file = (...names) => path.join(this.dir, 'mesh', ...names);
+  name = (server) => (typeof server === 'number' ? `validator-${server}` : server);
+  folder = (server) => this.file(this.name(server));
+  #seed = (i) => fs.readFileSync(path.join(this.folder(i), 'validator.key'), 'utf8').match(/[0-9a-f]{64}/)[0];
+  secret = (i) => secretKey(this.#seed(i));
+  isRunning = (server) => this.#running.has(server);
+  disk = (server, name = 'data') => path.join(this.folder(server), name);
+
+  // A mesh takes `4 * validators + 8` ports. A relay's front is the UDP twin of an API's port, and a gate the TCP twin of a peer port.
+  #slot = (server) => (typeof server === 'number' ? server + 1 : { anchor: 0, observer: this.all.length + 1, latecomer: this.all.length + 1.5 }[server]);
+  apiPort = (server) => this.opts.port + (this.#hidden ? 2 * this.all.length + 4 : 0) + 2 * this.#slot(server);
+  peerAddress = (i) => `127.0.0.1:${this.#relays.length ? this.#frontPort(i) : this.#peerPort(i)}`;
+  #peerPort = (server) => this.opts.port + 2 * this.#slot(server) - 1;
+  #frontPort = (i) => this.#peerPort(i) + 1;
+  #logUrl = (server) => `http://127.0.0.1:${this.#gates.has(server) ? this.#peerPort(server) : this.opts.port}`;
+  #directory = (server) => (this.#gates.has(server) ? 'mesh.json' : '../mesh.json');
+
+  /** Writes a validator's settings as docs/operators.md says, and runs `init`. Behind gates, only newcomers have a directory. */
+  configure(i, peers) {
+    fs.writeFileSync(path.join(this.folder(i), 'validator.toml'), [
+      'genesis = "../genesis.json"',
+      ...(this.#gates.size && !this.newcomers.includes(i) ? [] : [`directory = "${this.#directory(i)}"`]),
+      `newcomer = ${this.newcomers.includes(i)}`,
+      `peer_listen = "127.0.0.1:${this.#peerPort(i)}"`,
+      `api_listen = "127.0.0.1:${this.apiPort(i)}"`,
+      `anchor = "${this.#logUrl(i)}"`,
+      '[peers]',
+      ...without(peers, [i]).map((peer) => `${this.name(peer)} = "${this.peerAddress(peer)}"`),
+    ].join('\n'));
+    return this.tidemark(['init'], i);
+  }
+
+  /** Carries one server's connections to the anchor log, so that we can cut it off from the log alone. */
+  #openGate(server) {
+    const gate = { shut: false, sockets: new Set() };
+    this.#gates.set(server, gate);
+    const directory = { ...JSON.parse(fs.readFileSync(this.file('mesh.json'))), genesis: '../genesis.json', anchor: this.#logUrl(server) };
+    fs.writeFileSync(path.join(this.folder(server), 'mesh.json'), JSON.stringify(directory));
+    return once(tcp.createServer({ noDelay: true }, (near) => {
+      if (gate.shut) return near.destroy();
+      const far = tcp.connect({ host: '127.0.0.1', port: this.opts.port, noDelay: true });
+      gate.sockets.add(near);
+      for (const socket of [near, far]) socket.on('error', () => {}).on('close', () => [near.destroy(), far.destroy(), gate.sockets.delete(near)]);
+      return near.pipe(far).pipe(near);
+    }).listen(this.#peerPort(server), '127.0.0.1'), 'listening');
+  }
+
+  #startRelays() {
+    const count = Math.ceil(this.all.length / 4);
+    const [ports, fronts] = [this.all.map(this.#peerPort), this.all.map((callee) => ({ callee, port: this.#frontPort(callee) }))];
+    this.#relays = range(count).map((k) => adopt(fork(path.join(__dirname, 'relay.js'),
+      [JSON.stringify({ ports, fronts: fronts.filter((_, i) => i % count === k) })])).once('exit', () => need(false, 'a relay died')));
+  }
+
+  #tellRelays = (rules) => Promise.all(this.#relays.map((relay) => relay.send(rules) && once(relay, 'message')));
+
+  #spawn(name, bin, args, cwd) {
+    const log = fs.openSync(path.join(this.dir, `${name}.log`), 'a');
+    const child = adopt(spawn(bin, args.map(String), { cwd, stdio: ['ignore', log, log] }));
+    fs.closeSync(log);
+    return child;
+  }
+
+  /** Plays the project's own workload for epochs 0 up to `epochs`, and gives its exit status. */
+  async load(epochs) {
+    const [status] = await once(this.#spawn('load', this.opts.bin, ['load', '--mesh', 'mesh/mesh.json', '--workload', 'quarry',
+      '--scale', this.opts.scale, '--seed', this.opts.seed, '--first-epoch', 0, '--epochs', epochs, '--out', 'load'], this.dir), 'exit');
+    return status;
+  }
+
+  /** The largest resident size among these servers, in MB. */
+  async largestRss(servers) {
+    const status = (server) => fs.promises.readFile(`/proc/${this.#running.get(server)?.pid}/status`, 'utf8').catch(() => '');
+    const sizes = (await Promise.all(servers.map(status))).map((text) => text.match(/VmRSS:\s*(\d+)/)?.[1] ?? 0);
+    return Math.round(Math.max(...sizes) / 1024);
+  }
+
+  /** Does one of the actions below, and notes when it was begun and when done. */
+  async act(action, servers = [], ...more) {
+    const begun = Date.now();
+    const everything = servers.length > 1 && !without(this.servers, servers).length;
+    await this[action](servers, ...more);
+    this.note('fault', { action, servers: [...servers], begun });
+    this.say(`${action} ${everything ? 'everything' : JSON.stringify(servers)}`, begun);
+  }
+
+  #command(server) {
+    const { bin, 'liar-bin': liar, seed } = this.opts;
+    const api = `127.0.0.1:${this.apiPort(server)}`;
+    const flags = this.flags[server] ?? [];
+    if (server === 'anchor') return [bin, ['anchor', '--listen', api, ...flags]];
+    if (OBSERVERS.includes(server)) return [bin, ['observer', '--mesh', this.#directory(server), '--data-dir', 'data', '--api-listen', api, ...flags]];
+    if (!this.liars.includes(server)) return [bin, ['validator', '--api-listen', api, ...flags]];
+    const accomplices = this.liars.map((i) => this.keys[i]);
+    return [liar, ['--config', 'validator.toml', '--seed', seed, '--accomplices', accomplices.join(), '--plan', this.plans[0]]];
+  }
+
+  start(servers) {
+    this.servers = [...new Set([...this.servers, ...servers])];
+    for (const server of servers) {
+      const child = this.#spawn(this.name(server), ...this.#command(server), this.folder(server));
+      this.#running.set(server, child.once('exit', (status, signal) => {
+        if (this.#running.delete(server)) this.note('died', { server, status, signal });
+      }));
+    }
+  }
+
+  kill(servers) {
+    return Promise.all(servers.map((server) => {
+      const child = this.#running.get(server);
+      return this.#running.delete(server) && child.kill('SIGKILL') && once(child, 'exit');
+    }));
+  }
+
+  terminate(servers) {
+    return Promise.all(servers.map((server) => {
+      const child = this.#running.get(server);
+      return this.#running.delete(server) && child.kill('SIGTERM') && once(child, 'exit');
+    }));
+  }
+
+  /** Ends validators that have left the committee, for good. */
+  async retire(servers) {
+    await this.act('kill', servers);
+    this.servers = without(this.servers, servers);
+  }
+
+  pause(servers) {
+    for (const server of servers) this.#running.get(server)?.kill('SIGSTOP');
+  }
+
+  resume(servers) {
+    for (const server of servers) this.#running.get(server)?.kill('SIGCONT');
+  }
+
+  /** Copies the data folders, and apart from them the validators' key folders. The servers must be killed or paused. */
+  backUp(servers) {
+    for (const server of servers) {
+      fs.rmSync(this.#backup(server), { recursive: true, force: true });
+      fs.cpSync(this.folder(server), this.#backup(server), { recursive: true });
+    }
+  }
+
+  #backup = (server) => path.join(this.dir, 'backups', this.name(server));
+  #keyFiles = (folder) => fs.readdirSync(folder).filter((name) => name !== 'data');
+
+  wipe(servers) {
+    return Promise.all(servers.map((server) => fs.promises.rm(this.disk(server), { recursive: true, force: true })));
+  }
+
+  async rollBack(servers) {
+    await this.wipe(servers);
+    for (const server of servers) fs.cpSync(path.join(this.#backup(server), 'data'), this.disk(server), { recursive: true });
+  }
+
+  /** Deletes the spare handovers that the stopped anchor log keeps beside its genesis. */
+  wipeSpares() {
+    const spares = [this.file(), this.folder('anchor')]
+      .flatMap((folder) => fs.readdirSync(folder).filter((name) => name.endsWith('.handovers')).map((name) => path.join(folder, name)));
+    need(spares.length, 'the log has kept no spare handovers');
+    for (const folder of spares) fs.rmSync(folder, { recursive: true });
+  }
+
+  /** Puts back disks that were only mislaid: the backup was taken when the server had stopped. */
+  findDisks = (servers) => this.rollBack(servers);
+
+  /** Restores key folders as the guide says, by copying the backup over what is there. */
+  copyKeysOver(servers) {
+    for (const server of servers) {
+      for (const name of this.#keyFiles(this.#backup(server))) fs.cpSync(path.join(this.#backup(server), name), path.join(this.folder(server), name));
+    }
+  }
+
+  /** Restores key folders that were lost. */
+  rollBackKeys(servers) {
+    for (const server of servers) for (const name of this.#keyFiles(this.folder(server))) fs.rmSync(path.join(this.folder(server), name));
+    this.copyKeysOver(servers);
+  }
+
+  /** Restores snapshots of whole machines. */
+  async rollBackMachines(servers) {
+    this.rollBackKeys(servers);
+    await this.rollBack(servers);
+  }
+
+  /** Flips a byte a third of the way into each file of the data folder whose name matches. */
+  damage(servers, pattern = /./) {
+    for (const server of servers) {
+      for (const name of fs.readdirSync(this.disk(server), { recursive: true }).filter((file) => pattern.test(file))) {
+        const file = path.join(this.disk(server), name);
+        const bytes = fs.statSync(file).isFile() ? fs.readFileSync(file) : [];
+        if (bytes.length < 1000) continue;
+        bytes[Math.floor(bytes.findLastIndex(Boolean) / 3)] ^= 255;
+        fs.writeFileSync(file, bytes);
+      }
+    }
+  }
+
+  cutFromLog(servers) {
+    for (const gate of servers.map((server) => this.#gates.get(server))) {
+      gate.shut = true;
+      for (const socket of gate.sockets) socket.destroy();
+    }
+  }
+
+  joinToLog(servers) {
+    for (const server of servers) this.#gates.get(server).shut = false;
+  }
+
+  /** Only validators that share a side reach each other, except that the packets of those who are `heard` still arrive. */
+  partition = (sides, heard = []) => this.#tellRelays({ sides, heard });
+  heal = () => this.#tellRelays({ sides: null });
+  /** Of all packets, 3% are lost, 3% repeated and 3% overtaken. */
+  roughen = () => this.#tellRelays({ roughness: 0.03 });
+  smooth = () => this.#tellRelays({ roughness: 0 });
+
+  /** From their next start, servers listen where only we know, so that none can fetch from another over HTTP. */
+  hide() {
+    this.#hidden = true;
+  }
+
+  /** The record of the run, less its batches. */
+  record(more) {
+    const { keys, seeds, liars, events } = this;
+    return { genesis: this.net.genesis, keys, seeds, liars, firstOwn: this.first.submitter, events, ...more };
+  }
+
+  /** Stops every server and frees its disk. The logs and the record stay. */
+  async stop() {
+    clearInterval(this.#watch);
+    await this.kill([...this.#running.keys()]);
+    await this.wipe([...this.all, 'anchor', ...OBSERVERS]);
+    fs.rmSync(path.join(this.dir, 'backups'), { recursive: true, force: true });
+    for (const relay of this.#relays) relay.removeAllListeners('exit').kill('SIGKILL');
+  }
+}
+
+module.exports = { Mesh, OBSERVERS, adopt, keyOf, options, random, range, without };
