@@ -17,6 +17,7 @@ the file afterwards.
 
 **Fix.** Bare keys are now refused after all. `keygen` prints `tidemark-public-` before the hex, and that form is read wherever hex is. Orders,
 `--submitters` and `--registrar` take a new key only with the mark. A key that is public already may stay bare, and JSON is still written as hex.
+An error about an order quotes no word with 64 hex digits in it. It used to print a key that stood in quotes.
 
 **Cost.** Programs that compute keys and hand them in bare stop working, until they add the mark or set `TIDEMARK_UNMARKED_KEYS=true`. By the
 cause above, no fix could spare them. With that switch the older defences are all that is left, so they stay.

@@ -10,6 +10,10 @@ in `/v1/directory`, in `--help` (which printed the environment's values), in a p
 **Fix.** The type `Url` leaves the user and the password out of every printed or serialized form, and a `Server` sends them by Basic authentication.
 A client that starts from one URL lends its password to published URLs of the same origin only. An amendment's URL may have none.
 
+**What the first fix missed.** The password was not sent by `rescue submit`, by an observer that fell back on its saved addresses, or to a URL of the same
+origin that a handover published. A parser's error still quoted one that had a space in it, or no scheme before it. A token in a query was
+printed. Such a URL never worked, since routes are appended to it, so it is now refused.
+
 **Options.**
 
 - Refusing such URLs is safe, but leaves no way through such a proxy.

@@ -65,7 +65,8 @@ impl MeshArgs {
         self.url().and(self.network)
     }
 
-    fn url(&self) -> Option<&str> {
+    /// The one server's URL, if `--mesh` is no file. It may hold a password.
+    pub fn url(&self) -> Option<&str> {
         // One that lacks its scheme must not be printed as a missing file, with its password.
         let has_login =
             |mesh: &str| mesh.contains(':') && mesh.contains('@') && !self.mesh.exists();

@@ -465,6 +465,30 @@ async fn a_follower_turns_to_validators_that_it_learns_of_while_it_waits() {
 }
 
 #[tokio::test]
+async fn a_handovers_urls_get_the_password_that_the_client_has_for_their_host() {
+    let (mut old, next) = (network(), network());
+    let founding = old.genesis.clone();
+    let contact = |(member, id): (&Member, u8)| Contact {
+        name: member.name.clone(),
+        peer: format!("127.0.0.1:{id}"),
+        api: format!("http://127.0.0.1:{id}/new"),
+    };
+    let members = next.genesis.council().validators.iter();
+    let contacts = members.zip(1..).map(contact).collect();
+    old.hand_over_at(&next, contacts, Epoch(1), Epoch(4));
+    let directory = Directory {
+        genesis: "unused".into(),
+        validators: vec!["http://me:hush@127.0.0.1:2/old".into(); 4],
+        anchor: "http://127.0.0.1:9".into(),
+    };
+    let client = Client::new(founding, &directory, Default::default()).unwrap();
+    client.learn(old.genesis);
+    let roster = client.roster();
+    let has_password = (roster.validators()).map(|it| it.1.given_url().authorization().is_some());
+    assert_eq!(Vec::from_iter(has_password), [false, true, false, false]);
+}
+
+#[tokio::test]
 async fn a_client_learns_the_committee_from_the_validator_that_it_starts_from() {
     let mut network = network();
     network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
@@ -623,16 +647,36 @@ async fn not_even_just_after_their_last_epoch() {
     assert_nobody_is_believed(mesh, claim).await;
 }
 
+/// They are in office when they are asked, and answer only once their last open epoch has ended.
+#[tokio::test]
+async fn nor_if_they_were_asked_just_before_it_ended() {
+    let mesh = Mesh::start(Network::new(4, 1500), &[ANCHOR], |network, _| {
+        Reply::After(1600, batch_of(network, NOW.minus(3)).into())
+    });
+    let epoch = mesh.client.recent_epoch().await;
+    assert!(matches!(epoch, Err(Error::Behind)), "{epoch:?}");
+}
+
 async fn assert_nobody_is_believed(mesh: Mesh, claim: Claim) {
     let (client, submitter) = (&mesh.client, mesh.submitter());
     let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
+    let stranger = SecretKey::from_seed([9; 32]);
     let is_believed = tokio::join!(
         async { submitter.submit(&submissions).await != [Err(Failure::Unanswered)] },
         async { client.fate(&claim).await.is_ok() },
         async { client.batch(claim.epoch).await.is_ok() },
         async { client.membership().await.is_ok() },
+        async { client.latest().await.is_ok() },
+        async { client.result(claim.epoch, claim.project).await.is_ok() },
+        async { matches!(client.project("new").await, Err(Error::UnknownProject(_))) },
+        async {
+            matches!(
+                client.submitter(stranger).await,
+                Err(Error::Unregistered(_))
+            )
+        },
     );
-    assert_eq!(is_believed, (false, false, false, false));
+    assert_eq!(<[bool; 8]>::from(is_believed), [false; 8]);
 }
 
 #[tokio::test]

@@ -15,6 +15,21 @@ json! {
     }
 }
 
+impl Addresses {
+    /// The same, with the password of `given` in each URL that has its origin. A published URL has
+    /// none, although it may lead to the proxy that wants that one.
+    #[must_use]
+    pub fn with_password_of(mut self, given: &Url) -> Self {
+        for url in self.validators.iter_mut().chain([&mut self.anchor]) {
+            *url = given
+                .lend_password_to(Url::from(&*url))
+                .with_password()
+                .into();
+        }
+        self
+    }
+}
+
 fn each_without_password<S: Serializer>(urls: &[String], to: S) -> Result<S::Ok, S::Error> {
     to.collect_seq(urls.iter().map(Url::from))
 }

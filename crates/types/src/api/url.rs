@@ -5,10 +5,12 @@ use std::fmt;
 use data_encoding::BASE64;
 use percent_encoding::percent_decode_str;
 
+const QUOTES: [char; 2] = ['"', '\''];
+
 /// A server's URL as a person gave it, such as `https://user:password@host`.
 ///
 /// The user and the password are only for that server. Printing or serializing a `Url` leaves both
-/// out, since a token often stands in the user's place.
+/// out, since a token often stands in the user's place. It leaves out a query for the same reason.
 #[derive(Clone, PartialEq, Eq, serde::Deserialize)]
 #[serde(from = "String")]
 pub struct Url(String);
@@ -78,8 +80,18 @@ impl Parts<'_> {
 pub(crate) fn without_passwords(text: &str) -> String {
     let shown = |word: &str| match word.find("://") {
         Some(place) => format!("{}{}", &word[..place], Url::from(&word[place..])),
+        None if word.find(':').is_some_and(|it| word[it..].contains('@')) => {
+            let url = word.trim_start_matches(QUOTES);
+            format!("{}{}", &word[..word.len() - url.len()], Url::from(url))
+        }
         None => word.into(),
     };
+    // Within quotes, a password may have spaces.
+    let quoted = |part: &str| match part.starts_with("http") && part.contains("://") {
+        true => Url::from(part).to_string(),
+        false => part.into(),
+    };
+    let text = String::from_iter(text.split_inclusive(QUOTES).map(quoted));
     text.split_inclusive(char::is_whitespace)
         .map(shown)
         .collect()
@@ -100,7 +112,12 @@ impl From<&Url> for Url {
 impl fmt::Display for Url {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Parts { scheme, rest, .. } = self.parts();
-        write!(f, "{scheme}{rest}")
+        let Some((place, query)) = rest.split_once('?') else {
+            return write!(f, "{scheme}{rest}");
+        };
+        let after =
+            query.trim_start_matches(|it: char| !it.is_whitespace() && !QUOTES.contains(&it));
+        write!(f, "{scheme}{place}?…{after}")
     }
 }
 
