@@ -21,7 +21,7 @@ There is a third answer, which is right in both.
 once a batch of the rescued mesh proves the rescue. We did not simply rename the follower's error: a caller that undoes batches on `Replaced` would then
 have missed a real rescue.
 
-An observer waits for the same proof. Meanwhile it keeps its batches, and serves only those that it has seen anchored. The rule for a log that has lost its
+An observer waits for the same proof. Meanwhile it says `behind`, keeps its batches, and serves only those that it has seen anchored. The rule for a log that has lost its
 disk would not do: it doubts only the last item of a list, and a liar can add junk after the rescue. So the observer doubts the last item that verifies.
 
 **What remains.** The liar denies that reader service, as it could by saying nothing. Use a `mesh.json` that names the real log. An observer also needs

@@ -161,6 +161,7 @@ impl Follower {
             None => {
                 let in_force = self.ledger.schedule().open[0].editions.registry;
                 self.knows_every_ended_era()
+                    && !self.horizon.is_disputed
                     && self.amendments.held.number >= in_force.number
                     && (self.shown.is_none() || next > Epoch(0))
                     && (is_confirmed || is_benched && self.answered(now).len() > faults)

@@ -29,6 +29,7 @@ impl Scene {
     fn observer(urls_are_hearsay: bool) -> Self {
         let setup = HistorySetup {
             urls_are_hearsay,
+            founders: ["a", "b", "c", "d"].map(String::from).into(),
             ..HistorySetup::default()
         };
         let mut scene = Self::with(8, 8, setup, |net, _| net.genesis.clone());
@@ -64,6 +65,16 @@ fn it_drops_no_batch_for_a_rescue_until_the_rescued_mesh_has_signed() {
         }
     }
     assert_eq!(scene.hear_log(&[rescue], &first), (true, false));
+}
+
+#[test]
+fn meanwhile_it_does_not_say_that_it_is_up_to_date() {
+    let mut scene = Scene::observer(true);
+    scene.confirm();
+    assert!(scene.is_current());
+    let last = scene.chain[3].signed.clone();
+    scene.hear_log(&[rescue().0], &last);
+    assert!(!scene.is_current());
 }
 
 #[test]
