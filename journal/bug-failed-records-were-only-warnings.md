@@ -14,5 +14,7 @@ the chain's end. Three writes in the data folder had the same fault, and stop it
 
 A share that cannot be erased still stops nothing, since stopping would not erase it. It raises an alert, and is tried again every second.
 
+**A test that saw nothing.** The first test passed without the fix. Its disk stayed broken, so the write-ahead log stopped the validator a moment later. It now also fails single syncs.
+
 **Tests.** `so_does_one_whose_key_folder_fails` and `and_one_that_cannot_record_how_far_its_batches_are_anchored`, in `crates/tidemark/tests/disks/failing.rs`.
 `a_validator_that_cannot_record_an_eras_end_stops_and_records_it_at_its_next_start`, in `crates/tidemark/tests/operators/key_folder.rs`.

@@ -39,6 +39,24 @@ began between two batches and the anchor log was in reach. Observers then fail `
 The clock first carried a confirmation until 2 s after the cutoff, which was the shell's allowance for hearsay.
 `newcomers_do_not_vouch_for_each_other_about_the_batches_before_their_era` asks at 1.9 s, and failed. The stricter of the two old allowances, 1.5 s, now holds for all.
 
+## On real processes
+
+**A liar.** Four validators had 2 s epochs. We cut off one, an observer and the anchor log, and ran another twice, once on each side of the cut. The majority made ten more batches.
+In two runs the validator named a latest batch for up to 1.3 s after the cut, and the observer for up to 4.0 s. After 20 s, no route of either denied anything.
+
+**A pause.** A validator with an unanchored batch was paused for 1.7, 2.5, 4, 10 and 20 s, and woke with nobody in reach. It refused all 400 reads of that batch and of the latest.
+
+**A sound mesh.** We polled `latest` at seven validators and an observer, on a busy machine, for 48 to 60 s each time.
+
+| round trip | submissions a second | lag | refused by validators | by the observer |
+|---|---|---|---|---|
+| none | 2,000 | up to 1.4 s | 0 of 3,253 | 0 of 507, and 1 of 487 if one validator gave it the URLs |
+| 0.8 s | 200 | 2 to 3 s | 0 of 2,930 | 0 of 433 |
+| 2 s | 200 | 5 s | 0 of 3,179 | 0 of 456 |
+| 5.8 s | 200 | 14.6 s | all, though they stayed ready | all |
+
+**By reading.** A read looked for its batch first, and asked about freshness second. A server that caught up between the two could deny a batch that it had just fetched. It now looks again.
+
 ## What remains
 
 An answer can be 3 s old at a validator. An observer adds its own 3 s to that. One whose clock is more than 1.5 s slow, and that is cut off, can deny

@@ -188,8 +188,14 @@ async fn a_validator_whose_archive_fails_stops_with_a_sentence_and_loses_nothing
 
 #[tokio::test]
 async fn so_does_one_whose_key_folder_fails() {
-    let points = [1, 3].map(|nth| at("sync", "validator-0", nth));
-    suffer_all(VICTIM, in_turn(points)).await;
+    let point = |nth| at("sync", "validator-0", nth);
+    // A disk that stays broken would stop it anyway, at the next write to its data folder.
+    let hiccups = (1..=4).map(|nth| Fault {
+        point: point(nth),
+        error: Errno::IO,
+        fate: Fate::Hiccup,
+    });
+    suffer_all(VICTIM, in_turn([1, 3].map(point)).chain(hiccups)).await;
 }
 
 #[tokio::test]
