@@ -70,21 +70,13 @@ def _parcel(text: str) -> AckedParcel:
     return load(AckedParcel, json.loads(text))
 
 
-class _Hashes(dict[bytes, Hex]):
-    def __missing__(self, plain: bytes) -> Hex:
-        return self.setdefault(plain, Hex(plain))
-
-
 def answers(rows: AnswerRows, sent: Sequence[Submission] = ()) -> list[Answer]:
     """A row has no submission if that is the one which the caller `sent`."""
     parcels = list(map(_parcel, rows[0]))
-    # Neighbours share most of their paths, and the garbage collector must visit every `Hex`.
-    shared = _Hashes().__getitem__
     made: list[Answer] = []
     for at, row in enumerate(rows[1]):
         if isinstance(row, tuple):
             other, index, path, parcel = row
-            path[:] = map(shared, path)
             signed = submission(other) if other else sent[at]
             made.append(AckedReceipt(signed, index, path, parcels[parcel]))
         else:

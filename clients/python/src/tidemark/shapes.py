@@ -285,7 +285,8 @@ class AckedReceipt:
     kind: str = field(default="acked", init=False)
     submission: Submission
     index: U32
-    path: list[Bytes32]
+    # These may be plain bytes, which would print badly. Making each a `Hex` is costly.
+    path: list[Bytes32] = field(repr=False)
     parcel: AckedParcel
 
     @property
