@@ -1,7 +1,7 @@
 //! `tidemark._native`, through which the Python package in `clients/python` uses the Rust client.
 //!
 //! No rule for failing over or verifying is here. Each client has a thread, which runs its
-//! [calls](call) and never touches the interpreter. Values go to Python as tuples or as JSON, and the
+//! calls and never touches the interpreter. Values go to Python as tuples or as JSON, and the
 //! package makes dataclasses of them. Its `_native.pyi` has the type of all that this exports.
 
 mod call;
