@@ -77,7 +77,6 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 
 These have no test yet:
 
-- An observer that starts from a liar's URL can be [made to drop good batches](bug-named-log-tells-of-a-called-off-rescue.md). Give it a `mesh.json`, and a new folder.
 - A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
 - An emptied anchor log takes no amendment whose signatures nobody has kept.
 - Only `rescue submit` checks that a quorum has copied each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.
