@@ -46,7 +46,7 @@ help every row was wrong: the others differ by no more than the noise. Dataclass
 the time to make a receipt (6.6 to 7.8 µs, against 6.5 to 9.8), and were not kept. Two more runs with 25 validators, at loads
 of 180 to 450, gave no figure: in one the mesh answered `busy`, and the other was stopped.
 
-The interpreter takes about two fifths of the time. Classes written in Rust would save much of that, but `dataclasses.replace`
+The interpreter takes about a third of the time. Classes written in Rust would save much of that, but `dataclasses.replace`
 and its kin would no longer work on receipts. That was not tried.
 
 ## Testing it cheaply
