@@ -14,6 +14,10 @@ A client that starts from one URL lends its password to published URLs of the sa
 origin that a handover published. A parser's error still quoted one that had a space in it, or no scheme before it. A token in a query was
 printed. Such a URL never worked, since routes are appended to it, so it is now refused.
 
+**What the second missed.** `--help` still printed the variables that were not meant for a URL, such as `TIDEMARK_GENESIS`. It now prints no variable's value, in any
+command. Of 130 tries with odd passwords, 11 were quoted in an error, all in the wrong place: with a space and a quote, with a space after `HTTP://`, or so long that the
+error was cut before the `@`. Those are hidden now. One that begins with a digit and has a bare space can still be quoted, since it reads as a port and some prose.
+
 **Options.**
 
 - Refusing such URLs is safe, but leaves no way through such a proxy.

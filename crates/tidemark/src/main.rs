@@ -21,7 +21,7 @@ mod verify;
 use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tidemark_types::files::{holds_a_secret, without_secrets};
 
@@ -105,9 +105,18 @@ impl Command {
     }
 }
 
+/// Keeps the environment's values out of every command's help, since any of them may hold a secret.
+fn discreet(command: clap::Command) -> clap::Command {
+    command
+        .mut_args(|it| it.hide_env_values(true))
+        .mut_subcommands(discreet)
+}
+
 /// Parses the arguments, or exits. The parser's own error would quote the password in a URL.
 fn parse() -> Command {
-    Command::try_parse().unwrap_or_else(|error| {
+    let matches = discreet(Command::command()).try_get_matches();
+    let command = matches.and_then(|it| Command::from_arg_matches(&it));
+    command.unwrap_or_else(|error| {
         if !error.use_stderr() {
             error.exit();
         }
@@ -141,8 +150,6 @@ fn main() -> ExitCode {
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     #[test]

@@ -5,6 +5,7 @@ use std::num::NonZeroU16;
 
 use anyhow::{Result, ensure};
 use tidemark_client::{Server, printable};
+use tidemark_types::files::without_secrets;
 
 /// Accepts a `HOST:PORT` that another validator could call.
 pub fn peer(text: &str) -> Result<String> {
@@ -29,7 +30,7 @@ pub fn peer(text: &str) -> Result<String> {
     ensure!(
         can_be_called,
         "{} is not a HOST:PORT that others can call",
-        printable(text)
+        printable(&without_secrets(text))
     );
     Ok(text.into())
 }

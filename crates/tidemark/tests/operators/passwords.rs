@@ -11,7 +11,7 @@ use tidemark_types::api::Addresses;
 use tidemark_types::files::read_genesis;
 use tokio::runtime::Runtime;
 
-use crate::desk::eventually;
+use crate::desk::{Desk, eventually};
 use crate::network::{Network, get, stand_in, whole_reply};
 
 const LOGIN: &str = "http://Aladdin:open%20sesame@";
@@ -176,4 +176,45 @@ fn a_rescue_that_was_saved_on_windows_asks_for_copies_with_the_password() {
     let output = desk.attempt("rescue submit rescue.json");
     let heard = heard.lock().unwrap();
     assert!(!heard.is_empty() && !heard.contains(&false), "{output:?}");
+}
+
+#[test]
+fn no_commands_help_shows_the_value_of_any_setting() {
+    let root = tempfile::tempdir().unwrap();
+    let desk = Desk::new(root.path(), "anyone");
+    let (mut commands, mut tried) = (vec![String::new()], Vec::new());
+    while let Some(command) = commands.pop() {
+        let line = format!("{command} --help");
+        let plain = desk.run(&line);
+        let names = plain.split("[env: ").skip(1);
+        let names = Vec::from_iter(names.filter_map(|it| it.split(['=', ']']).next()));
+        let settings = names.iter().map(|name| (name, format!("{LOGIN}host")));
+        let help = desk.command(&line).envs(settings).output().unwrap();
+        assert_eq!(String::from_utf8(help.stdout).unwrap(), plain);
+        tried.extend(names.iter().map(|name| format!("{command} {name}")));
+
+        let listed = plain.lines().skip_while(|it| *it != "Commands:").skip(1);
+        let listed = listed.map_while(|it| it.strip_prefix("  ")?.split(' ').next());
+        let listed = listed.filter(|it| !["", "help"].contains(it));
+        commands.extend(listed.map(|it| format!("{command} {it}")));
+    }
+    assert!(tried.contains(&" ceremony join TIDEMARK_GENESIS".into()));
+}
+
+#[test]
+fn no_error_shows_a_password_that_is_long_or_has_spaces_and_quotes() {
+    let root = tempfile::tempdir().unwrap();
+    let desk = Desk::new(root.path(), "anyone");
+    for url in [
+        "HTTP://me:sesame x@127.0.0.1:1",
+        "http://me:sesame x'y@127.0.0.1:1",
+        &format!("http://me:{}@127.0.0.1:1", "sesame".repeat(100)),
+    ] {
+        for line in ["status", "genesis", "ceremony enrol --peer"] {
+            let output = desk.command(line).arg(url).output().unwrap();
+            let error = String::from_utf8(output.stderr).unwrap();
+            assert_hidden(&error);
+            assert!(error.contains("127.0.0.1:1"), "{error}");
+        }
+    }
 }

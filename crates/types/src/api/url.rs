@@ -91,10 +91,25 @@ pub(crate) fn without_passwords(text: &str) -> String {
         true => Url::from(part).to_string(),
         false => part.into(),
     };
+    let mut parts = text.split_inclusive("://");
+    let text = String::from_iter(parts.next().into_iter().chain(parts.map(after_login)));
     let text = String::from_iter(text.split_inclusive(QUOTES).map(quoted));
     text.split_inclusive(char::is_whitespace)
         .map(shown)
         .collect()
+}
+
+/// The text after a scheme, less a `user:password@` that could not be a host, its port and prose.
+/// Such a password may have spaces and quotes.
+fn after_login(text: &str) -> &str {
+    let after = || {
+        let (login, rest) = text.split_once('@')?;
+        let (user, password) = login.split_once(':')?;
+        let is_host = user.contains([' ', '/', '['])
+            || password.starts_with(|it: char| it.is_ascii_digit() || it == ' ');
+        (!is_host && !login.contains('\n')).then_some(rest)
+    };
+    after().unwrap_or(text)
 }
 
 impl<T: Into<String>> From<T> for Url {
@@ -153,6 +168,21 @@ mod tests {
                 !shown.contains("hidden") && shown.contains("host"),
                 "{shown}"
             );
+        }
+    }
+
+    #[test]
+    fn an_error_keeps_its_words_between_a_url_and_an_unrelated_at_sign() {
+        for url in [
+            "host",
+            "host:",
+            "host:80",
+            "host/a:b",
+            "[::1]:80",
+            "host said:no",
+        ] {
+            let error = format!("error: http://{url} failed, so ask me@home");
+            assert_eq!(without_passwords(&error), error);
         }
     }
 
