@@ -64,3 +64,33 @@ machine needs no memory of it.
 - **Letters are named by their hash,** and not by their sender. With one slot each, a cheat could show an operator another dealing than the chosen one, and so deprive it of its share.
 - **What an operator has endorsed is recorded beside its key.** Its letter is not enough, since a shared folder could hide that, and ask again.
 - **A proposal cannot bring a coin.** An empty coin means "make one", and the first draft took any other to mean "keep the present one". A proposer could have put in a coin whose key it knew.
+
+## A hostile review
+
+We asked what a mailbox can do with the proposer and f operators on its side. The proof was reviewed by reading, which is no audit.
+
+**To learn a share or the key: no way was found.** An honest dealing gives the cheats f pieces, and the keys of those whose cards were hidden at most f more.
+That is less than a quorum. A cheat gains nothing by copying a card, since each mask covers the recipient's place, nor by copying or cancelling a dealing, since
+the proof covers the dealer and needs the polynomial. Both sides of each round are fixed before the test point, and a closed side that is short or off the curve
+only spoils its round. Clamping removes any small-order part of a key.
+
+**To make two coins: no way was found.** An operator records its endorsement before it signs.
+
+Four faults were found and fixed. Each has a test in `crates/tidemark/tests/ceremonies` that failed before.
+
+| fault | fix |
+|---|---|
+| A cheat gave an operator two decoy endorsements, and completed the quorum with a third. The operator's own folder then had no room for that one, so with an honest mailbox it still got no share, and was told to propose again. | An endorsement is always kept if its transcript has more than f others. An exchange repeats until it brings nothing new. |
+| A proposal could move a sitting validator to any text. A `peer` that ended in a harmless URL and 400 spaces pushed the real URL past the end of the printed line. The names in a newcomer's `[peers]` and the number of its URLs were unchecked too. | All of these are checked. |
+| Every term was cut at 400 characters, so a valid URL could have an end that nobody saw. | Terms are printed whole. |
+| If the same terms were proposed twice, `join` said "Applied" for the ceremony whose coin had lost, and so passed off a useless share. | The coin must match too. |
+
+A cheat that enrolled with an honest operator's addresses, and then stayed away, stopped neither the ceremony nor the mesh.
+
+**What remains,** by reading. None of it gives away a share or makes two coins.
+
+- A mailbox that splits the honest operators while the cheats stay silent makes `join` wait for ever, and not fail, since the cheats could still complete a quorum.
+- Cheats who endorse twice can have `join` report a split that they later resolve. Running it again then gives the share.
+- A newcomer's settings are written before the proposal is checked against the network, and a later proposal does not replace them.
+- A founder with an IPv6 address makes everyone's `peer_listen` an IPv6 one. An operator whose machine has no IPv6 must change that line.
+- Private files are named by 32 bits of the proposal's hash. A proposer can make two proposals share them, and an operator who has joined one then cannot finish the other.

@@ -129,14 +129,24 @@ impl Board {
         // mailbox can change its choice for ever, so that makes room for only one more.
         let is_in = |it: &Transcript| it.0.contains(&hash);
         let room = MOST_OF_A_KIND + usize::from(self.choice.as_ref().is_some_and(is_in));
-        if self.sent_by(letter.sender, kind).count() >= room && !self.endorsed().is_some_and(is_in)
-        {
+        if self.sent_by(letter.sender, kind).count() >= room && !self.may_need(hash, &letter) {
             return Err(Refusal::Surplus);
         }
         let commitment = OnceLock::new();
         self.letters
             .insert(hash, Arc::new(Posted { letter, commitment }));
         Ok(hash)
+    }
+
+    /// Whether the outcome may depend on this letter, however many others its sender has sent. A
+    /// transcript that wins has more than f honest endorsers, and few others can have that many.
+    fn may_need(&self, hash: Hash, letter: &Letter) -> bool {
+        match &letter.body {
+            Body::Endorsement(transcript) => self
+                .endorsements()
+                .any(|(it, by)| it == transcript && by.len() > self.committee.faults()),
+            _ => self.endorsed().is_some_and(|it| it.0.contains(&hash)),
+        }
     }
 
     /// All the letters, with their hashes.

@@ -38,12 +38,14 @@ impl<'a> Approver<'a> {
     }
 
     /// The new era and its first epoch, if the amendment has been applied. Fails if it never can be.
-    pub async fn applied(&self) -> Result<Option<(u64, Epoch)>> {
+    pub async fn applied(&self, board: &Board) -> Result<Option<(u64, Epoch)>> {
         self.client.find_committee().await;
         let (known, proposed) = (self.client.eras(), self.succession);
         let draft = proposed.amendment(proposed.next.coin.clone());
         if let Some(era) = known.numbered(draft.number) {
-            let ours = proposed.amendment(era.membership.council().coin.clone());
+            // The same terms may have been proposed twice, so once we have a coin it must match too.
+            let any_coin = || proposed.amendment(era.membership.council().coin.clone());
+            let ours = board.amendment().map_or_else(any_coin, |it| it.amendment);
             if era.membership.editions().committee.hash == ours.hash() {
                 return Ok(Some((draft.number, era.first_epoch)));
             }

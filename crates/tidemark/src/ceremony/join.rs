@@ -122,7 +122,7 @@ impl Join {
                 }
             }
             let applied = match &approver {
-                Some(approver) => approver.applied().await?,
+                Some(approver) => approver.applied(&part.post.board).await?,
                 None => None,
             };
             if let Some(letter) = part.next_letter()? {

@@ -66,6 +66,17 @@ impl Post {
 
     /// Delivers and collects letters. Returns the troubles that others can cause, which may pass.
     pub async fn exchange(&mut self) -> Result<Vec<String>> {
+        // A new letter may make room for one that the board has just refused.
+        loop {
+            let held = self.board.letters().count();
+            let troubles = self.exchange_once().await?;
+            if self.board.letters().count() == held {
+                return Ok(troubles);
+            }
+        }
+    }
+
+    async fn exchange_once(&mut self) -> Result<Vec<String>> {
         let (board, mut troubles) = (&mut self.board, Vec::new());
         if let Some(folder) = &mut self.folder {
             // The choice is read first, since its dealings were there before it.

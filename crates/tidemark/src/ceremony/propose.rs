@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidemark_ceremony::proposed::{Board, Enrolment, Proposal, Succession};
-use tidemark_client::unix_ms;
+use tidemark_client::{printable, unix_ms};
 use tidemark_types::files::read_key;
 use tidemark_types::{Charter, Contact, Hash};
 
@@ -152,16 +152,47 @@ pub fn checked(proposal: Proposal) -> Result<Board> {
     let check = || {
         address::url(&proposal.anchor)?;
         for Enrolment { contact, .. } in &proposal.enrolments {
-            address::peer(&contact.peer)?;
-            address::url(&contact.api)?;
+            check_contact(contact)?;
         }
-        if let Some(Succession { urls, peers, .. }) = &proposal.succession {
-            urls.iter().try_for_each(|it| address::url(it).map(drop))?;
-            peers
-                .values()
-                .try_for_each(|it| address::peer(it).map(drop))?;
+        if let Some(succession) = &proposal.succession {
+            check_addresses(succession, &proposal.charter)?;
         }
         anyhow::Ok(Board::new(proposal)?)
     };
     check().context("the proposal cannot be used")
+}
+
+fn check_contact(contact: &Contact) -> Result<()> {
+    address::peer(&contact.peer)?;
+    address::url(&contact.api).map(drop)
+}
+
+/// Other text in the place of a name or an address could pass for another term of the proposal.
+fn check_addresses(succession: &Succession, charter: &Charter) -> Result<()> {
+    let Succession {
+        present,
+        next,
+        urls,
+        peers,
+        ..
+    } = succession;
+    let mut moved = next
+        .contacts
+        .iter()
+        .filter(|it| !present.contacts.contains(it));
+    moved.try_for_each(check_contact)?;
+    ensure!(
+        urls.len() == charter.validators.len(),
+        "it must have one URL for each founder"
+    );
+    urls.iter().try_for_each(|it| address::url(it).map(drop))?;
+    for (name, peer) in peers {
+        ensure!(
+            next.member(name).is_some(),
+            "{} is no validator",
+            printable(name)
+        );
+        address::peer(peer)?;
+    }
+    Ok(())
 }

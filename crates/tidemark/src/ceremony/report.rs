@@ -24,10 +24,15 @@ pub fn show_proposal(output: &OutputArgs, board: &Board, advice: &str) -> Result
         "waits for everyone until {}, and then goes on with a quorum",
         time(proposal.wait_until_ms)
     ));
-    // The proposer chose some of this text, and must not hide a term with terminal escapes.
-    let lines = String::from_iter(terms.iter().map(|it| format!("\n  {}", printable(it))));
+    let lines = String::from_iter(terms.iter().map(|it| format!("\n  {}", shown_whole(it))));
     let text = format!("Proposal {hash}:{lines}{advice}");
     output.show(&json!({ "proposal": hash, "terms": terms }), text)
+}
+
+/// The proposer chose some of this text, and must hide none of it: neither with terminal escapes, nor
+/// past the length at which `printable` cuts a line.
+fn shown_whole(term: &str) -> String {
+    term.split("").map(printable).collect()
 }
 
 fn founding_terms(proposal: &Proposal) -> Result<Vec<String>> {

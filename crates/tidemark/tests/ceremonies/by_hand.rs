@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use crate::company::{Company, take_a_turn};
+use tidemark_ceremony::proposed::{Body, Kind, Letter, Transcript};
+use tidemark_types::{Hash, encode};
+
+use crate::company::{Company, board_in, key_of, take_a_turn};
 use crate::desk::{Desk, contents};
 
 /// Copies one desk's folder `mail` over another's.
@@ -79,6 +82,62 @@ fn an_operator_endorses_no_second_choice_although_the_mailbox_hides_its_first() 
         printed.contains("Endorsements: 1 of 4. Missing: v00,"),
         "{printed}"
     );
+}
+
+/// The first mailbox gave the victim another choice, and two decoys from a cheat whose third
+/// endorsement then completed the quorum.
+#[test]
+fn an_operator_whom_a_mailbox_and_a_cheat_misled_gets_its_share_from_the_next_mailbox() {
+    let company = Company::propose(4, "");
+    let ([first, second, victim, cheat], proposer) = (&company.operators[..], &company.proposer)
+    else {
+        unreachable!()
+    };
+    let join = |folder: &str| format!("ceremony join {folder} --proposal {}", company.proposal);
+    let mail = Desk::new(&proposer.folder, "mail");
+    for desk in company.operators.iter().chain(&company.operators) {
+        take_a_turn(desk, &join("../proposer/mail"));
+    }
+    let board = board_in(&mail.folder);
+    let mut dealings = Vec::from_iter(board.letters().filter(|it| it.1.kind() == Kind::Dealing));
+    dealings.sort_by_key(|it| it.1.sender);
+    let dealings = Vec::from_iter(dealings.iter().map(|it| it.0));
+    let endorsement = |chosen: &[Hash]| {
+        let body = Body::Endorsement(Transcript(chosen.into()));
+        encode(&Letter::new(board.hash(), &key_of(cheat), body))
+    };
+
+    let own = format!("ceremony-{:.8}", company.proposal);
+    copy(proposer, victim);
+    victim.write(
+        "mail/choice.json",
+        serde_json::to_vec(&dealings[1..]).unwrap(),
+    );
+    victim.write("mail/a.letter", endorsement(&dealings[..1]));
+    victim.write("mail/b.letter", endorsement(&dealings[..2]));
+    fs::rename(victim.folder.join("mail"), victim.folder.join(&own)).unwrap();
+    take_a_turn(victim, &join(&own));
+
+    proposer.run("ceremony mailbox mail --once");
+    mail.write("c.letter", endorsement(&dealings[..3]));
+    take_a_turn(first, &join("../proposer/mail"));
+    second.run(&join("../proposer/mail"));
+
+    let _mailbox = company.start_mailbox("mail");
+    victim.run(&company.join());
+    assert_eq!(victim.read("genesis.json"), second.read("genesis.json"));
+    victim.run("init");
+}
+
+#[test]
+fn a_long_address_is_shown_whole() {
+    let company = Company::propose(4, "");
+    let url = format!("http://127.0.0.1:1/{}/end", "a".repeat(500));
+    let anchor = format!("http://{}", company.ports.anchor());
+    let proposer = &company.proposer;
+    let altered = proposer.read("mail/proposal.json").replace(&anchor, &url);
+    proposer.write("mail/proposal.json", altered);
+    assert!(proposer.run("ceremony show mail").contains(&url));
 }
 
 #[test]

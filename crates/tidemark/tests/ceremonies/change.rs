@@ -1,10 +1,40 @@
 //! Changing a network that was founded by hand, with one command for each operator.
 
+use serde_json::{Value, json};
 use tidemark_lab::mesh::Tether;
 
-use crate::company::{MAILBOX_SEAT, enrol, patiently, printed, spawn, succeeds};
+use crate::company::{
+    MAILBOX_SEAT, board_in, enrol, patiently, printed, spawn, succeeds, take_a_turn,
+};
 use crate::desk::{Desk, error_of};
 use crate::network::{Network, get, terminate};
+
+/// Writes an altered copy of the proposal in a desk's folder `mail`, to its folder `altered`.
+fn alter(desk: &Desk, change: impl FnOnce(&mut Value)) {
+    let mut proposal = serde_json::from_str(&desk.read("mail/proposal.json")).unwrap();
+    change(&mut proposal);
+    Desk::new(&desk.folder, "altered").write("proposal.json", proposal.to_string());
+}
+
+#[test]
+fn a_proposer_can_put_no_other_text_where_an_address_belongs() {
+    let network = Network::founded();
+    let (ash, _servers) = (&network.operators[0], network.start());
+    ash.write("mesh.json", network.outsider.read("mesh.json"));
+    ash.run("amend propose --new-coin --dir mail");
+    let reader = Desk::new(ash.folder.parent().unwrap(), "reader");
+    let decoy = format!("127.0.0.1:1 and http://127.0.0.1:1{}", " ".repeat(400));
+    let moved = json!([{ "name": "birch", "peer": decoy, "api": "http://127.0.0.1:2" }]);
+    for (place, value, words) in [
+        ("next/contacts", moved, "is not a HOST:PORT"),
+        ("peers", json!({ decoy: "127.0.0.1:2" }), "is no validator"),
+        ("urls", json!([]), "one URL for each founder"),
+    ] {
+        let place = format!("/succession/{place}");
+        alter(ash, |it| *it.pointer_mut(&place).unwrap() = value);
+        reader.refuses("ceremony show ../ash/altered", words);
+    }
+}
 
 #[test]
 fn a_validator_is_replaced_while_an_operator_is_away_who_takes_its_seat_later() {
@@ -54,6 +84,16 @@ fn a_validator_is_replaced_while_an_operator_is_away_who_takes_its_seat_later() 
     assert!(cedar.run(&join).contains("Applied. Era 1"));
     patiently("cedar votes", || get(ports.api(2), "/readyz").is_some());
     assert!(error_of(&mut birch.command(&overtaken)).contains("does not fit the network"));
+
+    // The same terms were proposed twice, and the coin of the second ceremony is not the network's.
+    alter(ash, |it| it["nonce"] = "0".repeat(64).into());
+    let twin = board_in(&ash.folder.join("altered")).hash();
+    let twin = format!("ceremony join ../ash/altered --proposal {twin}");
+    for desk in [ash, birch, fir, ash, birch, ash, birch] {
+        ash.run("ceremony mailbox altered --once");
+        take_a_turn(desk, &twin);
+    }
+    assert!(error_of(&mut fir.command(&twin)).contains("does not fit the network"));
 
     // A change of limits needs no coin. Without birch, it needs the votes of both cedar and fir.
     terminate(&mut servers[2]);
