@@ -21,3 +21,5 @@ No limit or workload of a test changed.
 - Confining a part to some of the cores. The sweep of seeds and two scenarios shrink when they see fewer.
 - A session for each part. Linux shares the cores out among sessions before it looks at priorities.
 - Building the program apart from its tests. The tests turn on more features of our dependencies, so every crate of ours was compiled twice.
+- Sharing the machine. With 24 meshes at a time and other large meshes running beside the tests, the load passed 500 and over fifty tests missed
+  their deadlines. A starved mesh does more work, so it did not recover. We now run 18 at a time.

@@ -42,3 +42,17 @@ With the whole core, the median receipt fell from 0.76 s to 0.36. With a fifth o
 
 The gate now seldom fills in this scene, so most runs of the checker see no proof of a jam, where they saw hundreds. The simulator and the unit tests still
 cover jams. The two new refusals are two more rules for admission, which has too many.
+
+## At the rated load
+
+We feared that a lower priority, or closing connections that stand unaccepted, would cost honest clients. So we ran
+`bench --workload outcomes --epochs 3 --rtt data/world-rtt.csv`, which has 40,000 connections, three times each in turn on a quiet 32-core machine
+without AVX-512. Every submission was receipted and on time in all six, and none was refused as `busy`.
+
+| | receipt p99 | worst lag | validators' cores |
+|---|---|---|---|
+| `81a23fb` | 577, 801 and 842 ms | 812 to 997 ms | 12.9 to 13.6 |
+| `db73853` | 559, 638 and 651 ms | 724 to 774 ms | 12.7 to 13.3 |
+
+In the checker's overload, no reply proved a jam, against 120 with the API's threads put back to their usual priority (one run each). So when the
+processor is the bottleneck, a refused client now asks f more validators, and the checker's two checks of jams see no real one.
