@@ -1,0 +1,143 @@
+import { ensure, ensureInput, explained, TidemarkError } from "./errors.js";
+import { type FollowOptions, follow } from "./follow.js";
+import { field } from "./formats.js";
+import { getJson, Problem } from "./http.js";
+import { checkEpoch, parseHash } from "./input.js";
+import { checkOptions, DEFAULTS, Mesh, type MeshOptions, type ReadOptions } from "./mesh.js";
+import { Network, parseClaim } from "./network.js";
+import { Registry } from "./registry.js";
+import { search } from "./search.js";
+import { Signed, type Submitter, submitterOf } from "./submitter.js";
+import type { Batch, Claim, Fate, FateProof, ProvedResult, SignedHeader } from "./types.js";
+
+/** Reads from a network and submits to it. It trusts the genesis and the clock, and verifies all else. */
+export class Client {
+  readonly network: Network;
+  readonly #mesh: Mesh;
+  readonly #registry: Registry;
+  readonly #signed = new Signed();
+
+  /** `genesis` is the content of `genesis.json`: its text, its bytes or its parsed value. */
+  constructor(options: MeshOptions & { genesis: string | object }) {
+    this.network = options?.genesis instanceof Network ? options.genesis : new Network(options?.genesis);
+    this.#mesh = new Mesh(this.network, options);
+    this.#registry = new Registry(this.#mesh);
+  }
+
+  /** Fetches the genesis that has this hash from any of the servers. `tidemark genesis` prints the hash. */
+  static async connect(options: MeshOptions & { genesisHash: string; signal?: AbortSignal }): Promise<Client> {
+    const [hash, urls] = [parseHash(options?.genesisHash, "`genesisHash`"), checkOptions(options)];
+    const ask = async (url: string, signal: AbortSignal) => {
+      const network = new Network(
+        Object(await getJson(url, "genesis", signal, options.maxReplyBytes ?? DEFAULTS.maxReplyBytes)),
+      );
+      ensure(network.hash === hash, `Its genesis has the hash ${network.hash}.`);
+      return network;
+    };
+    const genesis = await search({
+      urls: () => urls,
+      ask,
+      failure: (reasons) => explained("unavailable", `No server has the genesis ${hash}.`, reasons),
+      patienceMs: options.patienceMs ?? DEFAULTS.patienceMs,
+      once: true,
+      signal: options.signal,
+    });
+    return new Client({ ...options, genesis });
+  }
+
+  /** The number of the project with this name or number. */
+  project(project: number | string, options: ReadOptions = {}): Promise<number> {
+    return this.#registry.project(project, options);
+  }
+
+  /** A batch with all its results. */
+  batch(epoch: number | "latest" = "latest", options: ReadOptions = {}): Promise<Batch> {
+    return this.#readBatch(epoch, "", (json) => this.network.verifyBatch(json), options, this.#mesh.maxReplyBytes);
+  }
+
+  /** One project's result. Its `hash` is null if no hash had a majority, or if nobody submitted. */
+  async result(
+    project: number | string,
+    epoch: number | "latest" = "latest",
+    options: ReadOptions = {},
+  ): Promise<ProvedResult> {
+    const number = await this.project(project, options);
+    const verify = (json: unknown) => this.network.verifyResult(number, json);
+    const result = await this.#readBatch(epoch, `/results/${number}`, verify, options);
+    // The reply may have brought news of a rescue that gave the name another number.
+    return (await this.project(project, options)) === number ? result : this.result(project, epoch, options);
+  }
+
+  /** What became of a submission. This waits for the batches that decide it. */
+  async fate(asked: Claim, options: ReadOptions = {}): Promise<{ claim: Claim; fate: Fate; proofs: FateProof[] }> {
+    const [mesh, claim] = [this.#mesh, parseClaim(asked)];
+    const { epoch, project, submitter, hash } = claim;
+    ensureInput(mesh.keepers().length > 0, "The anchor log keeps no submissions: give `validators` or `servers`.");
+    let needed = epoch;
+    const ask = async (url: string, signal: AbortSignal) => {
+      const json = await mesh.get(url, `submissions/${epoch}/${project}/${submitter}/${hash}`, signal);
+      if (field(json, "fate") === "unknown") throw new Problem("unknown", "It lacks the batches that would tell.");
+      const { fate, proofs } = await mesh.unlessReplaced(
+        () => this.network.verifyFate(claim, field(json, "proofs")),
+        () => epoch,
+      );
+      if (fate !== "pending") return { claim, fate, proofs };
+      needed = Math.max(needed, epoch + proofs.length);
+      const seen = field(json, "held") === true ? " It has seen it in a parcel." : "";
+      throw new Problem("pending", `No batch that it has lists the submission, but a later one may.${seen}`);
+    };
+    return mesh.read("what became of the submission", ask, {
+      ...options,
+      needs: () => needed,
+      urls: () => mesh.keepers(),
+    });
+  }
+
+  /** Each epoch's batch, in order and with none missing. Once it has given one, it waits through any outage. */
+  follow(options: FollowOptions = {}): AsyncGenerator<Batch, void> {
+    return follow(this.#mesh, "", (json) => this.network.verifyBatch(json), options);
+  }
+
+  /** The same, with only one project's result from each batch. */
+  async *followProject(project: number | string, options: FollowOptions = {}): AsyncGenerator<ProvedResult, void> {
+    const lookUp = () => this.project(project, { signal: options.signal });
+    const number = await lookUp();
+    const verify = (json: unknown) => this.network.verifyResult(number, json);
+    let { eras } = this.network;
+    for await (const result of follow(this.#mesh, `&project=${number}`, verify, options)) {
+      if (eras !== this.network.eras && (await lookUp()) !== number) {
+        throw new TidemarkError("replaced", `A rescue has given ${project} another number.`, { epoch: result.epoch });
+      }
+      eras = this.network.eras;
+      yield result;
+    }
+  }
+
+  /** Takes the content of a file from `tidemark keygen`, or a 32-byte seed. */
+  submitter(key: string | Uint8Array): Submitter {
+    return submitterOf(key, this.#mesh, this.#registry, this.#signed);
+  }
+
+  async #readBatch<V extends { epoch: number; batch: SignedHeader }>(
+    epoch: number | "latest",
+    part: string,
+    verify: (json: unknown) => V,
+    options: ReadOptions,
+    mostBytes?: number,
+  ): Promise<V> {
+    if (epoch !== "latest") checkEpoch(epoch);
+    const [mesh, startMs] = [this.#mesh, Date.now()];
+    const ask = async (url: string, signal: AbortSignal) => {
+      const json = await mesh.get(url, `batches/${epoch}${part}`, signal, { mostBytes });
+      const value = await mesh.unlessReplaced(
+        () => verify(json),
+        (it) => it.epoch,
+      );
+      if (epoch === "latest") mesh.checkLatest(value.batch.header, startMs);
+      else ensure(value.epoch === epoch, `It sent epoch ${value.epoch} in place of ${epoch}.`);
+      return value;
+    };
+    const [what, needed] = epoch === "latest" ? ["the latest batch", 0] : [`the batch of epoch ${epoch}`, epoch];
+    return mesh.read(what, ask, { ...options, needs: () => needed });
+  }
+}

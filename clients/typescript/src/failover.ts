@@ -1,0 +1,137 @@
+// Gets a receipt by rules 1 and 2 of "Failing over" in docs/api.md, and starts at the validator that served last.
+
+import { type Era, faults } from "./eras.js";
+import { ensure, explained, type Reason, TidemarkError } from "./errors.js";
+import { Problem, reasonOf } from "./http.js";
+import type { Mesh } from "./mesh.js";
+import { compareClaims } from "./network.js";
+import { Race } from "./search.js";
+import type { BatchHeader, Receipted, Submission } from "./types.js";
+
+const SECOND_AT_MS = 700;
+const ENOUGH_AT_MS = 1300;
+const FIRST_PAUSE_MS = 700;
+const MOST_RETRIES = 5;
+const RECEIPTS_PER_RETRY = 10;
+
+export class Failover {
+  readonly #mesh: Mesh;
+  /** The budget for retries, counted in receipts. */
+  #credit = MOST_RETRIES * RECEIPTS_PER_RETRY;
+  #served?: string;
+
+  constructor(mesh: Mesh) {
+    this.#mesh = mesh;
+  }
+
+  async send(submission: Submission, signal?: AbortSignal): Promise<Receipted> {
+    const giveUpMs = Date.now() + this.#mesh.patienceMs;
+    let outcome: Receipted | Era = this.#mesh.era;
+    while ("council" in outcome) outcome = await this.#sendTo(outcome, submission, giveUpMs, signal);
+    this.#credit = Math.min(this.#credit + 1, MOST_RETRIES * RECEIPTS_PER_RETRY);
+    return outcome;
+  }
+
+  /** Gets a receipt from one era's validators, or else finds the later era to ask. */
+  #sendTo(era: Era, submission: Submission, giveUpMs: number, signal?: AbortSignal): Promise<Receipted | Era> {
+    const [mesh, race, enough] = [this.#mesh, new Race<Receipted | Era>(signal), faults(era) + 1];
+    const waiting = this.#inTurn(mesh.validators(era));
+    const [reasons, refusals] = [new Map<string, Reason>(), [] as string[]];
+    let [free, underWay, pauseMs, isEnding] = [enough, 0, FIRST_PAUSE_MS, false];
+
+    const askFreely = (count: number) => {
+      for (const url of waiting.splice(0, Math.min(count, free))) {
+        free--;
+        void ask(url);
+      }
+    };
+
+    const ask = async (url: string) => {
+      if (!reasons.has(url)) reasons.set(url, { url, code: "silent", message: "It did not answer." });
+      underWay++;
+      try {
+        race.win(await this.#receiptFrom(url, submission, race.signal));
+        this.#served = url;
+      } catch (error) {
+        if (isEnding || race.signal.aborted) return;
+        underWay--;
+        const reason = reasonOf(url, error);
+        reasons.set(url, reason);
+        if (error instanceof Problem && error.isForGood) {
+          refusals.push(reason.code);
+          if (refusals.filter((it) => it === reason.code).length === enough) return end(reason);
+          // That validator is not asked again, so another's turn cannot feed an overload.
+          free++;
+        } else waiting.push(url);
+        askFreely(1);
+      }
+    };
+
+    const retry = () => {
+      if (isEnding) return;
+      void mesh.hearNews().then(() => mesh.era.number > era.number && race.win(mesh.era));
+      const url = this.#credit >= RECEIPTS_PER_RETRY && waiting.shift();
+      if (url) {
+        this.#credit -= RECEIPTS_PER_RETRY;
+        pauseMs *= 2;
+        void ask(url);
+      } else if (underWay === 0) return end();
+      race.after(pauseMs * (0.75 + Math.random() / 2), retry);
+    };
+
+    const end = async (refusal?: Reason) => {
+      isEnding = true;
+      await mesh.hearNews();
+      const isBelieved = refusal && (await this.#isInOffice(era, race.signal));
+      const isHandedOver = refusal?.code === "handed_over";
+      const next = isHandedOver ? mesh.network.eras.all.find((it) => it.number > era.number) : mesh.era;
+      if (next && next.number > era.number) return race.win(next);
+      if (!isBelieved || isHandedOver) return giveUp();
+      const details = { refusal: refusal.code, reasons: [...reasons.values()] };
+      const message = `${enough} validators refused the submission as ${refusal.code}. One says: ${refusal.message}`;
+      race.fail(new TidemarkError("refused", message, details));
+    };
+
+    const giveUp = () => {
+      const message = "No validator gave a receipt. The submission may still be listed, and sending it again is safe.";
+      race.fail(explained("unavailable", message, [...reasons.values()]));
+    };
+
+    askFreely(1);
+    race.after(SECOND_AT_MS, () => askFreely(1));
+    race.after(ENOUGH_AT_MS, () => askFreely(enough));
+    race.after(ENOUGH_AT_MS + FIRST_PAUSE_MS, retry);
+    race.after(giveUpMs - Date.now(), giveUp);
+    return race.outcome;
+  }
+
+  /** The validator that served last, and then the others in an order of their own for each submission. */
+  #inTurn(urls: string[]): string[] {
+    const lots = urls.map((url) => ({ url, lot: url === this.#served ? -1 : Math.random() }));
+    return lots.sort((a, b) => a.lot - b.lot).map((it) => it.url);
+  }
+
+  async #receiptFrom(url: string, submission: Submission, signal: AbortSignal): Promise<Receipted> {
+    const json = await this.#mesh.get(url, "submission?sole=true", signal, { body: submission, mostBytes: 256 << 10 });
+    const receipted = await this.#mesh.unlessReplaced(
+      () => this.#mesh.network.verifyReceipt(json),
+      (it) => it.deadline,
+    );
+    ensure(compareClaims(receipted.claim, submission.claim) === 0, "The receipt is for another submission.");
+    return receipted;
+  }
+
+  /** The URLs of validators that have left may be in anyone's hands, so a refusal needs a header that shows them in office. */
+  async #isInOffice(era: Era, signal: AbortSignal): Promise<boolean> {
+    const now = this.#mesh.network.epochAt();
+    if (era.number === 0 && now < era.council.limits.window) return true;
+    const check = ({ schedule }: BatchHeader) => {
+      const terms = schedule.open.find((it) => it.epoch >= now);
+      ensure(terms && terms.editions.committee.number <= era.number, "The header does not show them in office.");
+    };
+    return this.#mesh.headerThat(check, { signal, wait: false }).then(
+      () => true,
+      () => false,
+    );
+  }
+}

@@ -1,0 +1,95 @@
+// Reads one server's stream. When a batch is overdue, it opens more, and keeps the first that delivers.
+
+import { ensure, TidemarkError } from "./errors.js";
+import * as F from "./formats.js";
+import { Exchange } from "./http.js";
+import { checkEpoch } from "./input.js";
+import type { Mesh } from "./mesh.js";
+import type { BatchHeader, SignedHeader } from "./types.js";
+
+/** A healthy mesh has anchored a batch well within this time of its cutoff. */
+const OVERDUE_MS = 2000;
+
+export interface FollowOptions {
+  /** The first epoch. By default, the one in progress. */
+  from?: number;
+  /** The last epoch. By default there is none. */
+  to?: number;
+  signal?: AbortSignal;
+}
+
+/** What `verify` makes of each epoch's line of the stream, in order. */
+export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
+  mesh: Mesh,
+  query: string,
+  verify: (json: unknown) => V,
+  { from = mesh.network.epochAt(), to, signal }: FollowOptions,
+): AsyncGenerator<V, void> {
+  [from, to ?? 0].forEach(checkEpoch);
+  const streams = new Map<string, Exchange>();
+  let source: string | undefined;
+  let previous: BatchHeader | undefined;
+
+  function close(url: string): void {
+    streams.get(url)?.close();
+    streams.delete(url);
+  }
+
+  async function deliver(epoch: number, url: string, signal: AbortSignal): Promise<{ url: string; item: V }> {
+    const open = streams.get(url);
+    const stream = open ?? new Exchange();
+    streams.set(url, stream);
+    try {
+      if (!open) await mesh.open(stream, url, `stream?from=${epoch}${query}`, signal);
+      const json = await stream.line(mesh.maxReplyBytes);
+      const item = await mesh.unlessReplaced(
+        () => verify(json),
+        (it) => it.epoch,
+      );
+      ensure(item.epoch === epoch, `It sent epoch ${item.epoch} in place of ${epoch}.`);
+      return { url, item };
+    } catch (error) {
+      if (streams.get(url) === stream) close(url);
+      throw error;
+    }
+  }
+
+  try {
+    for (let epoch = from; epoch <= (to ?? Infinity); epoch++) {
+      const { url, item } = await mesh.read(
+        `the batch of epoch ${epoch}`,
+        (url, signal) => deliver(epoch, url, signal),
+        {
+          urls: () => mesh.urls(source),
+          // Wrong URLs should be reported, but an outage should be waited out.
+          patienceMs: previous ? Infinity : undefined,
+          headStartMs: mesh.network.cutoffMs(epoch) + OVERDUE_MS - Date.now(),
+          needs: () => epoch,
+          signal,
+        },
+      );
+      source = url;
+      for (const other of streams.keys()) if (other !== source) close(other);
+      // A stream names the newest era only as it begins.
+      if (item.batch.header.handover) mesh.network.learn([item.batch]);
+      if (previous) checkLink(mesh, previous, item.batch.header, from);
+      previous = structuredClone(item.batch.header);
+      yield item;
+    }
+  } finally {
+    for (const url of streams.keys()) close(url);
+  }
+}
+
+function checkLink({ network }: Mesh, previous: BatchHeader, next: BatchHeader, from: number): void {
+  const replaced = network.eras.replacedFrom(previous);
+  if (replaced !== undefined) {
+    const epoch = Math.max(from, replaced);
+    throw new TidemarkError("replaced", `A rescue has replaced the batches from epoch ${epoch}: read them again.`, {
+      epoch,
+    });
+  }
+  if (next.previous !== F.batchHash(previous)) {
+    throw new TidemarkError("rival", `Two batches are signed for epoch ${previous.epoch}: too many validators lie.`);
+  }
+}

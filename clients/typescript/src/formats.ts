@@ -1,0 +1,184 @@
+// The binary encodings of docs/formats.md, which are all that is ever hashed or signed.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import * as P from "micro-packed";
+import { TidemarkError } from "./errors.js";
+import type * as T from "./types.js";
+
+export type Format<V> = P.CoderType<V>;
+
+// The library's own type would make each field that may be null optional too.
+const struct = P.struct as <V>(fields: { [Name in keyof V]: Format<V[Name]> }) => Format<V>;
+const u8 = P.U8;
+export const u32: Format<number> = P.U32LE;
+export const u64: Format<number> = P.apply(P.U64LE, P.coders.numberBigint);
+export const hash: Format<string> = P.hex(32);
+const key = hash;
+const signature = P.hex(64);
+const string = P.string(u32);
+const bytes = P.hex(u32);
+
+export const list = <V>(item: Format<V>): Format<V[]> => P.array(u32, item);
+
+const nullable = <V>(value: Format<V>): Format<V | null> =>
+  P.apply<V | undefined, V | null>(P.optional(P.bool, value), {
+    encode: (it) => it ?? null,
+    decode: (it) => it ?? undefined,
+  });
+
+const choice = <Name extends string>(...names: Name[]): Format<Name> =>
+  P.map(u8, Object.fromEntries(names.map((name, index) => [name, index]))) as unknown as Format<Name>;
+
+const BITS = Array.from({ length: 128 }, (_, index) => index);
+const set = P.apply<bigint, number[]>(P.U128LE, {
+  encode: (bits) => BITS.filter((index) => (bits >> BigInt(index)) & 1n),
+  decode: (members) => {
+    if (!members.every((it, at) => BITS.includes(it) && it > (members[at - 1] ?? -1))) {
+      throw new Error("expected validators in ascending order");
+    }
+    return members.reduce((bits, index) => bits | (1n << BigInt(index)), 0n);
+  },
+});
+
+export const claim: Format<T.Claim> = struct({ project: u32, epoch: u64, submitter: u32, hash });
+export const submission: Format<T.Submission> = struct({ claim, signature });
+export const result: Format<T.ProjectResult> = struct({
+  project: u32,
+  hash: nullable(hash),
+  backers: u32,
+  submitters: u32,
+});
+export const entry: Format<T.Entry> = struct({ claim, listing: choice("counted", "late", "conflict") });
+export const commitment: Format<T.Commitment> = struct({ count: u32, root: hash });
+const pages = <V>(item: Format<V>) => list(struct({ index: u32, items: list(item), path: list(hash) }));
+
+const validators = list(struct({ name: string, key }));
+const projects = list(
+  struct({ project: u32, name: nullable(string), access: choice("open", "restricted", "retired") }),
+);
+const limits = struct({
+  window: u32,
+  late_window: u32,
+  parcel_submissions: u32,
+  lane_parcels: u32,
+  lane_submissions: u32,
+  submitter_quota: u32,
+  lead_parcels: u32,
+  lead_submissions: u32,
+  bar_epochs: u32,
+});
+export const charter: Format<T.Charter> = struct({
+  start_ms: u64,
+  epoch_ms: u32,
+  limits,
+  validators,
+  coin: bytes,
+  projects: u32,
+  submitters: list(key),
+  described: projects,
+  assignments: list(list(u32)),
+  registrar: nullable(key),
+});
+const council = struct({
+  validators,
+  contacts: list(struct({ name: string, peer: string, api: string })),
+  coin: bytes,
+  limits,
+  registrar: nullable(key),
+  version: u32,
+});
+
+/** An amendment of the registry. Nobody needs those of the committee. */
+export const amendment = struct({
+  number: u64,
+  previous: hash,
+  // A registrar may choose any `u64`, and a JavaScript number cannot hold them all.
+  expires: P.apply<bigint, string>(P.U64LE, { encode: String, decode: BigInt }),
+  change: struct({
+    kind: P.magic(u8, 1),
+    registry: struct({
+      projects,
+      submitters: list(struct({ submitter: u32, key: nullable(key), projects: list(u32) })),
+    }),
+  }),
+});
+
+const edition = struct({ number: u64, hash });
+export const header: Format<T.BatchHeader> = struct({
+  epoch: u64,
+  previous: hash,
+  results: commitment,
+  entries: commitment,
+  totals: struct({ late: u32, conflict: u32, no_consensus: u32 }),
+  digests: set,
+  schedule: struct({
+    agreements: u64,
+    floor: u64,
+    open: list(struct({ epoch: u64, barred: set, editions: struct({ committee: edition, registry: edition }) })),
+    order: list(u8),
+    handicaps_ms: list(u32),
+    bars: list(struct({ lane: u8, until: u64 })),
+  }),
+  handover: nullable(council),
+});
+const quorum = { signers: set, signatures: list(signature) };
+export const signedHeader: Format<T.SignedHeader> = struct({ header, signatures: struct(quorum) });
+export const rescue: Format<T.Rescue> = struct({ era: u64, previous: hash, last: nullable(header) });
+export const signedRescue: Format<T.SignedRescue> = struct({ rescue, signatures: list(struct({ key, signature })) });
+
+export const acks = struct({ ...quorum, checkers: set });
+export const parcelHeader: Format<T.ParcelHeader> = struct({
+  epoch: u64,
+  lane: u8,
+  height: u32,
+  previous: hash,
+  count: u32,
+  root: hash,
+  shown: nullable(hash),
+  closes: P.bool,
+});
+const parcel = struct({ header: parcelHeader, acks });
+export const acked: Format<T.Acked> = struct({ submission, index: u32, path: list(hash), parcel });
+export const listed: Format<T.Listed> = struct({ claim, proof: pages(entry), batch: signedHeader });
+export const resultProof = struct({ batch: signedHeader, proof: pages(result) });
+export const fateProof: Format<T.FateProof> = struct({
+  batch: signedHeader,
+  entries: pages(entry),
+  results: pages(result),
+});
+
+const groupKey = P.hex(256);
+const successor = nullable(struct({ first_epoch: u64, key: groupKey }));
+export const statement = struct({ epoch: u64, batch: hash, results: commitment, successor });
+export const attestation = struct({ statement, key: groupKey, signature: P.hex(128) });
+
+/**
+ * Reads untrusted JSON by encoding it and decoding that. So the value holds exactly what a hash of it covers:
+ * no further field, and no other spelling of a number or a hash.
+ */
+export function parse<V>(format: Format<V>, json: unknown, what: string): V {
+  try {
+    return format.decode(format.encode(json as V));
+  } catch (error) {
+    throw new TidemarkError("invalid", `The ${what} is malformed: ${(error as Error).message}`);
+  }
+}
+
+/** A field of untrusted JSON. */
+export function field(json: unknown, name: string): unknown {
+  return (json as Record<string, unknown> | null | undefined)?.[name];
+}
+
+export function tagged(name: string, ...value: Uint8Array[]): string {
+  return bytesToHex(sha256(concatBytes(string.encode(`tidemark/v1/${name}`), ...value)));
+}
+
+/** What is signed. `scope` is the hash of the genesis, or of an era. */
+export function message(name: string, scope: string, value: Uint8Array): Uint8Array {
+  return concatBytes(P.string(u8).encode(`tidemark/v1/${name}`), hexToBytes(scope), value);
+}
+
+export function batchHash(value: T.BatchHeader): string {
+  return tagged("batch-header", header.encode(value));
+}

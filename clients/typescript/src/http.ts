@@ -1,0 +1,129 @@
+// Requests to a server that may send anything, or nothing, for ever.
+
+import { ensure, type Reason, TidemarkError } from "./errors.js";
+import { field } from "./formats.js";
+
+/** A stream has an empty line every 5 s, so a connection that is silent for this long is dead. */
+const SILENCE_MS = 15_000;
+/** The limit on a reply that does not grow with the network: a proof, a receipt or a page of handovers. */
+export const SMALL_BYTES = 4 << 20;
+
+/** Why a server has not given what was asked for. */
+export class Problem extends Error {
+  readonly code: string;
+  /** Whether the server refused, and said that asking again cannot help. */
+  readonly isForGood: boolean;
+
+  constructor(code: string, message: string, isForGood = false) {
+    super(message);
+    [this.code, this.isForGood] = [code, isForGood];
+  }
+}
+
+/** What went wrong at a server, in words that are safe to print. */
+export function reasonOf(url: string, error: unknown): Reason {
+  const printable = (text: string, most: number) => text.slice(0, most).replace(/[\p{C}\p{Z}]/gu, " ");
+  const { message, cause } = error as Error;
+  const code = error instanceof Problem || error instanceof TidemarkError ? error.code : "unreachable";
+  return { url, code: printable(code, 40), message: printable(String(field(cause, "message") || message), 300) };
+}
+
+/** One request, whose reply is a JSON value or a stream of them. */
+export class Exchange {
+  readonly #closer = new AbortController();
+  readonly #decoder = new TextDecoder();
+  readonly #signal: AbortSignal;
+  #reader?: ReadableStreamDefaultReader<Uint8Array>;
+  #unread = "";
+
+  constructor(signal?: AbortSignal) {
+    this.#signal = AbortSignal.any([this.#closer.signal, ...(signal ? [signal] : [])]);
+  }
+
+  /** Posts `body` if there is one, and otherwise gets. */
+  async send(url: string, route: string, body?: unknown): Promise<Response> {
+    // The body goes as plain text, which spares a browser the round trip in which it asks for permission.
+    const post = body === undefined ? {} : { method: "POST", body: JSON.stringify(body) };
+    // No redirect is followed. With `redirect: "error"`, Node.js 20 forgets the signal at a garbage collection.
+    const response = await this.#unlessSilent(
+      fetch(`${url}/v1/${route}`, { ...post, redirect: "manual", signal: this.#signal }),
+    );
+    this.#reader = response.body?.getReader();
+    return response;
+  }
+
+  /** The whole body. */
+  async json(mostBytes: number): Promise<unknown> {
+    while ((await this.#more(mostBytes)) !== undefined);
+    return parseJson(this.#unread);
+  }
+
+  /** The next line that is not empty. The empty ones before it count toward the limit. */
+  async line(mostBytes: number): Promise<unknown> {
+    let hasBegun = false;
+    for (let piece: string | undefined = this.#unread; piece !== undefined; piece = await this.#more(mostBytes)) {
+      const start: number = hasBegun ? 0 : piece.search(/\S/);
+      hasBegun = start >= 0;
+      const end = hasBegun ? piece.indexOf("\n", start) : -1;
+      if (end < 0) continue;
+      const line = this.#unread.slice(0, end - piece.length);
+      this.#unread = piece.slice(end + 1);
+      return parseJson(line);
+    }
+    throw new Problem("unreachable", "The stream ended.");
+  }
+
+  /** The body of a refusal. */
+  async problem(status: number): Promise<Problem> {
+    const json = await this.json(16 << 10).catch(() => undefined);
+    const [code, message] = [field(json, "code"), field(json, "message")];
+    return typeof code === "string" && typeof message === "string"
+      ? new Problem(code, message, typeof field(json, "retry_after_ms") !== "number")
+      : new Problem("unreachable", `The reply has the status ${status}, and is not from Tidemark.`);
+  }
+
+  close(): void {
+    this.#closer.abort();
+  }
+
+  /** Adds the next piece of the body to what is unread, and returns that piece. */
+  async #more(mostBytes: number): Promise<string | undefined> {
+    const read = this.#reader && (await this.#unlessSilent(this.#reader.read()));
+    if (!read?.value) return undefined;
+    const piece = this.#decoder.decode(read.value, { stream: true });
+    this.#unread += piece;
+    ensure(this.#unread.length <= mostBytes, `The reply is longer than ${mostBytes} bytes.`);
+    return piece;
+  }
+
+  async #unlessSilent<V>(waiting: Promise<V>): Promise<V> {
+    const timer = setTimeout(() => this.#closer.abort(new Problem("silent", "It did not answer.")), SILENCE_MS);
+    return waiting.finally(() => clearTimeout(timer));
+  }
+}
+
+function parseJson(text: string): unknown {
+  try {
+    // An amendment's `expires` may be too large for a number, which would round it.
+    return JSON.parse(text.replace(/"expires":\s*(\d{16,20})\b/g, '"expires":"$1"'));
+  } catch {
+    throw new TidemarkError("invalid", "The reply is not JSON.");
+  }
+}
+
+/** A server's reply, whatever era it names. */
+export async function getJson(
+  url: string,
+  route: string,
+  signal: AbortSignal,
+  mostBytes = SMALL_BYTES,
+): Promise<unknown> {
+  const exchange = new Exchange(signal);
+  try {
+    const { ok, status } = await exchange.send(url, route);
+    if (!ok) throw await exchange.problem(status);
+    return await exchange.json(mostBytes);
+  } finally {
+    exchange.close();
+  }
+}

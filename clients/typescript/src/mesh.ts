@@ -1,0 +1,258 @@
+// Where the servers are, and the news of handovers and rescues that they bring.
+
+import type { Era } from "./eras.js";
+import { ensureInput, explained, type Reason } from "./errors.js";
+import { field } from "./formats.js";
+import { Exchange, getJson, Problem, SMALL_BYTES } from "./http.js";
+import { baseUrl, parseUrl } from "./input.js";
+import type { Network } from "./network.js";
+import { type Search, search } from "./search.js";
+import type { BatchHeader, Member } from "./types.js";
+
+/** The longest wait for news of a rescue. */
+const QUICK_LOOK_MS = 2000;
+/** For how long after its cutoff a batch is believed without asking for such news, and how long the news lasts. */
+const FRESH_MS = 20_000;
+const LATEST_HEADER = "batches/latest?results=false";
+export const DEFAULTS = { patienceMs: 30_000, maxLagMs: 0, maxReplyBytes: 16 << 20 };
+
+export interface MeshOptions {
+  /** The URLs of the genesis's validators, in its order or by name, as in `mesh.json`. Submitting needs them. */
+  validators?: readonly string[] | Readonly<Record<string, string>>;
+  /** The anchor log's URL. The log is trusted to say which rescue happened, so reach it over TLS. */
+  anchor?: string;
+  /** Other servers to read from, such as observers. They are asked first, and are not trusted. */
+  servers?: readonly string[];
+  /** How long a call keeps trying, from when its answer is due. By default, 30 s. */
+  patienceMs?: number;
+  /** For how long after the next epoch has ended a batch still passes as the latest. By default, 0. */
+  maxLagMs?: number;
+  /** The longest batch, genesis or page of amendments to take from a server. By default, 16 MiB. */
+  maxReplyBytes?: number;
+}
+
+export interface ReadOptions {
+  signal?: AbortSignal;
+  /** With `false`, each server is asked once, and a batch that is not final yet is not waited for. */
+  wait?: boolean;
+}
+
+/** A read's options, with the epoch whose batch must be final before it can succeed. */
+type Read = ReadOptions & { needs?: () => number } & Partial<
+    Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs">
+  >;
+
+/** Checks the options, and gives every URL in them. */
+export function checkOptions(options: MeshOptions): string[] {
+  const { servers = [], anchor, validators = [] } = options;
+  for (const name of ["patienceMs", "maxLagMs", "maxReplyBytes"] as const) {
+    const value = options[name] ?? 0;
+    ensureInput(typeof value === "number" && value >= 0, `\`${name}\` must be a number from 0.`);
+  }
+  ensureInput(Array.isArray(servers) && typeof validators === "object", "Give `servers` and `validators` as lists.");
+  const urls = [
+    ...servers.map((url, at) => parseUrl(url, `Server ${at}`)),
+    ...(anchor === undefined ? [] : [parseUrl(anchor, "The anchor log")]),
+    ...Object.entries(validators).map(([name, url]) => parseUrl(url, `Validator ${name}`)),
+  ];
+  ensureInput(urls.length > 0, "Give at least one URL, in `validators`, `anchor` or `servers`.");
+  return [...new Set(urls)];
+}
+
+export class Mesh {
+  readonly network: Network;
+  readonly patienceMs: number;
+  readonly maxReplyBytes: number;
+  readonly #maxLagMs: number;
+  readonly #anchor?: string;
+  readonly #others: (string | undefined)[];
+  /** The URL of each validator of the genesis, by its key. */
+  readonly #founders = new Map<string, string>();
+  /** Where in the committee this client starts, so that clients spread over it. */
+  readonly #offset = Math.random();
+  /** When each server last named an era that it could not prove. */
+  readonly #disbelievedMs = new Map<string, number>();
+  #lastServer?: string;
+  /** A new client knows only the founders, who may have retired long ago and lost their keys since. */
+  #firstNews?: Promise<void>;
+  #news?: { askedMs: number; heard: Promise<void> };
+
+  constructor(network: Network, options: MeshOptions) {
+    checkOptions(options);
+    const { validators, anchor, servers = [] } = options;
+    this.network = network;
+    this.patienceMs = options.patienceMs ?? DEFAULTS.patienceMs;
+    this.maxReplyBytes = options.maxReplyBytes ?? DEFAULTS.maxReplyBytes;
+    this.#maxLagMs = options.maxLagMs ?? DEFAULTS.maxLagMs;
+    this.#anchor = anchor && baseUrl(anchor);
+    this.#others = servers.map(baseUrl);
+    if (!validators) return;
+    const [members, given] = [network.genesis.validators, new Map(Object.entries(validators))];
+    ensureInput(
+      given.size >= members.length,
+      `Give \`validators\` a URL for each of the genesis's ${members.length}. To read from fewer, use \`servers\`.`,
+    );
+    for (const [at, { name, key }] of members.entries()) {
+      this.#founders.set(
+        key,
+        parseUrl(given.get(Array.isArray(validators) ? `${at}` : name) ?? "", `Validator ${name}`),
+      );
+    }
+  }
+
+  /** The era of the epoch in progress, as far as is known. */
+  get era(): Era {
+    return this.network.eras.at(this.network.epochAt());
+  }
+
+  /** The URLs of an era's validators. A client that was given no validators stays with the servers that it was given. */
+  validators({ council }: Era = this.era): string[] {
+    if (this.#founders.size === 0) return [];
+    const urlOf = ({ name, key }: Member) =>
+      council.contacts.find((it) => it.name === name)?.api ?? this.#founders.get(key);
+    const urls = [...new Set(council.validators.flatMap((it) => baseUrl(urlOf(it) ?? "") ?? []))];
+    return [...urls.splice(Math.floor(this.#offset * urls.length)), ...urls];
+  }
+
+  /** Every server. The one that answered last comes early, so that one that hangs does not delay read after read. */
+  urls(first?: string): string[] {
+    const urls = [first, this.#lastServer, ...this.#others, this.#anchor, ...this.validators()];
+    return [...new Set(urls.filter((url) => url !== undefined))];
+  }
+
+  /** Every server but the anchor log, which keeps no entries. */
+  keepers(): string[] {
+    return this.urls().filter((url) => url !== this.#anchor);
+  }
+
+  /** The first answer that `ask` accepts from any server. */
+  async read<V>(what: string, ask: Search<V>["ask"], options: Read): Promise<V> {
+    const { network } = this;
+    const { signal, needs, headStartMs, wait = true } = options;
+    const dueMs = () => (needs ? network.cutoffMs(needs()) : 0);
+    // An epoch that is far ahead is more likely a mistake than something to wait for.
+    const once = !wait || (headStartMs === undefined && dueMs() > network.cutoffMs(network.epochAt() + 1));
+    const failure = (reasons: Reason[]) =>
+      dueMs() > Date.now()
+        ? explained("not_final", `Epoch ${needs?.()} has not ended, and no server proved ${what}.`, reasons)
+        : explained("unavailable", `No server proved ${what}.`, reasons);
+    this.#firstNews ??= this.hearNews();
+    const { url, answer } = await search({
+      urls: options.urls ?? (() => this.urls()),
+      ask: async (url, signal) => ({ url, answer: await ask(url, signal) }),
+      patienceMs: options.patienceMs ?? this.patienceMs,
+      dueMs: once ? undefined : dueMs,
+      onDelay: () => this.hearNews(),
+      failure,
+      once,
+      headStartMs,
+      signal,
+    });
+    this.#lastServer = url;
+    return answer;
+  }
+
+  /** One server's unverified reply. */
+  async get(
+    url: string,
+    route: string,
+    signal: AbortSignal,
+    { mostBytes = SMALL_BYTES, body }: { mostBytes?: number; body?: unknown } = {},
+  ): Promise<unknown> {
+    const exchange = new Exchange(signal);
+    try {
+      await this.open(exchange, url, route, signal, body);
+      return await exchange.json(mostBytes);
+    } finally {
+      exchange.close();
+    }
+  }
+
+  /** Sends a request, and learns the eras that the server needs us to know. */
+  async open(exchange: Exchange, url: string, route: string, signal: AbortSignal, body?: unknown): Promise<void> {
+    const { ok, status, headers } = await exchange.send(url, route, body);
+    const isAhead = () => Number(headers.get("tidemark-era")) > this.network.eras.newest.number;
+    if (isAhead() && !isRecent(this.#disbelievedMs.get(url))) {
+      await this.#learnFrom(url, signal);
+      signal.throwIfAborted();
+      if (isAhead()) {
+        this.#disbelievedMs.set(url, Date.now());
+        await this.#askLog();
+      }
+    }
+    if (!ok) throw await exchange.problem(status);
+  }
+
+  /** Some server's latest header that passes a check. */
+  headerThat(check: (header: BatchHeader) => void, options: ReadOptions): Promise<BatchHeader> {
+    const ask = async (url: string, signal: AbortSignal) => {
+      const json = field(await this.get(url, LATEST_HEADER, signal), "batch");
+      const header = await this.unlessReplaced(
+        () => this.network.verifyHeader(json).header,
+        (it) => it.epoch,
+      );
+      check(header);
+      return header;
+    };
+    return this.read("the latest batch", ask, { ...options, needs: () => 0 });
+  }
+
+  /** No signature can show that a batch is the latest, but the clock can: the next epoch had not ended. */
+  checkLatest(header: BatchHeader, atMs: number): void {
+    if (this.network.cutoffMs(header.epoch + 1) + this.#maxLagMs > atMs) return;
+    const now = this.network.epochAt(new Date(atMs));
+    throw new Problem(
+      "behind",
+      `Its latest batch is of epoch ${header.epoch}, but by this clock epoch ${now - 1} has ended.`,
+    );
+  }
+
+  /** A liar may show what a rescue replaced, and keep quiet about the rescue. So unless it is fresh, this asks others. */
+  async unlessReplaced<V>(verify: () => V, epochOf: (value: V) => number): Promise<V> {
+    const [eras, value] = [this.network.eras, verify()];
+    await this.#firstNews;
+    if (Date.now() - this.network.cutoffMs(epochOf(value)) > FRESH_MS) await this.hearNews();
+    return this.network.eras === eras ? value : verify();
+  }
+
+  /** Asks the anchor log for handovers, or everyone if it does not answer, unless that was done lately. */
+  hearNews(): Promise<void> {
+    const hear = async () => {
+      if (await this.#askLog()) return;
+      await Promise.all(this.keepers().map((url) => this.#quickLook(url)));
+    };
+    if (!this.#news || !isRecent(this.#news.askedMs)) this.#news = { askedMs: Date.now(), heard: hear() };
+    return this.#news.heard;
+  }
+
+  async #askLog(): Promise<boolean> {
+    return this.#anchor !== undefined && this.#quickLook(this.#anchor);
+  }
+
+  #quickLook(url: string): Promise<boolean> {
+    const limit = new AbortController();
+    const timer = setTimeout(() => limit.abort(), QUICK_LOOK_MS);
+    return this.#learnFrom(url, limit.signal).finally(() => clearTimeout(timer));
+  }
+
+  /** Learns all the eras that a server can prove, and says whether it answered. */
+  async #learnFrom(url: string, signal: AbortSignal): Promise<boolean> {
+    try {
+      for (let isNews = true; isNews;) {
+        const handovers = await getJson(url, `handovers?after=${this.network.eras.newest.number}`, signal);
+        isNews = this.network.learn(handovers, url === this.#anchor ? "log" : {});
+        if (!isNews && field(field(handovers, "0"), "rescue")) {
+          isNews = this.network.learn(handovers, { latest: field(await getJson(url, LATEST_HEADER, signal), "batch") });
+        }
+      }
+      return true;
+    } catch {
+      return false;
+    }
+  }
+}
+
+/** A time in the future counts as old, since the clock has then been set back. */
+function isRecent(ms = -Infinity): boolean {
+  return ms <= Date.now() && Date.now() - ms <= FRESH_MS;
+}

@@ -1,0 +1,154 @@
+// Verifies what servers say, with no server's help.
+
+import { isBytes } from "@noble/hashes/utils.js";
+import { type Era, Eras, faults, signs, type Teller } from "./eras.js";
+import { ensure, ensureInput, TidemarkError } from "./errors.js";
+import * as F from "./formats.js";
+import { parseHash, textOf } from "./input.js";
+import { lookUp, pagedRoot, proves } from "./merkle.js";
+import type * as T from "./types.js";
+
+/**
+ * A network's genesis, and the later committees that have been learned of.
+ * Each `verify…` takes untrusted JSON, and returns only what that proves, or throws `invalid` or `replaced`.
+ */
+export class Network {
+  readonly genesis: T.Charter;
+  /** The genesis hash, which is the network's identity. */
+  readonly hash: string;
+  #eras: Eras;
+
+  /** Takes the content of `genesis.json`: its text, its bytes or its parsed value. */
+  constructor(genesis: string | object) {
+    try {
+      const json = typeof genesis === "string" || isBytes(genesis) ? JSON.parse(textOf(genesis)) : genesis;
+      this.genesis = F.parse(F.charter, json, "genesis");
+      ensure(this.genesis.epoch_ms > 0, "Its epochs have no length.");
+      this.hash = F.tagged("genesis", F.charter.encode(this.genesis));
+      this.#eras = Eras.founding(this.genesis, this.hash);
+    } catch (error) {
+      // The parser would quote the text, which may be a key file that was given by mistake.
+      const why = error instanceof SyntaxError ? "It is not JSON." : (error as Error).message;
+      throw new TidemarkError("bad_input", `That is not the content of a genesis.json. ${why}`);
+    }
+  }
+
+  get eras(): Eras {
+    return this.#eras;
+  }
+
+  /** What announced each later era. Keep it with a receipt, and `learn` it to check the receipt offline. */
+  get handovers(): T.Handover[] {
+    return this.#eras.all.flatMap((era) => era.handover ?? []);
+  }
+
+  /** Follows as many items of a reply from `/v1/handovers` as may be believed, and says whether any was new. */
+  learn(handovers: unknown, teller: Teller = {}): boolean {
+    ensure(Array.isArray(handovers), "The handovers are not a list.");
+    const before = this.#eras;
+    this.#eras = before.told(handovers, teller);
+    return this.#eras !== before;
+  }
+
+  /** The epoch that is in progress at a time. Before the network's start, that is 0. */
+  epochAt(time: Date = new Date()): number {
+    return Math.max(0, Math.floor((+time - this.genesis.start_ms) / this.genesis.epoch_ms));
+  }
+
+  /** When an epoch ends, in Unix milliseconds. */
+  cutoffMs(epoch: number): number {
+    return this.genesis.start_ms + (epoch + 1) * this.genesis.epoch_ms;
+  }
+
+  verifyHeader(json: unknown): T.SignedHeader {
+    const signed = F.parse(F.signedHeader, json, "header");
+    this.#eras.checkFinal(signed);
+    return signed;
+  }
+
+  /** Takes `{batch, results}`. */
+  verifyBatch(json: unknown): T.Batch {
+    const batch = F.parse(F.signedHeader, F.field(json, "batch"), "header");
+    const [hash, { count, root }] = [this.#eras.checkFinal(batch), batch.header.results];
+    ensure(F.field(F.field(json, "results"), "length") === count, `The batch should have ${count} results.`);
+    const results = F.parse(F.list(F.result), F.field(json, "results"), "list of results");
+    ensure(pagedRoot(F.result, results) === root, "These are not the results that the validators signed.");
+    return { epoch: batch.header.epoch, hash, batch, results };
+  }
+
+  /** Takes `{batch, proof}`. A project that is proved absent has no hash, no backers and no submitters. */
+  verifyResult(project: number, json: unknown): T.ProvedResult {
+    ensureInput(project === project >>> 0, "Give the project's number.");
+    const { batch, proof } = F.parse(F.resultProof, json, "proof");
+    this.#eras.checkFinal(batch);
+    return { ...resultIn(batch.header, project, proof), epoch: batch.header.epoch, batch, proof };
+  }
+
+  /** Check that the `claim` which this returns is the one that you sent. */
+  verifyReceipt(json: unknown): T.Receipted {
+    const kind = F.field(json, "kind");
+    if (kind === "listed") {
+      const { claim, proof, batch } = F.parse(F.listed, json, "receipt");
+      ensure(entryIn(batch.header, claim, proof), "The batch does not list the submission.");
+      this.#eras.checkFinal(batch);
+      return { claim, deadline: batch.header.epoch, receipt: { kind, claim, proof, batch } };
+    }
+    ensure(kind === "acked", "A receipt's kind is acked or listed.");
+    const acked = F.parse(F.acked, json, "receipt");
+    const [{ submission, index, path }, { header, acks }] = [acked, acked.parcel];
+    ensure(proves(path, F.submission.encode(submission), index, header), "The parcel does not hold the submission.");
+    ensure(
+      acks.checkers.every((it) => acks.signers.includes(it)),
+      "A checker of the parcel did not sign.",
+    );
+    const hash = F.tagged("parcel-header", F.parcelHeader.encode(header));
+    const nameOf = (signer: number) => (acks.checkers.includes(signer) ? "ack" : "stored");
+    const isAckedBy = (era: Era) => acks.checkers.length > faults(era) && signs(era, acks, hash, nameOf);
+    this.#eras.checkSigned(header.epoch, this.#eras.opener(header.epoch), isAckedBy);
+    return { claim: submission.claim, deadline: header.epoch, receipt: { kind, ...acked } };
+  }
+
+  /** Takes a list of proofs, for the batches from the claim's epoch on. It is `pending` if they end too soon. */
+  verifyFate(asked: T.Claim, json: unknown): { claim: T.Claim; fate: T.Fate | "pending"; proofs: T.FateProof[] } {
+    const [claim, proofs] = [parseClaim(asked), F.parse(F.list(F.fateProof), json, "proof")];
+    for (const [offset, proof] of proofs.entries()) {
+      ensure(proof.batch.header.epoch === claim.epoch + offset, "The proofs skip a batch.");
+      this.#eras.checkFinal(proof.batch);
+      const fate = fateIn(proof, claim) ?? (offset === this.genesis.limits.late_window && "absent");
+      if (fate) return { claim, fate, proofs: proofs.slice(0, offset + 1) };
+    }
+    return { claim, fate: "pending", proofs };
+  }
+}
+
+/** A caller's claim, spelt as the batches spell it. */
+export function parseClaim(claim: T.Claim): T.Claim {
+  try {
+    return F.parse(F.claim, { ...claim, hash: parseHash(claim?.hash) }, "claim");
+  } catch (error) {
+    throw new TidemarkError("bad_input", (error as Error).message);
+  }
+}
+
+export function compareClaims(a: T.Claim, b: T.Claim): number {
+  return (
+    a.project - b.project || a.epoch - b.epoch || a.submitter - b.submitter || +(a.hash > b.hash) - +(a.hash < b.hash)
+  );
+}
+
+function entryIn(header: T.BatchHeader, claim: T.Claim, proof: T.Page<T.Entry>[]): T.Entry | undefined {
+  return lookUp(F.entry, proof, header.entries, (it) => compareClaims(it.claim, claim));
+}
+
+function resultIn(header: T.BatchHeader, project: number, proof: T.Page<T.ProjectResult>[]): T.ProjectResult {
+  const found = lookUp(F.result, proof, header.results, (it) => it.project - project);
+  return found ?? { project, hash: null, backers: 0, submitters: 0 };
+}
+
+function fateIn({ batch, entries, results }: T.FateProof, claim: T.Claim): T.Fate | undefined {
+  const listing = entryIn(batch.header, claim, entries)?.listing;
+  if (listing !== "counted") return listing;
+  const { hash } = resultIn(batch.header, claim.project, results);
+  if (hash === null) return "no_consensus";
+  return hash === claim.hash ? "backed" : "outvoted";
+}

@@ -1,0 +1,96 @@
+// The numbers of projects and submitters, from the genesis and the amendments that a final header commits to.
+
+import { ensure, ensureInput, TidemarkError } from "./errors.js";
+import * as F from "./formats.js";
+import type { Mesh, ReadOptions } from "./mesh.js";
+import type { BatchHeader, Project } from "./types.js";
+
+type Change = { projects: Project[]; submitters: { submitter: number; key: string | null }[] };
+
+/** `epoch` is the one for which the number must hold, if that is not the present one. */
+type Lookup = ReadOptions & { epoch?: number };
+
+export class Registry {
+  readonly #mesh: Mesh;
+  /** Amendments by their hashes. */
+  readonly #amendments = new Map<string, { previous: string; change: Change }>();
+  #header?: BatchHeader;
+
+  constructor(mesh: Mesh) {
+    this.#mesh = mesh;
+  }
+
+  async project(project: number | string, options: Lookup): Promise<number> {
+    const [{ genesis }, text] = [this.#mesh.network, String(project)];
+    const number = /^\d+$/.test(text) ? Number(text) : undefined;
+    const isName = typeof project === "string" && /^[a-z\d][\w.:-]{0,127}$/i.test(project);
+    ensureInput(isName || number !== undefined, "A project is a whole number, or a name of letters, digits and ._:-");
+    if (number !== undefined && number < genesis.projects) return number;
+    const isIt = (it: Project) => it.name === text || it.project === number;
+    const find = (change: Change) => change.projects.find(isIt)?.project;
+    return genesis.described.find(isIt)?.project ?? this.#amended(find, "project", text, options);
+  }
+
+  /** The number of the submitter that has this key, or once had it. */
+  async submitter(key: string, options: Lookup): Promise<number> {
+    const founding = this.#mesh.network.genesis.submitters.indexOf(key);
+    const find = (change: Change) => change.submitters.find((it) => it.key === key)?.submitter;
+    return founding >= 0 ? founding : this.#amended(find, "submitter", key, options);
+  }
+
+  async #amended(
+    find: (change: Change) => number | undefined,
+    kind: "project" | "submitter",
+    name: string,
+    { epoch = this.#mesh.network.epochAt(), ...options }: Lookup,
+  ): Promise<number> {
+    const [mesh, startMs] = [this.#mesh, Date.now()];
+    // A rescue can undo an amendment and give its numbers to others, but not before the header's last open epoch.
+    const holds = (it: BatchHeader) =>
+      epoch < it.epoch + mesh.network.genesis.limits.window && mesh.network.eras.replacedFrom(it) === undefined;
+    if (!this.#header || !holds(this.#header)) {
+      this.#header = await mesh.headerThat((it) => holds(it) || mesh.checkLatest(it, startMs), options);
+    }
+    const known = await this.#findUnder(this.#header, find, options);
+    if (known !== undefined) return known;
+    const latest = await mesh.headerThat((it) => mesh.checkLatest(it, startMs), options);
+    this.#header = latest;
+    const found = await this.#findUnder(latest, find, options);
+    if (found !== undefined) return found;
+    throw new TidemarkError(`unknown_${kind}`, `The registry has no such ${kind} as of epoch ${latest.epoch}: ${name}`);
+  }
+
+  /** Looks through the amendments from the last to the first. A name or a key never passes to another number. */
+  async #findUnder(
+    header: BatchHeader,
+    find: (change: Change) => number | undefined,
+    options: ReadOptions,
+  ): Promise<number | undefined> {
+    let hash = header.schedule.open.at(-1)?.editions.registry.hash;
+    while (hash && hash !== this.#mesh.network.hash) {
+      if (!this.#amendments.has(hash)) await this.#fetchFrom(hash, options);
+      const amendment = this.#amendments.get(hash);
+      const found = amendment && find(amendment.change);
+      if (found !== undefined) return found;
+      hash = amendment?.previous;
+    }
+    return undefined;
+  }
+
+  #fetchFrom(last: string, options: ReadOptions): Promise<void> {
+    const ask = async (url: string, signal: AbortSignal) => {
+      const page = await this.#mesh.get(url, `amendments/${last}?after=0`, signal, {
+        mostBytes: this.#mesh.maxReplyBytes,
+      });
+      ensure(Array.isArray(page) && page.length > 0, "The reply has no amendments.");
+      let hash = last;
+      for (const signed of page) {
+        const amendment = F.parse(F.amendment, F.field(signed, "amendment"), "amendment");
+        ensure(F.tagged("amendment-hash", F.amendment.encode(amendment)) === hash, "That is another amendment.");
+        this.#amendments.set(hash, { previous: amendment.previous, change: amendment.change.registry });
+        hash = amendment.previous;
+      }
+    };
+    return this.#mesh.read("the registry's amendments", ask, options);
+  }
+}

@@ -1,0 +1,117 @@
+// Asks servers until one proves an answer. What a server says without proof never ends the search.
+
+import type { Reason } from "./errors.js";
+import { reasonOf } from "./http.js";
+
+/** How long a search waits before it doubles the number of servers that it is asking. */
+const HEDGE_MS = 500;
+const FIRST_PAUSE_MS = 250;
+const LONGEST_PAUSE_MS = 4000;
+
+/** The tasks and timers of one call, which all stop when it is settled or its caller gives up. */
+export class Race<V> {
+  readonly outcome: Promise<V>;
+  readonly signal: AbortSignal;
+  readonly #timers = new Set<ReturnType<typeof setTimeout>>();
+  win!: (value: V) => void;
+  fail!: (error: unknown) => void;
+
+  constructor(caller?: AbortSignal) {
+    caller?.throwIfAborted();
+    const over = new AbortController();
+    this.signal = AbortSignal.any([over.signal, ...(caller ? [caller] : [])]);
+    this.outcome = new Promise<V>((resolve, reject) => {
+      [this.win, this.fail] = [resolve, reject];
+    }).finally(() => over.abort());
+    this.signal.addEventListener(
+      "abort",
+      () => {
+        this.fail(this.signal.reason);
+        this.#timers.forEach(clearTimeout);
+      },
+      { once: true },
+    );
+  }
+
+  after(ms: number, action: () => void): void {
+    if (this.signal.aborted) return;
+    const fire = () => {
+      this.#timers.delete(timer);
+      action();
+    };
+    // A longer timer would fire at once.
+    const timer = setTimeout(fire, Math.max(0, Math.min(ms, 2 ** 31 - 1)));
+    this.#timers.add(timer);
+  }
+}
+
+export interface Search<V> {
+  /** The servers, best first. The list may change meanwhile. */
+  urls(): string[];
+  /** One server's answer, once it has been verified. */
+  ask(url: string, signal: AbortSignal): Promise<V>;
+  /** The error for a search that has found nothing. */
+  failure(reasons: Reason[]): Error;
+  /** The time before which nobody is expected to have the answer. */
+  dueMs?(): number;
+  /** How long to go on after that time, or after the start if that is later. */
+  patienceMs: number;
+  /** Whether to give up when each server has failed once. */
+  once?: boolean;
+  /** How long the first server has to itself, if that is more than usual. */
+  headStartMs?: number;
+  /** Called now and then while there is no answer. */
+  onDelay?(): void;
+  signal?: AbortSignal;
+}
+
+/**
+ * A server's first failure brings in the next server, and the number being asked doubles at fixed times. Each
+ * is asked again at its own pace, so one that hangs or stalls holds up no other.
+ */
+export function search<V>(plan: Search<V>): Promise<V> {
+  const [race, startMs] = [new Race<V>(plan.signal), Date.now()];
+  const [reasons, failed] = [new Map<string, Reason>(), new Set<string>()];
+  const untilDue = () => Math.max(startMs, plan.dueMs?.() ?? 0) - Date.now();
+  const giveUp = () => race.fail(plan.failure([...reasons.values()]));
+
+  function enlist(count: number): void {
+    const unasked = plan.urls().filter((url) => !reasons.has(url));
+    for (const url of unasked.slice(0, count)) {
+      reasons.set(url, { url, code: "silent", message: "It did not answer." });
+      void ask(url, FIRST_PAUSE_MS);
+    }
+  }
+
+  async function ask(url: string, pauseMs: number): Promise<void> {
+    try {
+      race.win(await plan.ask(url, race.signal));
+    } catch (error) {
+      if (race.signal.aborted) return;
+      reasons.set(url, reasonOf(url, error));
+      if (!failed.has(url) && untilDue() <= 0) enlist(1);
+      failed.add(url);
+      if (!plan.once) askAgain(url, pauseMs);
+      else if (failed.size === reasons.size) giveUp();
+    }
+  }
+
+  function askAgain(url: string, pauseMs: number): void {
+    const waitMs = Math.max(0, untilDue()) + pauseMs * (0.5 + Math.random());
+    race.after(waitMs, () => ask(url, Math.min(2 * pauseMs, LONGEST_PAUSE_MS)));
+  }
+
+  function widen(): void {
+    const lateMs = -untilDue();
+    if (lateMs >= plan.patienceMs) giveUp();
+    else if (lateMs >= 0) {
+      plan.onDelay?.();
+      enlist(Math.max(1, reasons.size));
+    }
+    race.after(HEDGE_MS + Math.max(0, -lateMs), widen);
+  }
+
+  enlist(1);
+  race.after(Math.max(HEDGE_MS, plan.headStartMs ?? 0), widen);
+  return race.outcome;
+}

@@ -1,0 +1,105 @@
+// Signs votes, and never two hashes for one of them by accident.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { ensureInput, TidemarkError } from "./errors.js";
+import { Failover } from "./failover.js";
+import * as F from "./formats.js";
+import { parseHash, parseSecretKey } from "./input.js";
+import type { Mesh } from "./mesh.js";
+import type { Network } from "./network.js";
+import type { Registry } from "./registry.js";
+import { Race } from "./search.js";
+import type { Claim, Receipted, Submission } from "./types.js";
+
+/** For how many epochs votes are remembered, besides those in which validators still take them. */
+const SPARE_EPOCHS = 16;
+
+export interface Vote {
+  /** The project's name or number. */
+  project: number | string;
+  /** The snapshot's hash: 32 bytes, hex or an IPFS identifier. */
+  hash: string | Uint8Array;
+  /** The time of the block that the snapshot is of, which decides the epoch. */
+  time: Date;
+  /** Sign even if another hash was signed for this project and epoch. A batch that lists both counts neither. */
+  allowSecondHash?: boolean;
+  signal?: AbortSignal;
+}
+
+export interface Submitter {
+  readonly publicKey: string;
+  /** Signs a vote, and gets a verified receipt for it. To send the same vote again is always safe. */
+  submit(vote: Vote): Promise<Receipted>;
+}
+
+export function sign(network: Network, claim: Claim, seed: Uint8Array): Submission {
+  return {
+    claim,
+    signature: bytesToHex(ed25519.sign(F.message("submission", network.hash, F.claim.encode(claim)), seed)),
+  };
+}
+
+/** The first hash that was signed for each vote. A vote belongs to a submitter's number, so a key and its replacement share it. */
+export class Signed {
+  readonly #epochs = new Map<number, Map<string, string>>();
+  #forgotten = -1;
+
+  record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, lateWindow: number): void {
+    const [votes, vote] = [this.#epochs.get(epoch) ?? new Map<string, string>(), `${submitter}/${project}`];
+    const first = votes.get(vote) ?? hash;
+    ensureInput(
+      allowSecond || epoch > this.#forgotten,
+      `Epoch ${epoch} is too old: what was signed for it is forgotten.`,
+    );
+    if (first !== hash && !allowSecond) {
+      const message = `This submitter has signed ${first} for project ${project} in epoch ${epoch}, and a second hash would cancel both.`;
+      throw new TidemarkError("second_hash", message);
+    }
+    this.#epochs.set(epoch, votes.set(vote, first));
+    if (this.#epochs.size > lateWindow + SPARE_EPOCHS) {
+      const oldest = Math.min(...this.#epochs.keys());
+      this.#epochs.delete(oldest);
+      this.#forgotten = Math.max(this.#forgotten, oldest);
+    }
+  }
+}
+
+export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Registry, signed: Signed): Submitter {
+  const [{ network }, seed, failover] = [mesh, parseSecretKey(key), new Failover(mesh)];
+  const publicKey = bytesToHex(ed25519.getPublicKey(seed));
+  ensureInput(mesh.validators().length > 0, "To submit, give the client the URLs of the `validators`.");
+
+  async function submit({ project, hash, time, allowSecondHash, signal }: Vote): Promise<Receipted> {
+    const epoch = epochOf(network, time);
+    const lookup = { signal, epoch: Math.max(epoch, network.epochAt()) };
+    const claim = {
+      hash: parseHash(hash),
+      epoch,
+      project: await registry.project(project, lookup),
+      submitter: await registry.submitter(publicKey, lookup),
+    };
+    // A block's time may be a little ahead of the clocks, and validators refuse an epoch that has not begun.
+    const earlyMs = network.cutoffMs(claim.epoch - 1) - Date.now();
+    if (earlyMs > 0) {
+      const start = new Race<void>(signal);
+      start.after(earlyMs, start.win);
+      await start.outcome;
+    }
+    signal?.throwIfAborted();
+    signed.record(claim, allowSecondHash === true, network.genesis.limits.late_window);
+    return failover.send(sign(network, claim, seed), signal);
+  }
+
+  return { publicKey, submit };
+}
+
+function epochOf(network: Network, time: Date): number {
+  const advice = "give the block's time, as in new Date(seconds * 1000)";
+  ensureInput(time instanceof Date && !Number.isNaN(+time), `\`time\` must be a Date: ${advice}.`);
+  ensureInput(+time >= network.genesis.start_ms, `${time.toISOString()} is before the network's start: ${advice}.`);
+  const epoch = network.epochAt(time);
+  const isNear = network.cutoffMs(epoch - 2) <= Date.now();
+  ensureInput(isNear, `${time.toISOString()} is more than an epoch ahead of this machine's clock.`);
+  return epoch;
+}

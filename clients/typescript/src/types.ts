@@ -1,0 +1,97 @@
+// The values of docs/formats.md, as the API's JSON has them. Hashes, keys and signatures are lower-case hex.
+
+export type Claim = { project: number; epoch: number; submitter: number; hash: string };
+export type Submission = { claim: Claim; signature: string };
+/** `hash` is null if no hash had a majority, or if nobody submitted. */
+export type ProjectResult = { project: number; hash: string | null; backers: number; submitters: number };
+export type Entry = { claim: Claim; listing: "counted" | "late" | "conflict" };
+export type Page<T> = { index: number; items: T[]; path: string[] };
+export type Commitment = { count: number; root: string };
+export type Quorum = { signers: number[]; signatures: string[] };
+
+export type Member = { name: string; key: string };
+export type Project = { project: number; name: string | null; access: "open" | "restricted" | "retired" };
+export type Limits = {
+  window: number;
+  late_window: number;
+  parcel_submissions: number;
+  lane_parcels: number;
+  lane_submissions: number;
+  submitter_quota: number;
+  lead_parcels: number;
+  lead_submissions: number;
+  bar_epochs: number;
+};
+export type Charter = {
+  start_ms: number;
+  epoch_ms: number;
+  limits: Limits;
+  validators: Member[];
+  coin: string;
+  projects: number;
+  submitters: string[];
+  described: Project[];
+  assignments: number[][];
+  registrar: string | null;
+};
+export type Council = {
+  validators: Member[];
+  contacts: { name: string; peer: string; api: string }[];
+  coin: string;
+  limits: Limits;
+  registrar: string | null;
+  version: number;
+};
+
+export type Edition = { number: number; hash: string };
+export type Terms = { epoch: number; barred: number[]; editions: { committee: Edition; registry: Edition } };
+export type BatchHeader = {
+  epoch: number;
+  previous: string;
+  results: Commitment;
+  entries: Commitment;
+  totals: { late: number; conflict: number; no_consensus: number };
+  digests: number[];
+  schedule: {
+    agreements: number;
+    floor: number;
+    open: Terms[];
+    order: number[];
+    handicaps_ms: number[];
+    bars: { lane: number; until: number }[];
+  };
+  handover: Council | null;
+};
+export type SignedHeader = { header: BatchHeader; signatures: Quorum };
+export type Rescue = { era: number; previous: string; last: BatchHeader | null };
+export type SignedRescue = { rescue: Rescue; signatures: { key: string; signature: string }[] };
+export type Handover = SignedHeader | SignedRescue;
+
+export type ParcelHeader = {
+  epoch: number;
+  lane: number;
+  height: number;
+  previous: string;
+  count: number;
+  root: string;
+  shown: string | null;
+  closes: boolean;
+};
+export type Acked = {
+  submission: Submission;
+  index: number;
+  path: string[];
+  parcel: { header: ParcelHeader; acks: Quorum & { checkers: number[] } };
+};
+export type Listed = { claim: Claim; proof: Page<Entry>[]; batch: SignedHeader };
+/** The validators' promise that a batch will list a submission. As JSON, it is what `tidemark verify` reads. */
+export type Receipt = ({ kind: "acked" } & Acked) | ({ kind: "listed" } & Listed);
+
+/** A final batch with all its results. */
+export type Batch = { epoch: number; hash: string; batch: SignedHeader; results: ProjectResult[] };
+/** One project's result in an epoch, with what proves it. */
+export type ProvedResult = ProjectResult & { epoch: number; batch: SignedHeader; proof: Page<ProjectResult>[] };
+export type Fate = "backed" | "outvoted" | "no_consensus" | "late" | "conflict" | "absent";
+export type FateProof = { batch: SignedHeader; entries: Page<Entry>[]; results: Page<ProjectResult>[] };
+/** A verified receipt, which promises that the batch of `deadline` or an earlier one lists `claim`. */
+export type Receipted = { claim: Claim; deadline: number; receipt: Receipt };

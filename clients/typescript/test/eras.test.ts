@@ -1,0 +1,110 @@
+// Handovers and rescues, with servers that keep quiet about them.
+
+import { expect, test } from "vitest";
+import { Client } from "../src/index.js";
+import { charter, HASH, History, OTHER, SEED } from "./forge.js";
+import { down, refusing, serve, serveAll, telling, urls } from "./servers.js";
+
+const genesis = charter({ now: 6 });
+const vote = { project: 1, hash: HASH, time: new Date() };
+const replaced = new History(genesis).agree(HASH, OTHER, OTHER);
+const rescued = new History(genesis).agree(HASH).rescue().agree(HASH, HASH, HASH, HASH, HASH);
+
+test.each([
+  ["answers", telling(rescued)],
+  ["is down", down],
+])("a liar cannot pass off a replaced batch while the log %s", async (_, anchor) => {
+  const [liar, other, log] = await serveAll(telling(replaced), telling(rescued), anchor);
+  const client = new Client({ genesis, servers: urls([liar, other]), anchor: log.url });
+  expect(await client.result(1, 1)).toMatchObject({ hash: HASH });
+});
+
+test("a rescue that was signed and never happened is not believed", async () => {
+  const abandoned = new History(genesis).agree(HASH).rescue();
+  const client = new Client({ genesis, servers: urls(await serveAll(telling(abandoned), telling(replaced))) });
+  expect(await client.result(1, 1)).toMatchObject({ hash: OTHER });
+  expect(client.network.handovers).toEqual([]);
+});
+
+test("a follower is told from which epoch a rescue replaced what it has read", async () => {
+  const server = await serve((request, response) => {
+    telling(replaced)(request, response);
+    if (request.path.startsWith("stream")) setTimeout(() => response.end(), 50);
+  });
+  const client = new Client({ genesis, servers: [server.url] });
+  const results = client.followProject(1, { from: 0 });
+  for (const hash of [HASH, OTHER, OTHER]) expect((await results.next()).value).toMatchObject({ hash });
+  server.handle = telling(rescued);
+  await expect(results.next()).rejects.toMatchObject({ code: "replaced", epoch: 1 });
+  expect(await client.result(1, 1)).toMatchObject({ hash: HASH });
+});
+
+test("a follower stops at two signed histories", async () => {
+  const spliced = new History(genesis).agree(HASH, HASH);
+  spliced.batches.push(replaced.batches[2]);
+  const batches = new Client({ genesis, servers: urls(await serveAll(telling(spliced))) }).follow({ from: 1 });
+  await batches.next();
+  await expect(batches.next()).rejects.toMatchObject({ code: "rival" });
+});
+
+test("a follower learns of a handover from its open stream", async () => {
+  const history = new History(genesis).agree(HASH);
+  const server = await serve(telling(history));
+  const epochs = [];
+  for await (const { epoch } of new Client({ genesis, servers: [server.url] }).follow({ from: 0, to: 5 })) {
+    if (epoch === 0) history.handOver(Array(4).fill(server.url)).agree(HASH, HASH, HASH, HASH);
+    epochs.push(epoch);
+  }
+  expect(epochs).toEqual([0, 1, 2, 3, 4, 5]);
+  expect(server.asked.filter((it) => it.path.startsWith("stream"))).toHaveLength(1);
+});
+
+/** A history in which all the founders have retired, and the servers of their successors. */
+async function handedOver(): Promise<History> {
+  const history = new History(genesis);
+  const successors = await serveAll(...Array(4).fill(telling(history)));
+  return history.handOver(urls(successors)).agree(HASH, HASH, HASH, HASH, HASH);
+}
+
+test("a new client does not believe a fresh batch that retired keys signed", async () => {
+  const forged = new History(genesis).agree(...Array(6).fill(OTHER));
+  const [liar, log] = await serveAll(telling(forged), telling(await handedOver()));
+  expect(await new Client({ genesis, servers: [liar.url], anchor: log.url }).result(1)).toMatchObject({ hash: HASH });
+});
+
+test.each([
+  ["are down", down],
+  ["say that they have handed over", refusing("handed_over")],
+  ["are in a liar's hands", refusing("revoked")],
+])("a submitter finds the new committee when the founders' URLs %s", async (_, founder) => {
+  const [log, ...founders] = await serveAll(telling(await handedOver()), ...Array(4).fill(founder));
+  const client = new Client({ genesis, validators: urls(founders), anchor: log.url });
+  expect(await client.submitter(SEED).submit(vote)).toMatchObject({ deadline: 6 });
+});
+
+test("a refusal is not final while nothing shows that those who refuse are in office", async () => {
+  const client = new Client({ genesis, validators: urls(await serveAll(...Array(4).fill(refusing("revoked")))) });
+  await expect(client.submitter(SEED).submit(vote)).rejects.toMatchObject({ code: "unavailable" });
+});
+
+test.each([
+  ["a read", (client: Client) => client.result("new")],
+  [
+    "a follower",
+    async (client: Client) => {
+      await expect(client.followProject("new", { from: 5 }).next()).rejects.toMatchObject({
+        code: "replaced",
+        epoch: 5,
+      });
+      return (await client.followProject("new", { from: 5, to: 5 }).next()).value;
+    },
+  ],
+])("%s forgets a number from an amendment that a rescue has replaced", async (_, read) => {
+  const naming = (project: number) => ({ projects: [{ project, name: "new", access: "open" }] });
+  const start = () => new History(genesis).agree(HASH, HASH, HASH, HASH, HASH);
+  const server = await serve(telling(start().amend(naming(3)).agree(HASH)));
+  const client = new Client({ genesis, servers: [server.url] });
+  expect(await client.project("new")).toBe(3);
+  server.handle = telling(start().rescue().amend(naming(4)).agree(HASH));
+  expect(await read(client)).toMatchObject({ project: 4 });
+});
