@@ -158,8 +158,12 @@ export const attestation = struct({ statement, key: groupKey, signature: P.hex(1
  * no further field, and no other spelling of a number or a hash.
  */
 export function parse<V>(format: Format<V>, json: unknown, what: string): V {
+  return format.decode(encodeUntrusted(format, json, what));
+}
+
+export function encodeUntrusted<V>(format: Format<V>, json: unknown, what: string): Uint8Array {
   try {
-    return format.decode(format.encode(json as V));
+    return format.encode(json as V);
   } catch (error) {
     throw new TidemarkError("invalid", `The ${what} is malformed: ${(error as Error).message}`);
   }

@@ -22,9 +22,10 @@ export class Network {
   constructor(genesis: string | object) {
     try {
       const json = typeof genesis === "string" || isBytes(genesis) ? JSON.parse(textOf(genesis)) : genesis;
-      this.genesis = F.parse(F.charter, json, "genesis");
+      const encoding = F.encodeUntrusted(F.charter, json, "genesis");
+      this.genesis = F.charter.decode(encoding);
       ensure(this.genesis.epoch_ms > 0, "Its epochs have no length.");
-      this.hash = F.tagged("genesis", F.charter.encode(this.genesis));
+      this.hash = F.tagged("genesis", encoding);
       this.#eras = Eras.founding(this.genesis, this.hash);
     } catch (error) {
       // The parser would quote the text, which may be a key file that was given by mistake.

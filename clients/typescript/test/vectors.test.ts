@@ -5,7 +5,7 @@ import { verifyAttestation } from "../src/attestation.js";
 import * as F from "../src/formats.js";
 import { Network, TidemarkError } from "../src/index.js";
 import { proves, rootOf } from "../src/merkle.js";
-import { isSigned } from "../src/signatures.js";
+import { CHECKS_BEFORE_TABLE, holds, isSigned } from "../src/signatures.js";
 import { sign } from "../src/submitter.js";
 
 const founded = (): Network => new Network(vectors.genesis[0].value);
@@ -50,6 +50,9 @@ test.each(vectors.submissions)("submission %#", ({ claim, seed, signature }) => 
 
 test.each(vectors.signatures)("signature %#: $why", ({ key, message, signature, valid }) => {
   expect(isSigned(key, hexToBytes(message), signature)).toBe(valid);
+  for (let checks = 0; checks <= CHECKS_BEFORE_TABLE; checks++) {
+    expect(holds(key, hexToBytes(message), signature)).toBe(valid);
+  }
 });
 
 test.each(vectors.trees)("tree of $leaves", ({ leaves, root, paths }) => {
