@@ -2,8 +2,7 @@
 //!
 //! - A query parameter that the route does not declare is refused, so that a typo is not mistaken
 //!   for a filter that worked.
-//! - A script on any web page may read the reply to a `GET` (CORS). No route needs a login, so
-//!   there is nothing for such a page to steal.
+//! - A browser that asks whether a page may send a request is [told yes](crate::cross_origin).
 //! - A large reply to a `GET` is compressed, if the client accepts that.
 
 use std::collections::HashMap;
@@ -12,9 +11,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::header::{
-    ACCEPT_ENCODING, ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_ENCODING, CONTENT_TYPE, VARY,
-};
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, VARY};
 use axum::http::{HeaderMap, HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -27,7 +24,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use utoipa::openapi::OpenApi;
 
-use crate::{Error, RETRY_MS, Result};
+use crate::{Error, RETRY_MS, Result, cross_origin};
 
 /// Smaller replies are not compressed, since they take only a few packets anyway.
 const WORTH_COMPRESSING: u64 = 16 << 10;
@@ -123,14 +120,22 @@ impl Conventions {
     }
 }
 
+/// Whether the conventions apply to a request.
+pub(crate) fn cover<B>(request: &Request<B>) -> bool {
+    request.uri().path().starts_with("/v1/")
+}
+
 /// The middleware that applies the conventions.
 pub(crate) async fn apply(
     State(conventions): State<Arc<Conventions>>,
     request: Request,
     next: Next,
 ) -> Response {
-    if !request.uri().path().starts_with("/v1/") {
+    if !cover(&request) {
         return next.run(request).await;
+    }
+    if let Some(answer) = cross_origin::preflight(&request) {
+        return answer;
     }
     let (is_read, gzip) = (
         request.method() == Method::GET,
@@ -145,7 +150,6 @@ pub(crate) async fn apply(
             response = conventions.compress(response).await.into_response();
         }
         let headers = response.headers_mut();
-        headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
         headers.insert(VARY, HeaderValue::from_static("accept-encoding"));
     }
     response

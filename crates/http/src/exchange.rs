@@ -22,7 +22,7 @@ use crate::buffer::Buffer;
 use crate::clients::{Charge, OpenConnection};
 use crate::footprint::Footprint;
 use crate::turns::Backlog;
-use crate::{Error, RETRY_MS, ServerLimits};
+use crate::{Error, RETRY_MS, ServerLimits, conventions, cross_origin};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
 const OVERHEAD_BYTES: usize = 2048;
@@ -73,6 +73,7 @@ impl Exchange {
         limits: &ServerLimits,
         backlog: &Backlog,
     ) -> Response<ResponseBody> {
+        let is_open_to_pages = conventions::cover(&request);
         // The future is boxed, so that its memory is freed before the handler runs, which may take
         // long.
         let reading = Box::pin(self.read(*request, limits, backlog));
@@ -85,6 +86,9 @@ impl Exchange {
             Err(problem) => Error(problem).into_response(),
         };
         instruct_proxies(&mut response);
+        if is_open_to_pages {
+            cross_origin::allow(response.headers_mut());
+        }
         response.map(|body| ResponseBody::new(body, self))
     }
 
