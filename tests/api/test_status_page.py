@@ -1,5 +1,6 @@
 """The status page, in Chromium, against a running mesh."""
 
+import json
 import os
 import re
 import signal
@@ -85,6 +86,26 @@ def test_a_project_and_a_submission_can_be_looked_up(page: Page, devnet: Devnet)
     name = f"project-{result['project']}"
     expect(look_up(page, project=name, epoch=epoch)).to_contain_text(result["hash"])
     expect(look_up(page, project=10**9)).to_contain_text("no such project")
+
+
+def test_a_lookup_shows_only_what_is_proved_and_says_what_it_trusts(
+    page: Page, devnet: Devnet
+) -> None:
+    epoch, false = devnet.busy_epoch(), "f" * 64
+    result = next(r for r in devnet.get(f"/v1/batches/{epoch}")["results"] if r["hash"])
+    path = f"/v1/batches/{epoch}/results/{result['project']}"
+    asked = {"project": result["project"], "epoch": epoch}
+    genesis = devnet.get("/v1/status")["genesis"]
+    expect(look_up(page, **asked)).to_contain_text(re.compile(f"Verified.*trusts.*{genesis}"))
+
+    forged = json.dumps(devnet.get(path)).replace(result["hash"], false)
+    page.route(f"**{path}", lambda route: route.fulfill(body=forged))
+    expect(look_up(page, **asked)).to_contain_text("the proof is not in the batch")
+
+    unproved = {"fate": "backed", "held": False, "proofs": []}
+    page.route("**/v1/submissions/**", lambda route: route.fulfill(json=unproved))
+    answer = look_up(page, **asked, submitter=0, hash=false)
+    expect(answer).to_contain_text(re.compile("^pending.*only the validator.s word"))
 
 
 def test_the_legend_explains_each_kind_of_square(page: Page) -> None:

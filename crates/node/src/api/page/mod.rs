@@ -1,11 +1,11 @@
-//! Serves the status page. It is three static files, which read the public API and load nothing
+//! Serves the status page. It is four static files, which read the public API and load nothing
 //! from anywhere else.
 
 use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
-const FILES: [(&str, &str, &str); 3] = [
+const FILES: [(&str, &str, &str); 4] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     (
         "/page.css",
@@ -16,6 +16,12 @@ const FILES: [(&str, &str, &str); 3] = [
         "/page.js",
         "text/javascript; charset=utf-8",
         include_str!("page.js"),
+    ),
+    // The bundle of `clients/typescript`, whose tests check that this copy is current.
+    (
+        "/tidemark.js",
+        "text/javascript; charset=utf-8",
+        include_str!("tidemark.js"),
     ),
 ];
 

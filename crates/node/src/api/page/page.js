@@ -4,6 +4,7 @@ const REFRESH_MS = 2000;
 const CHART_EPOCHS = 40;
 const DIGEST_EPOCHS = 20;
 const TABLE_ROWS = 6;
+const AT_ONCE = { wait: false };
 
 const STATES = {
   ready: ["good", ""],
@@ -32,7 +33,7 @@ const FATES = {
 };
 
 // What is shown. `chosen` is the epoch that the reader picked, or null to follow the latest.
-const view = { status: null, chosen: null, batch: null, page: 0 };
+const view = { status: null, chosen: null, batch: null, page: 0, client: null, asked: null };
 
 const $ = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en");
@@ -233,24 +234,57 @@ function turnPage(step) {
   drawResults();
 }
 
-async function lookUp({ project, epoch, submitter, hash: content }) {
-  epoch ||= Math.max(0, view.status.next - 1);
-  project = encodeURIComponent(project.trim());
-  const proof = (href) => Object.assign(make("a", "Proof"), { href });
-  if (!submitter && !content) {
-    const path = `v1/batches/${epoch}/results/${project}`;
-    const { result } = await get(path);
-    const counts = `${count(result.backers)} of ${count(result.submitters)} submitters`;
-    return result.hash
-      ? [pill("good", "result"), `In epoch ${epoch}, ${counts} backed `, hash(result.hash, 64), " ", proof(path)]
-      : [pill("warn", "no consensus"), `In epoch ${epoch}, no hash had more than ${counts}. `, proof(path)];
+/** A client that asks only this server. It needs the whole genesis, so it is loaded at the first lookup. */
+async function connect() {
+  const { Client } = await import("./tidemark.js");
+  return Client.connect({
+    genesisHash: view.status.genesis,
+    servers: [location.origin + location.pathname],
+    // The page is most wanted during an outage, when even the latest batch is old.
+    maxLagMs: Infinity,
+    maxReplyBytes: 64 << 20,
+  });
+}
+
+function verified(path) {
+  return make(
+    "p.note",
+    "Verified in this browser, by a ",
+    Object.assign(make("a", "proof"), { href: path }),
+    " and a quorum’s signatures. That trusts this validator for the page’s code, for news of a rescue, and for the genesis ",
+    hash(view.client.network.hash, 64),
+    ".",
+  );
+}
+
+async function lookUpResult(project, epoch) {
+  const result = await view.client.result(project, epoch, AT_ONCE);
+  const counts = `${count(result.backers)} of ${count(result.submitters)} submitters`;
+  const proof = verified(`v1/batches/${epoch}/results/${project}`);
+  return result.hash
+    ? [pill("good", "result"), `In epoch ${epoch}, ${counts} backed `, hash(result.hash, 64), proof]
+    : [pill("warn", "no consensus"), `In epoch ${epoch}, no hash had more than ${counts}.`, proof];
+}
+
+async function lookUpFate(asked) {
+  const told = (fate, basis) => [pill(FATES[fate][0], words(fate)), FATES[fate][1], basis];
+  try {
+    const { fate, claim } = await view.client.fate(asked, AT_ONCE);
+    return told(fate, verified(`v1/submissions/${claim.epoch}/${claim.project}/${claim.submitter}/${claim.hash}`));
+  } catch (error) {
+    const said = error.reasons?.[0];
+    if (said?.code !== "pending" && said?.code !== "unknown") throw error;
+    return told(said.code, make("p.note", `This is only the validator’s word. ${said.message}`));
   }
-  if (!submitter || !content) throw new Error("A submission is named by its submitter and its hash: give both.");
-  const path = `v1/submissions/${epoch}/${project}/${submitter}/${encodeURIComponent(content.trim())}`;
-  const { fate, held, proofs } = await get(path);
-  const [tone, meaning] = FATES[fate];
-  const seen = held ? " This validator has seen it in a parcel. " : " ";
-  return [pill(tone, words(fate)), meaning, seen, proofs.length ? proof(path) : ""];
+}
+
+async function lookUp({ project, epoch, submitter, hash: content }) {
+  if (!submitter !== !content) throw new Error("A submission is named by its submitter and its hash: give both.");
+  if (!view.status) throw new Error("This validator has not answered yet.");
+  view.client ??= await connect();
+  epoch = Number(epoch || Math.max(0, view.status.next - 1));
+  project = await view.client.project(project.trim(), AT_ONCE);
+  return submitter ? lookUpFate({ project, epoch, submitter: Number(submitter), hash: content }) : lookUpResult(project, epoch);
 }
 
 async function refresh() {
@@ -281,6 +315,9 @@ $("follow").onclick = () => choose(null);
 $("lookup").onsubmit = async (event) => {
   event.preventDefault();
   const fields = Object.fromEntries(new FormData(event.target));
-  $("answer").replaceChildren(...(await lookUp(fields).catch((error) => [make("span.bad", error.message)])));
+  view.asked = fields;
+  $("answer").replaceChildren(note("Checking…"));
+  const answer = await lookUp(fields).catch((error) => [make("span.bad", error.message)]);
+  if (view.asked === fields) $("answer").replaceChildren(...answer);
 };
 refresh();
