@@ -42,7 +42,8 @@ export class Devnet {
     this.#spawn("devnet --validators 4 --epoch-ms 1000 --load 0 --epochs 900", "..").stdout.on("data", (text) => {
       output += text;
     });
-    await eventually(() => output.includes("Ctrl-C") && Date.now() >= JSON.parse(this.read("genesis.json")).start_ms);
+    await eventually(() => output.includes("Ctrl-C"));
+    await eventually(async () => (await fetch(`${JSON.parse(this.read("mesh.json")).anchor}/v1/batches/0`)).ok);
   }
 
   async stop(): Promise<void> {
