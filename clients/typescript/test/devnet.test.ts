@@ -109,6 +109,11 @@ test("a page submits, reads refusals, and sees through a server that changes a r
   });
   expect(liar.asked).not.toEqual([]);
   expect(await submitFrom(page, vote(0))).toMatch(LISTED);
+  const postJson = async (url: string) =>
+    (await fetch(url, { method: "POST", headers: { "content-type": "application/json" }, body: "{}" })).json();
+  expect(await page.evaluate(postJson, `${options().validators[0]}/v1/submission`)).toMatchObject({
+    code: "malformed",
+  });
   const client = new Client(options());
   for await (const _ of client.follow({ from: 6, to: 6 }));
   expect(await submitFrom(page, { ...vote(0), time: new Date(client.network.genesis.start_ms) })).toBe("too_late");
@@ -151,6 +156,8 @@ test("readers and submitters carry on through a handover and a rescue", { timeou
   while (receipts.at(-1).deadline <= first) receipts.push(await submitter.submit(vote(0)));
   for (const { claim } of receipts) expect((await client.fate(claim)).fate).toMatch(LISTED);
   expect(await submitFrom(page, vote(0))).toMatch(LISTED);
+  const eraAt = async (url: string) => (await fetch(`${url}/v1/status`)).headers.get("tidemark-era");
+  expect(await page.evaluate(eraAt, options().validators[1])).toBe("1");
 
   await devnet.loseTwoDisksAndRescue();
   const resumed = client.network.epochAt() + 1;

@@ -1,12 +1,13 @@
 // Handovers and rescues, with servers that keep quiet about them.
 
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { Client } from "../src/index.js";
 import { charter, HASH, History, OTHER, SEED } from "./forge.js";
 import { down, refusing, serve, serveAll, telling, urls } from "./servers.js";
 
 const genesis = charter({ now: 6 });
 const vote = { project: 1, hash: HASH, time: new Date() };
+const naming = (project: number) => ({ projects: [{ project, name: "new", access: "open" }] });
 const replaced = new History(genesis).agree(HASH, OTHER, OTHER);
 const rescued = new History(genesis).agree(HASH).rescue().agree(HASH, HASH, HASH, HASH, HASH);
 
@@ -100,11 +101,37 @@ test.each([
     },
   ],
 ])("%s forgets a number from an amendment that a rescue has replaced", async (_, read) => {
-  const naming = (project: number) => ({ projects: [{ project, name: "new", access: "open" }] });
   const start = () => new History(genesis).agree(HASH, HASH, HASH, HASH, HASH);
   const server = await serve(telling(start().amend(naming(3)).agree(HASH)));
   const client = new Client({ genesis, servers: [server.url] });
   expect(await client.project("new")).toBe(3);
   server.handle = telling(start().rescue().amend(naming(4)).agree(HASH));
   expect(await read(client)).toMatchObject({ project: 4 });
+});
+
+function skipAhead(ms: number): void {
+  vi.useFakeTimers({ toFake: ["Date"], now: Date.now() + ms });
+  onTestFinished(() => vi.useRealTimers());
+}
+
+test("a client that has run for a while asks the log again before it believes an old batch", async () => {
+  const [liar, log] = await serveAll(telling(replaced), telling(replaced));
+  const client = new Client({ genesis, servers: [liar.url], anchor: log.url });
+  await client.result(1, 0);
+  log.handle = telling(rescued);
+  skipAhead(21_000);
+  expect(await client.result(1, 1)).toMatchObject({ hash: HASH });
+});
+
+test("a submitter that has been idle does not sign with a number that may have become another's", async () => {
+  const start = () => new History(genesis).agree(HASH, HASH, HASH, HASH, HASH);
+  const servers = await serveAll(...Array(4).fill(telling(start().amend(naming(3)).agree(HASH))));
+  const submitter = new Client({ genesis, validators: urls(servers) }).submitter(SEED);
+  const numberSigned = async () =>
+    (await submitter.submit({ ...vote, project: "new", time: new Date() })).claim.project;
+  expect(await numberSigned()).toBe(3);
+  const later = telling(start().rescue().amend(naming(4)).agree(HASH, HASH, HASH));
+  for (const server of servers) server.handle = later;
+  skipAhead(2 * genesis.epoch_ms);
+  expect(await numberSigned()).toBe(4);
 });

@@ -4,7 +4,9 @@ import { Readable } from "node:stream";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { describe, expect, test } from "vitest";
+import * as F from "../src/formats.js";
 import { Client } from "../src/index.js";
+import { pagedRoot } from "../src/merkle.js";
 import { charter, HASH, History, OTHER, SEED } from "./forge.js";
 import { down, type Handler, refusing, serve, serveAll, telling, urls } from "./servers.js";
 
@@ -149,4 +151,16 @@ test("a stalled reply is dropped even after a garbage collection", async () => {
   const reading = new Client({ genesis, servers: [liar.url], patienceMs: 1000 }).batch(1);
   await expect(reading.finally(() => clearInterval(collecting))).rejects.toThrow("silent");
   await expect.poll(() => liar.open).toBe(0);
+});
+
+test("true pages on either side do not prove that a project is absent from the page between", () => {
+  const all = Array.from({ length: 48 }, (_, project) => ({ ...results[0], project }));
+  const { network, batches } = new History(genesis).add(all);
+  const root = (from: number, to: number) => pagedRoot(F.result, all.slice(from, to));
+  const proof = [
+    { index: 0, items: all.slice(0, 16), path: [root(16, 32), root(32, 48)] },
+    { index: 2, items: all.slice(32), path: [root(0, 32)] },
+  ];
+  expect(network.verifyResult(40, { ...batches[0], proof })).toMatchObject({ hash: HASH });
+  expect(() => network.verifyResult(20, { ...batches[0], proof })).toThrow("leaves out a page");
 });
