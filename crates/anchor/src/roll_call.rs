@@ -97,6 +97,10 @@ impl RollCall {
     /// cannot have been anchored before it.
     pub fn add(&mut self, own: &Genesis, mut answer: Answer) {
         if let Some(earlier) = self.answers.remove(&answer.key) {
+            // Anyone can play an earlier answer back, so only a new low shows that batches were lost.
+            if answer.latest >= earlier.progress.next {
+                answer.latest = answer.latest.max(earlier.latest);
+            }
             answer.progress.next = answer.progress.next.min(earlier.progress.next);
             // One that has since signed the next rescue knows of no more eras than it did.
             if answer.progress.era % Rescue::STRIDE == Rescue::STRIDE - 1

@@ -282,6 +282,22 @@ async fn newcomers_who_were_only_slow_to_catch_up_have_not_given_up_their_handov
     assert_eq!(state, AnchorState::Behind);
 }
 
+#[tokio::test]
+async fn nor_have_they_if_their_first_answers_are_played_back() {
+    let (network, real, forged) = histories();
+    let (log, running) = network.start().await;
+    log.offer(&real.chain[..6]).await.unwrap();
+    running.stop().await;
+    fs::remove_dir_all(&network.config.data_dir).unwrap();
+
+    let (log, _running) = network.start_alone().await;
+    for next in [0, 12, 0] {
+        network.attend(&log, 4..8, &real.eras, next).await;
+    }
+    network.attend(&log, 0..4, &network.genesis, 0).await;
+    assert_takes_only(&real, &forged, &log).await;
+}
+
 /// The log has lost its spare handovers as well as its data folder. All that it sees is what it would
 /// see if the founders had never retired.
 // A limit, with its proof: journal/bug-retired-keys-answer-the-roll-call.md
