@@ -40,6 +40,8 @@ export class Client {
       failure: (reasons) => explained("unavailable", `No server has the genesis ${hash}.`, reasons),
       patienceMs: options.patienceMs ?? DEFAULTS.patienceMs,
       once: true,
+      // A genesis takes megabytes, so on a slow link each further download would only delay the first.
+      hedgeMs: 5000,
       signal: options.signal,
     });
     return new Client({ ...options, genesis });

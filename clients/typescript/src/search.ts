@@ -3,7 +3,6 @@
 import type { Reason } from "./errors.js";
 import { reasonOf } from "./http.js";
 
-/** How long a search waits before it doubles the number of servers that it is asking. */
 const HEDGE_MS = 500;
 const FIRST_PAUSE_MS = 250;
 const LONGEST_PAUSE_MS = 4000;
@@ -58,6 +57,8 @@ export interface Search<V> {
   patienceMs: number;
   /** Whether to give up when each server has failed once. */
   once?: boolean;
+  /** How long to wait before each doubling of the number of servers that are being asked. */
+  hedgeMs?: number;
   /** How long the first server has to itself, if that is more than usual. */
   headStartMs?: number;
   /** Called now and then while there is no answer. */
@@ -70,6 +71,7 @@ export interface Search<V> {
  * is asked again at its own pace, so one that hangs or stalls holds up no other.
  */
 export function search<V>(plan: Search<V>): Promise<V> {
+  const { hedgeMs = HEDGE_MS } = plan;
   const [race, startMs] = [new Race<V>(plan.signal), Date.now()];
   const [reasons, failed] = [new Map<string, Reason>(), new Set<string>()];
   const untilDue = () => Math.max(startMs, plan.dueMs?.() ?? 0) - Date.now();
@@ -108,10 +110,10 @@ export function search<V>(plan: Search<V>): Promise<V> {
       plan.onDelay?.();
       enlist(Math.max(1, reasons.size));
     }
-    race.after(HEDGE_MS + Math.max(0, -lateMs), widen);
+    race.after(hedgeMs + Math.max(0, -lateMs), widen);
   }
 
   enlist(1);
-  race.after(Math.max(HEDGE_MS, plan.headStartMs ?? 0), widen);
+  race.after(Math.max(hedgeMs, plan.headStartMs ?? 0), widen);
   return race.outcome;
 }

@@ -3,7 +3,7 @@
 import { expect, test } from "vitest";
 import { Client, Network, parseHash } from "../src/index.js";
 import { charter, HASH, History, OTHER } from "./forge.js";
-import { down, serve, telling } from "./servers.js";
+import { down, serve, serveAll, telling } from "./servers.js";
 
 const genesis = charter();
 const validators = [1, 2, 3, 4].map((it) => `http://127.0.0.1/${it}`);
@@ -94,4 +94,11 @@ test.each([
   const open = () => new Client({ genesis, validators, ...options });
   expect(open).toThrow(expect.objectContaining({ code: "bad_input", message: expect.stringContaining(message) }));
   expect(open).not.toThrow("hunter2");
+});
+
+test("a genesis that takes a second to arrive is not fetched from other servers too", async () => {
+  const history = new History(genesis);
+  const [slow, other] = await serveAll((...call) => setTimeout(telling(history), 1000, ...call), down);
+  await Client.connect({ genesisHash: history.network.hash, servers: [slow.url, other.url] });
+  expect(other.asked).toEqual([]);
 });
