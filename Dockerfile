@@ -1,6 +1,6 @@
 # The program that an operator runs, without the commands for test networks.
 #
-#   docker build --tag tidemark .
+#   docker build --build-arg TIDEMARK_COMMIT="$(git rev-parse --short=10 HEAD)" --tag tidemark .
 #
 # "In a container" in docs/operators.md says how to run it.
 
@@ -9,6 +9,7 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY .cargo .cargo
 COPY crates crates
+ARG TIDEMARK_COMMIT
 RUN cargo build --release --locked --no-default-features
 
 FROM debian:bookworm-slim

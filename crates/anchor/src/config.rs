@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use tidemark_http::TlsSettings;
 
 /// Where the anchor log finds its files, and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,9 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// Where to listen, for validators and readers alike.
     pub listen: SocketAddr,
+    /// The port for TLS and its certificate, if it is to have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsSettings>,
     /// Saved replies of `/v1/handovers`, in order, for a log that has lost both its data folder and
     /// its spare handovers.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -34,6 +38,7 @@ impl Default for Config {
             genesis: "genesis.json".into(),
             data_dir: "anchor-data".into(),
             listen: ([127, 0, 0, 1], 7402).into(),
+            tls: None,
             handovers: Vec::new(),
             trust_folder: false,
         }

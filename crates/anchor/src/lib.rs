@@ -31,10 +31,9 @@ mod survivors;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
 pub use config::Config;
 pub use log::FORMAT;
-use tidemark_http::ServerLimits;
+use tidemark_http::{Ports, ServerLimits};
 use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::files::read_genesis;
@@ -53,9 +52,7 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     // Bind the port before opening the folder, so that nothing on disk changes if the port is
     // taken.
     let address = config.listen;
-    let listener = tidemark_http::listen(address).map_err(|error| {
-        anyhow!("cannot listen on {address} ({error}): free that port, or change `listen`")
-    })?;
+    let ports = Ports::open(address, "listen", config.tls.as_ref())?;
     let log = Arc::new(Log::open(genesis, config, saved.as_ref())?);
     tracing::info!(%address, next = log.next().0, state = ?log.state(), "the anchor log is listening");
 
@@ -68,7 +65,7 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     let router = routes::router(log.clone(), busy.clone(), failure);
     let count_busy = move |reason: BusyReason| *busy.lock().entry(reason.name()).or_default() += 1;
     tokio::select! {
-        () = tidemark_http::serve(listener, router, limits, count_busy, stop) => Ok(()),
+        () = tidemark_http::serve(ports, router, limits, count_busy, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
         Err(Rejection::Disk(error)) = end_wait(log) => Err(error.into()),
     }

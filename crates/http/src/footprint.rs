@@ -17,6 +17,12 @@ use tokio::time::Instant;
 /// What an HTTP/2 connection allocates after a few small requests. It touches only two thirds of
 /// that, but when connections come and go, an earlier one has touched the rest. HTTP/1 costs less.
 const BASE_BYTES: usize = 30 << 10;
+/// The most encrypted bytes that may wait for a client to take them.
+pub(crate) const TLS_UNSENT_BYTES: usize = 8 << 10;
+/// What TLS adds to the base: those bytes, its keys, and its buffer for reading.
+const TLS_BYTES: usize = TLS_UNSENT_BYTES + (8 << 10);
+/// The most that an honest client sends to begin a handshake, with a post-quantum key.
+const HELLO_BYTES: i64 = 2560;
 /// How many bytes of memory one received byte can expand into. The next constant caps the total
 /// growth of the buffers.
 const UNFOLDING: usize = 64;
@@ -39,6 +45,7 @@ const GRACE_MICROS: u128 = 500_000;
 pub(crate) struct Footprint {
     /// Whether the client has sent anything. Until then it has no HTTP state.
     has_spoken: bool,
+    base_bytes: usize,
     /// Bytes received, less those excused.
     unexcused: i64,
     open_requests: usize,
@@ -52,6 +59,7 @@ impl Footprint {
     pub fn new(connected: Instant) -> Self {
         Self {
             has_spoken: false,
+            base_bytes: BASE_BYTES,
             unexcused: 0,
             open_requests: 0,
             most_requests: 0,
@@ -63,6 +71,13 @@ impl Footprint {
     pub fn received(&mut self, bytes: usize) {
         self.has_spoken = true;
         self.unexcused = (self.unexcused + bytes as i64).min(MOST_KEPT_BYTES as i64);
+    }
+
+    /// Records that the first message of a TLS handshake has been read. The HTTP library never sees
+    /// it, so it is excused. Otherwise it would use up what a submitter's first receipts excuse.
+    pub fn said_hello(&mut self) {
+        self.base_bytes = BASE_BYTES + TLS_BYTES;
+        self.unexcused = (self.unexcused - HELLO_BYTES).max(0);
     }
 
     pub fn earned(&mut self, receipts: usize) {
@@ -127,7 +142,11 @@ impl Footprint {
     /// registered key, and the limit on open connections bounds them all. If they shared the
     /// readers' budget, a busy validator's own submitters would fill it and evict each other.
     fn base(&self) -> usize {
-        if self.is_submitter() { 0 } else { BASE_BYTES }
+        if self.is_submitter() {
+            0
+        } else {
+            self.base_bytes
+        }
     }
 
     fn growth(&self) -> usize {

@@ -1,12 +1,9 @@
 //! Accepts connections, serves HTTP/1.1 or HTTP/2 on each, and closes those that make no progress.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -14,17 +11,24 @@ use hyper::Request;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use rustls::ServerConfig;
+use rustls::server::Acceptor;
 use tidemark_types::BusyReason;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tidemark_types::api::{Problem, RequestCode};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::task::coop::consume_budget;
-use tokio::task::{JoinSet, unconstrained};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
 
-use crate::Account;
 use crate::clients::{ConnectionSlot, ConnectionTable, OpenConnection};
 use crate::exchange::Exchange;
-use crate::turns::{Backlog, Turns, has_hung_up};
+use crate::footprint::{Footprint, TLS_UNSENT_BYTES};
+use crate::ports::{Newcomer, Ports};
+use crate::turns::{Backlog, Paced, Turns, has_hung_up};
+use crate::{Account, Error};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
@@ -37,6 +41,9 @@ const MAX_STREAMS: u32 = 4096;
 const NEWCOMERS_IN_TURN: u64 = 8;
 /// How long responses in progress may take to finish when their connection is being closed.
 const PARTING: Duration = Duration::from_secs(1);
+
+/// The routes that the port for TLS does not serve, since they are for the operator alone.
+const NOT_PUBLIC: &[&str] = &["/metrics"];
 
 /// The limits on the resources that clients may use.
 #[derive(Clone, Copy, Debug)]
@@ -73,32 +80,18 @@ impl Default for ServerLimits {
     }
 }
 
-/// Listens with a backlog that is deep enough for every client to connect at once, as they do after
-/// a restart.
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()
-    } else {
-        TcpSocket::new_v6()
-    }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(16_384)
-}
-
 /// Serves `router` until `stop` resolves. Each request that is refused whole as `busy` is reported
 /// to `count_busy`.
 pub async fn serve(
-    listener: TcpListener,
+    ports: impl Into<Ports>,
     router: Router,
     limits: ServerLimits,
     count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
 ) {
-    let clients = ConnectionTable::new(
-        limits.connections.min(room_for_sockets()),
-        limits.held_bytes,
-    );
+    let mut ports = ports.into();
+    let room = limits.connections.min(room_for_sockets());
+    let clients = ConnectionTable::new(room, limits.held_bytes);
     let mut http = Builder::new(TokioExecutor::new());
     http.http1()
         .max_buf_size(MAX_HEAD_BYTES as usize)
@@ -110,6 +103,7 @@ pub async fn serve(
     let server = Arc::new(ConnectionServer {
         http,
         router,
+        withholder: Router::new().fallback(withhold),
         limits,
         turns,
         count_busy: Box::new(count_busy),
@@ -118,22 +112,23 @@ pub async fn serve(
 
     let mut connections = JoinSet::new();
     let mut newcomers = 0_u64;
-    let mut queued_since = None;
     let mut stop = pin!(stop);
     loop {
         tokio::select! {
             () = &mut stop => break,
             Some(_) = connections.join_next() => {}
-            accepted = accept(&listener, &mut queued_since) => match accepted {
+            // An evicted connection keeps its socket until its task ends, so tasks are what is
+            // counted here. The one that is accepted beyond the room evicts some.
+            accepted = ports.accept(), if connections.len() <= room => match accepted {
                 // This is the cheapest refusal. Without it the queue outgrows every client's
                 // patience, and the server reads only those who are about to leave.
-                Ok((.., queued_at)) if queued_at.elapsed() > limits.accept_timeout => {
+                Ok(newcomer) if newcomer.queued_at.elapsed() > limits.accept_timeout => {
                     (server.count_busy)(BusyReason::StaleRequest);
                     consume_budget().await;
                 }
-                Ok((socket, from, queued_at)) => {
-                    let seat = clients.admit(from.ip());
-                    connections.spawn(server.clone().converse(socket, seat, queued_at));
+                Ok(newcomer) => {
+                    let seat = clients.admit(newcomer.from.ip());
+                    connections.spawn(server.clone().converse(newcomer, seat));
                     newcomers += 1;
                     if newcomers.is_multiple_of(NEWCOMERS_IN_TURN) {
                         server.turns.catch_up().await;
@@ -146,41 +141,33 @@ pub async fn serve(
             },
         }
     }
-    drop(listener);
+    drop(ports);
     server.stopping.send_replace(true);
     while connections.join_next().await.is_some() {}
 }
 
-/// Accepts a connection, and says how early it may have arrived. In an overload, connections wait
-/// for seconds to be accepted, and their requests with them. `queued_since` keeps the time since
-/// which there has always been one waiting.
-async fn accept(
-    listener: &TcpListener,
-    queued_since: &mut Option<Instant>,
-) -> io::Result<(TcpStream, SocketAddr, Instant)> {
-    // Unconstrained, since the runtime could otherwise say `Pending` while some are waiting.
-    unconstrained(poll_fn(|context| {
-        let since = queued_since.take().unwrap_or_else(Instant::now);
-        let Poll::Ready(accepted) = listener.poll_accept(context) else {
-            return Poll::Pending;
-        };
-        *queued_since = Some(since);
-        Poll::Ready(accepted.map(|(socket, from)| (socket, from, since)))
-    }))
-    .await
+async fn withhold() -> Error {
+    Error(Problem::new(
+        RequestCode::NotFound,
+        "This route is served only on the port without TLS.",
+    ))
 }
 
-/// Raises the limit on open files as far as is allowed, and returns three quarters of it. The rest
-/// is left for peers and for files on disk.
+/// Raises the limit on open files as far as is allowed, and returns how many of them clients may
+/// have. The rest is left for files on disk, and for our own calls to other servers.
 fn room_for_sockets() -> usize {
     const USUAL_LIMIT: u64 = 1024;
+    /// A validator may have several connections to each of a hundred others.
+    const OWN_FILES: u64 = 512;
     let files = rlimit::increase_nofile_limit(1 << 20).unwrap_or(USUAL_LIMIT);
-    (files / 4 * 3) as usize
+    (files - OWN_FILES.clamp(files / 4, files / 2)) as usize
 }
 
 struct ConnectionServer {
     http: Builder<TokioExecutor>,
     router: Router,
+    /// It answers in place of the routes that are not public.
+    withholder: Router,
     limits: ServerLimits,
     turns: Turns,
     count_busy: Box<dyn Fn(BusyReason) + Send + Sync>,
@@ -188,12 +175,8 @@ struct ConnectionServer {
 }
 
 impl ConnectionServer {
-    async fn converse(
-        self: Arc<Self>,
-        socket: TcpStream,
-        seat: ConnectionSlot,
-        queued_at: Instant,
-    ) {
+    async fn converse(self: Arc<Self>, newcomer: Newcomer, seat: ConnectionSlot) {
+        let socket = &newcomer.socket;
         // Wait for the first byte before allocating the HTTP state, which is large, so that a
         // silent connection costs little.
         let mut byte = [0];
@@ -204,29 +187,58 @@ impl ConnectionServer {
             () = seat.0.evicted() => false,
             () = self.stopped() => false,
         };
-        if spoke && !has_hung_up(&socket) && socket.set_nodelay(true).is_ok() {
-            Box::pin(self.speak_http(socket, &seat.0, queued_at)).await;
+        if spoke && !has_hung_up(socket) && socket.set_nodelay(true).is_ok() {
+            Box::pin(self.greet(newcomer, &seat.0)).await;
+        }
+    }
+
+    /// Makes the TLS handshake, if the port has one, and then serves requests.
+    async fn greet(self: &Arc<Self>, mut newcomer: Newcomer, client: &Arc<OpenConnection>) {
+        let (tls, backlog) = (newcomer.tls.take(), Arc::<Backlog>::default());
+        let pacing = self
+            .turns
+            .pace(newcomer, client.clone(), backlog.clone(), tls.is_some());
+        let socket = pacing.await;
+        // Each stage is boxed, so that a connection holds only the state of the one that it is in.
+        let Some(tls) = tls else {
+            return Box::pin(self.speak_http(socket, client, backlog, &[])).await;
+        };
+        let deadline = client.connected + self.limits.request_timeout;
+        let socket = tokio::select! {
+            socket = timeout_at(deadline, Box::pin(shake_hands(socket, tls, client))) => socket,
+            () = client.evicted() => return,
+            () = self.stopped() => return,
+        };
+        if let Ok(Ok(socket)) = socket {
+            Box::pin(self.speak_http(socket, client, backlog, NOT_PUBLIC)).await;
         }
     }
 
     async fn speak_http(
         self: &Arc<Self>,
-        socket: TcpStream,
+        socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
         client: &Arc<OpenConnection>,
-        queued_at: Instant,
+        backlog: Arc<Backlog>,
+        withheld: &[&str],
     ) {
-        let (account, backlog) = (Account::new(client.clone()), Arc::<Backlog>::default());
+        let account = Account::new(client.clone());
         let service = service_fn(|mut request: Request<_>| {
             request
                 .extensions_mut()
                 .insert(account.for_request(backlog.begin_request()));
+            let is_withheld = withheld.contains(&request.uri().path());
             let exchange = Exchange::open(client.clone(), &request);
             let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
             let unstarted = self.turns.unstarted_request();
             async move {
                 drop(unstarted);
+                let router = if is_withheld {
+                    &server.withholder
+                } else {
+                    &server.router
+                };
                 let response = exchange
-                    .answer(request, &server.router, &server.limits, &backlog)
+                    .answer(request, router, &server.limits, &backlog)
                     .await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
@@ -234,12 +246,7 @@ impl ConnectionServer {
                 Ok::<_, Infallible>(response)
             }
         });
-        let socket = TokioIo::new(
-            self.turns
-                .pace(socket, client.clone(), backlog.clone(), queued_at)
-                .await,
-        );
-        let mut connection = pin!(self.http.serve_connection(socket, service));
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;
             () = client.evicted() => return,
@@ -272,4 +279,16 @@ impl ConnectionServer {
             sleep_until(progress + self.limits.idle_timeout).await;
         }
     }
+}
+
+/// TLS lies above the pacing, so all that it reads is charged to the client and waits its turn.
+async fn shake_hands(
+    socket: Paced,
+    config: Arc<ServerConfig>,
+    client: &OpenConnection,
+) -> io::Result<Box<TlsStream<Paced>>> {
+    let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+    client.update_footprint(Footprint::said_hello);
+    let rest = hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
+    Ok(Box::new(rest.await?))
 }

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::ServerLimits;
 use crate::clients::OpenConnection;
+use crate::ports::Newcomer;
 
 /// How many requests may wait for their tasks to start before backlogged connections are left
 /// unread.
@@ -102,16 +103,19 @@ impl Turns {
 
     /// Wraps a new socket so that it is read in turns. If it already has a whole turn's bytes
     /// waiting, it starts in the queue. Otherwise a flood of such connections would each get a free
-    /// turn, and keep other clients from even being accepted. Its bytes may have been waiting
-    /// since `queued_at`.
+    /// turn, and keep other clients from even being accepted. So does one that begins with
+    /// a TLS handshake, which is as much work as a turn of requests.
     pub async fn pace(
         &self,
-        socket: TcpStream,
+        Newcomer {
+            socket, queued_at, ..
+        }: Newcomer,
         client: Arc<OpenConnection>,
         backlog: Arc<Backlog>,
-        queued_at: Instant,
+        is_tls: bool,
     ) -> Paced {
-        let is_backlogged = socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
+        let is_backlogged =
+            is_tls || socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
         *backlog.since.lock() = is_backlogged.then_some(queued_at);
         backlog.asked.store(is_backlogged, Ordering::Relaxed);
         Paced {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use tidemark_http::TlsSettings;
 use tidemark_types::api::Url;
 
 /// Where one validator finds its files, its peers and the anchor log.
@@ -41,6 +42,9 @@ pub struct Config {
     pub peer_listen: SocketAddr,
     /// Where to listen for clients.
     pub api_listen: SocketAddr,
+    /// The port for TLS and its certificate, if it is to have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsSettings>,
     /// The anchor log's URL.
     pub anchor: Url,
     /// A `mesh.json` whose URLs this validator publishes, so that a client needs only this
@@ -68,6 +72,7 @@ impl Default for Config {
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
             anchor: "http://127.0.0.1:7402".into(),
+            tls: None,
             directory: None,
             threads: None,
             peers: BTreeMap::new(),

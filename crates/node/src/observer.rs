@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::seq::IteratorRandom;
 use tidemark_client::Server;
+use tidemark_http::TlsSettings;
 use tidemark_protocol::{HistorySetup, ProcessSetup, Tuning, VERSION};
 use tidemark_types::api::Addresses;
 use tidemark_types::{Epoch, Era, Evidence, Genesis, Hash, Member, files};
@@ -33,6 +34,8 @@ pub struct ObserverConfig {
     pub data_dir: PathBuf,
     /// Where to listen for readers.
     pub api_listen: SocketAddr,
+    /// The port for TLS and its certificate, if it is to have one.
+    pub tls: Option<TlsSettings>,
     /// How many of the latest epochs' batches to keep, if not all.
     pub keep_epochs: Option<u64>,
     /// The URLs of other observers, to ask for each batch before any validator.
@@ -54,7 +57,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         .iter()
         .try_for_each(|it| Server::at(it).map(drop))?;
     let (runtimes, log) = (Runtimes::new(1)?, Server::at(&addresses.anchor)?);
-    let api_port = runtimes.listen(config.api_listen, "--api-listen")?;
+    let api_ports = runtimes.listen(config.api_listen, "--api-listen", config.tls.as_ref())?;
     let (folder, history) = disk::open_for_observer(config, genesis)?;
     if config.urls_are_hearsay {
         files::write_genesis(&folder.path().join(GENESIS_FILE), genesis.charter())?;
@@ -102,7 +105,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         outbox: None,
         key_folder: None,
         log,
-        api_port,
+        api_ports,
         published: Some(addresses),
     };
     process.run(terminated())

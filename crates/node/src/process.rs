@@ -12,10 +12,10 @@ use std::{env, io, thread};
 use anyhow::{Result, anyhow};
 use rustix::process::{getpriority_process, setpriority_process};
 use tidemark_client::Server;
+use tidemark_http::{Ports, TlsSettings};
 use tidemark_protocol::{Machine, MakeSeat, ProcessSetup, Seats};
 use tidemark_store::Folder;
 use tidemark_types::api::Addresses;
-use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -68,21 +68,16 @@ impl Runtimes {
         })
     }
 
-    /// Opens the API's port.
-    pub fn listen(&self, address: SocketAddr, setting: &str) -> Result<TcpListener> {
+    /// Opens the API's ports.
+    pub fn listen(
+        &self,
+        plain: SocketAddr,
+        setting: &str,
+        tls: Option<&TlsSettings>,
+    ) -> Result<Ports> {
         let _entered = self.clients.enter();
-        listen(tidemark_http::listen, address, setting)
+        Ports::open(plain, setting, tls)
     }
-}
-
-pub fn listen<S>(
-    bind: fn(SocketAddr) -> io::Result<S>,
-    address: SocketAddr,
-    setting: &str,
-) -> Result<S> {
-    bind(address).map_err(|error| {
-        anyhow!("cannot listen on {address} ({error}): free that port, or change `{setting}`")
-    })
 }
 
 /// A process whose ports and data folder are open.
@@ -96,7 +91,7 @@ pub struct Process {
     pub outbox: Option<Outbox>,
     pub key_folder: Option<Arc<KeyFolder>>,
     pub log: Server,
-    pub api_port: TcpListener,
+    pub api_ports: Ports,
     /// The URLs that the API publishes.
     pub published: Option<Addresses>,
 }
@@ -109,7 +104,7 @@ impl Process {
         let threads = setup.workers;
         let (serving, stop_serving) = oneshot::channel::<()>();
         let api = clients.spawn(api::serve(
-            self.api_port,
+            self.api_ports,
             handle.clone(),
             self.published,
             threads,

@@ -33,7 +33,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// Tidemark collects signed hashes from many submitters, and publishes for each project the hash
 /// that a majority of them agree on.
 #[derive(Parser)]
-#[command(name = "tidemark", version)]
+#[command(name = "tidemark", version = tidemark_http::PROGRAM_VERSION)]
 #[cfg_attr(
     feature = "lab",
     command(after_help = "To see it work, run: tidemark devnet")

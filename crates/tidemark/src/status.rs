@@ -65,7 +65,7 @@ impl StatusCommand {
             .map(|member| member.name.len())
             .fold("anchor log".len(), usize::max);
         let mut lines = vec![format!(
-            "{:width$}  state       peers  next epoch  last lag  protocol  program   history",
+            "{:width$}  state       peers  next epoch  last lag  protocol  program           history",
             ""
         )];
         for (member, answer) in members.iter().zip(&validators) {
@@ -79,7 +79,8 @@ impl StatusCommand {
                 AnchorState::Behind => "behind",
                 AnchorState::Ready => "ready",
             };
-            format!("{state:17}{:>12}", status.next)
+            let program = printable(&status.version);
+            format!("{state:17}{:>12}{:22}{program}", status.next, "")
         };
         lines.push(format!("{:width$}  {}", "anchor log", anchor.describe(log)));
 
@@ -224,7 +225,7 @@ fn row(status: &api::Status) -> String {
     let peers = status.peers.iter().filter(|peer| peer.reachable).count();
     let lag = status.recent.last().and_then(|epoch| epoch.lag_ms);
     format!(
-        "{state:10}{peers:>7}{:>12}{:>10}{:>10}  {:8}  {}",
+        "{state:10}{peers:>7}{:>12}{:>10}{:>10}  {:16}  {}",
         status.next,
         lag.map_or("-".into(), |ms| format!("{ms} ms")),
         status.protocol,

@@ -24,9 +24,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use tidemark_http::{BatchReader, Line, Pool, Ration, ServerLimits};
+use tidemark_http::{BatchReader, Line, Pool, Ports, Ration, ServerLimits};
 use tidemark_types::api::Addresses;
-use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -59,7 +58,7 @@ struct Api {
 
 /// Serves the API until `stop` resolves.
 pub async fn serve(
-    listener: TcpListener,
+    ports: Ports,
     validator: Handle,
     addresses: Option<Addresses>,
     threads: usize,
@@ -72,7 +71,7 @@ pub async fn serve(
         threads,
     );
     let count_busy = move |reason| validator.count_busy(reason);
-    tidemark_http::serve(listener, router, ServerLimits::default(), count_busy, stop).await;
+    tidemark_http::serve(ports, router, ServerLimits::default(), count_busy, stop).await;
 }
 
 fn router(

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::State;
@@ -17,7 +17,7 @@ use axum::routing::{get, post};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidemark_ceremony::proposed::{Board, Refusal, Transcript};
-use tidemark_http::{Json, Path, ServerLimits};
+use tidemark_http::{Json, Path, Ports, ServerLimits};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{Hash, RefusalCode, encode};
 use tokio::sync::Mutex;
@@ -73,9 +73,8 @@ impl Mailbox {
             return Ok(());
         }
 
-        let listener = tidemark_http::listen(self.listen)
-            .with_context(|| format!("cannot listen on {}", self.listen))?;
-        let (address, hash) = (listener.local_addr()?, board.hash());
+        let ports = Ports::open(self.listen, "--listen", None)?;
+        let (address, hash) = (ports.addresses()?[0], board.hash());
         let text = format!(
             "Listening on {address}. Each operator runs: tidemark ceremony join URL --proposal {hash}"
         );
@@ -100,7 +99,7 @@ impl Mailbox {
         };
         let stop = tidemark_node::terminated();
         tokio::select! {
-            () = tidemark_http::serve(listener, router, limits, drop, stop) => Ok(()),
+            () = tidemark_http::serve(ports, router, limits, drop, stop) => Ok(()),
             failure = keep_tending => failure,
         }
     }

@@ -1,0 +1,148 @@
+//! The ports on which a server accepts connections: one for plain HTTP, and perhaps one for TLS.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use anyhow::{Result, anyhow};
+use rustls::ServerConfig;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::{spawn_blocking, unconstrained};
+use tokio::time::Instant;
+use tracing::{error, info};
+
+use crate::TlsSettings;
+
+/// Listens with a backlog that is deep enough for every client to connect at once, as they do after
+/// a restart.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(16_384)
+}
+
+/// Opens a port with `bind`. If that fails, the error names the setting to change.
+pub fn open_port<S>(
+    bind: fn(SocketAddr) -> io::Result<S>,
+    address: SocketAddr,
+    setting: &str,
+) -> Result<S> {
+    bind(address).map_err(|error| {
+        let remedy = match error.kind() {
+            io::ErrorKind::PermissionDenied => "give the process CAP_NET_BIND_SERVICE",
+            _ => "free that port",
+        };
+        anyhow!("cannot listen on {address} ({error}): {remedy}, or change `{setting}`")
+    })
+}
+
+/// A server's open ports. Their connections share all of its limits.
+pub struct Ports(Vec<Port>);
+
+struct Port {
+    listener: TcpListener,
+    /// The newest good certificate, if this port speaks TLS.
+    tls: Option<watch::Receiver<Arc<ServerConfig>>>,
+    /// The time since which there has always been a connection waiting to be accepted.
+    queued_since: Option<Instant>,
+}
+
+/// A connection that has just been accepted.
+pub(crate) struct Newcomer {
+    pub socket: TcpStream,
+    pub from: SocketAddr,
+    pub tls: Option<Arc<ServerConfig>>,
+    /// How early it may have arrived. In an overload, connections wait for seconds to be accepted,
+    /// and their requests with them.
+    pub queued_at: Instant,
+}
+
+impl From<TcpListener> for Ports {
+    fn from(plain: TcpListener) -> Self {
+        Self(vec![Port::new(plain, None)])
+    }
+}
+
+impl Ports {
+    /// Opens the `plain` port, which the named setting gave, and the one for TLS if there is one.
+    /// From then on, SIGHUP has the certificate read again, and does not end the process. Call this
+    /// within a runtime.
+    pub fn open(plain: SocketAddr, setting: &str, tls: Option<&TlsSettings>) -> Result<Self> {
+        let hangups = signal(SignalKind::hangup())?;
+        let mut ports = Self::from(open_port(listen, plain, setting)?);
+        if let Some(tls) = tls {
+            let (renewed, newest) = watch::channel(tls.read()?);
+            let listener = open_port(listen, tls.listen, "tls.listen")?;
+            info!(address = %tls.listen, "listening with TLS");
+            ports.0.push(Port::new(listener, Some(newest)));
+            tokio::spawn(renew(tls.clone(), hangups, renewed));
+        }
+        Ok(ports)
+    }
+
+    /// The addresses of the ports, with the plain one first.
+    pub fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        self.0.iter().map(|it| it.listener.local_addr()).collect()
+    }
+
+    /// Accepts a connection. The ports take turns, so a flood on one does not shut the other.
+    pub(crate) async fn accept(&mut self) -> io::Result<Newcomer> {
+        // Unconstrained, since the runtime could otherwise say `Pending` while some are waiting.
+        unconstrained(std::future::poll_fn(|context| {
+            for _ in 0..self.0.len() {
+                self.0.rotate_left(1);
+                if let accepted @ Poll::Ready(_) = self.0[0].poll_accept(context) {
+                    return accepted;
+                }
+            }
+            Poll::Pending
+        }))
+        .await
+    }
+}
+
+impl Port {
+    fn new(listener: TcpListener, tls: Option<watch::Receiver<Arc<ServerConfig>>>) -> Self {
+        Self {
+            listener,
+            tls,
+            queued_since: None,
+        }
+    }
+
+    fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Newcomer>> {
+        let queued_at = self.queued_since.take().unwrap_or_else(Instant::now);
+        let accepted = ready!(self.listener.poll_accept(context));
+        self.queued_since = Some(queued_at);
+        Poll::Ready(accepted.map(|(socket, from)| Newcomer {
+            socket,
+            from,
+            tls: self.tls.as_ref().map(|newest| newest.borrow().clone()),
+            queued_at,
+        }))
+    }
+}
+
+/// Reads the certificate again at each SIGHUP. Open connections are not touched.
+async fn renew(tls: TlsSettings, mut hangups: Signal, renewed: watch::Sender<Arc<ServerConfig>>) {
+    while hangups.recv().await.is_some() {
+        let tls = tls.clone();
+        match spawn_blocking(move || tls.read()).await {
+            Ok(Ok(config)) => {
+                renewed.send_replace(config);
+                info!("reloaded the certificate");
+            }
+            Ok(Err(error)) => error!("the old certificate stays in use: {error:#}"),
+            // The task is cancelled only when the process is stopping.
+            Err(_) => return,
+        }
+    }
+}
