@@ -161,5 +161,9 @@ impl Config {
 /// Whether this has the form `host:port`.
 fn is_address(text: &str) -> bool {
     let parts = text.rsplit_once(':');
-    parts.is_some_and(|(host, port)| !host.contains('/') && port.parse::<u16>().is_ok())
+    parts.is_some_and(|(host, port)| {
+        !host.is_empty()
+            && !host.contains(['/', ' '])
+            && port.parse::<std::num::NonZeroU16>().is_ok()
+    })
 }

@@ -59,6 +59,9 @@ fn each_mistake_gets_one_sentence_and_changes_nothing_on_disk() {
             &format!("validator --data-dir new --peer-listen {taken_udp}"),
             "free that port",
         ),
+        ("validator --peers birch=localhost:0", "host:port"),
+        ("validator --peers birch=:7400", "host:port"),
+        ("validator --tls-key validator.key", "TLS needs both"),
         (&format!("anchor --listen {taken}"), "free that port"),
         (
             "anchor --listen 127.0.0.1:0 --data-dir data",
@@ -66,6 +69,22 @@ fn each_mistake_gets_one_sentence_and_changes_nothing_on_disk() {
         ),
     ] {
         ash.refuses(line, words);
+    }
+}
+
+#[test]
+fn a_switch_in_the_environment_takes_the_usual_words() {
+    let root = tempfile::tempdir().unwrap();
+    let desk = Desk::new(root.path(), "empty");
+    for (line, name) in [
+        ("validator", "TIDEMARK_LOG_JSON"),
+        ("validator", "TIDEMARK_WITHOUT_ENTRIES"),
+        ("anchor", "TIDEMARK_TRUST_FOLDER"),
+    ] {
+        for value in ["1", "0", "yes", "True"] {
+            let error = error_of(desk.command(line).env(name, value));
+            assert!(error.contains("cannot read genesis.json"), "{error}");
+        }
     }
 }
 
