@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
+use super::address::Address;
 use super::leash::Leashed;
 use super::quic::{Port, Session, look_up};
 use super::{HANDSHAKE, RETRY};
@@ -40,7 +41,7 @@ pub type Knocks = watch::Sender<Option<SocketAddr>>;
 pub struct Dialer {
     pub port: Arc<Port>,
     /// Where the peer may be. Calls go to each in turn.
-    pub addresses: Vec<String>,
+    pub addresses: Vec<Address>,
     /// The place in `addresses` at which the peer last answered, and which is called first.
     pub answered_at: AtomicUsize,
     pub peer: ValidatorId,
@@ -119,7 +120,7 @@ impl Dialer {
             let address = knocks.borrow_and_update().expect("it has knocked");
             if let Ok(Ok(connection)) = timeout(KNOCKING, self.port.call(address, peer)).await {
                 if !self.was_found_elsewhere.swap(true, Ordering::Relaxed) {
-                    let given = self.addresses.join(" or ");
+                    let given = self.names();
                     warn!(%peer, given, %address, "a peer answered only where it had called from: check the address that was given for it");
                 }
                 return connection;
@@ -128,7 +129,7 @@ impl Dialer {
     }
 
     async fn persist(&self, patience: Duration) -> Leashed {
-        let (address, peer) = (self.addresses.join(" or "), self.peer);
+        let (address, peer) = (self.names(), self.peer);
         let mut attempt = 0;
         loop {
             let next = Instant::now() + RETRY;
@@ -151,10 +152,17 @@ impl Dialer {
     async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Leashed> {
         let count = self.addresses.len().max(1);
         let place = (self.answered_at.load(Ordering::Relaxed) + attempt) % count;
-        let name = self.addresses.get(place).ok_or(io::ErrorKind::NotFound)?;
-        let address = look_up(&self.port.endpoint, name, attempt / count).await?;
+        let given = self.addresses.get(place).ok_or(io::ErrorKind::NotFound)?;
+        let (endpoint, name) = (self.port.endpoint.clone(), given.name.clone());
+        let lookup = async move { look_up(&endpoint, &name, attempt / count).await };
+        let address = given.resolve(lookup).await?;
         let connection = timeout(patience, self.port.call(address, self.peer)).await??;
         self.answered_at.store(place, Ordering::Relaxed);
+        given.answered_at(address);
         Ok(connection)
+    }
+
+    fn names(&self) -> String {
+        Vec::from_iter(self.addresses.iter().map(|it| it.name.as_str())).join(" or ")
     }
 }
