@@ -5,6 +5,7 @@
 //! cargo run --release --example fresh_wave MESH_JSON CLIENTS SPREAD_MS
 //! ```
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -54,12 +55,12 @@ async fn main() -> Result<()> {
         let due_ms = start_ms + spread_ms * u64::from(index) / u64::from(clients);
         wave.spawn(async move {
             sleep(Duration::from_millis(due_ms.saturating_sub(unix_ms()))).await;
-            let mut failures = 0;
+            let mut failures = Vec::new();
             let persist = async {
                 loop {
                     match submit(&server, &request).await {
                         Ok(receipts) => return (unix_ms().saturating_sub(due_ms), receipts),
-                        Err(_) => failures += 1,
+                        Err(error) => failures.push(error.to_string()),
                     }
                     sleep(PAUSE).await;
                 }
@@ -69,24 +70,23 @@ async fn main() -> Result<()> {
             (saved, failures, server)
         });
     }
-    let (mut waits, mut all_failures) = (Vec::new(), 0);
+    let (mut waits, mut errors) = (Vec::new(), BTreeMap::<_, u32>::new());
     for (saved, failures, _) in wave.join_all().await {
-        all_failures += failures;
+        for failure in failures {
+            *errors.entry(failure).or_default() += 1;
+        }
         if let Some((wait_ms, receipts)) = saved {
             receipts.iter().try_for_each(Receipt::verify_inclusion)?;
             waits.push(wait_ms);
         }
     }
     waits.sort_unstable();
-    print!(
-        "epoch {epoch}: {} of {clients} receipted, {all_failures} failed tries",
-        waits.len()
-    );
+    print!("epoch {epoch}: {} of {clients} receipted", waits.len());
     for share in [50, 99, 100] {
         if let Some(ms) = waits.get(waits.len().saturating_sub(1) * share / 100) {
             print!(", p{share} {ms} ms");
         }
     }
-    println!();
+    println!("\nfailed tries: {errors:#?}");
     Ok(())
 }
