@@ -1,4 +1,5 @@
 // Compiles the contracts, and writes each one's ABI and bytecode to out/NAME.json. A warning is a failure.
+// With --relay, it also renews the copy of the bytecode that `tidemark relay --deploy` uses.
 
 import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
@@ -21,4 +22,9 @@ if (errors.length > 0) throw new Error(errors.map((error) => error.formattedMess
 mkdirSync("out", { recursive: true });
 for (const [name, { abi, evm }] of Object.values(contracts).flatMap(Object.entries)) {
   writeFileSync(`out/${name}.json`, JSON.stringify({ abi, bytecode: `0x${evm.bytecode.object}` }));
+}
+
+if (process.argv.includes("--relay")) {
+  const { bytecode } = JSON.parse(readFileSync("out/Tidemark.json", "utf8"));
+  writeFileSync("../crates/relay/src/Tidemark.hex", `${bytecode}\n`);
 }

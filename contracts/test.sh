@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Lints and compiles the contracts, and tests them on anvil with signatures from the Rust code.
+# Then it tests the relay, between a real mesh and anvil.
 # It needs Node.js 20.11 or later with npm, and installs the rest.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -15,4 +16,4 @@ npx biome ci --error-on-warnings
 npx solhint --disc --noPoster --max-warnings 0 '{src,examples}/*.sol'
 node build.js
 wait "$cases"
-node --test --test-reporter spec test/*.test.js
+../tests/alone node --test --test-reporter spec test/*.test.js

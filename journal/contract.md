@@ -68,3 +68,36 @@ disk is as good as the key, so erasure waits only for our own shares, and for th
 
 A liar could make each round check every share of 64 epochs that can never be completed, by repeating others' good shares so that there seemed to be a quorum. So
 signers are counted, not shares, and a server's answer is dropped at its first bad share.
+
+## A hostile review
+
+The contract and the attestations were read again by one who had written neither, against each way in which they could give a wrong answer, stop, or be made to work for a stranger.
+
+| finding | answer | test |
+|---|---|---|
+| Each request for a handover's attestation decoded two whole coins, with a subgroup check for each of 34 points, although the route claimed to do no such work. A stranger could repeat it. | A coin is read once, in `Attesters::of`. That replaced the node's own cache, which `Statement::of` went around. A request now decompresses one point of G1. | `a_coin_is_read_only_once` |
+| A retired share was never erased if one batch of its era could not be fetched, or if the URLs in `directory` did not answer. There was only a warning. Before attestations it went within seconds, and a quorum of such shares can forge a batch. | After a day it waits only for its own share of the handover. The day is of the process's running, since by the epochs a validator that had slept would erase before it had signed. | `a_batch_that_nobody_keeps_and_a_handover_that_is_never_whole_delay_an_erasure_only_for_a_time` |
+| A share that had once been released for erasure never signed again, even if a later council took its coin back. | Each round says afresh which may go. | `a_share_is_erased_only_once_it_is_finished` |
+| With `directory` unset, which is its default, no server ever made an attestation. And a result's proof was packed from one. | The relay combines shares itself, by the same code as a server. `packProof` takes the batch's hash and header. | `devnet.test.js`, after its rescue |
+| The guide let a leaver stop as soon as the next era was anchored. If more than *f* did so before their shares were copied, the contract would be stuck for good. | The guide now says to wait for the last batch's attestation, and `amend submit` for the share's erasure. | `a_real_mesh_attests_to_every_batch_although_f_lie_and_then_all_leave` |
+| Two parts of the test run started the same mesh in the same folder, and one could read the contract's cases while the other wrote them. | The contract's tests start a devnet of their own, and the cases are written whole. | |
+
+Three findings stand, as limits:
+
+- **An absence between two pages can cost over 100,000 gas** with many more than 20,000 results: 113,370 with a million, where a result costs 69,970. That is all calldata, and the page of 16 is part of the signed format.
+- **A council that goes back to a retired coin** overwrites that key's range of epochs. We first meant to keep a list of ranges for each key. That is not enough: anyone could post the key's second
+  handover before its first, and shut out the era between. A statement would have to name its key's first epoch. But validators erase a coin's shares at the next era's first batch, so such a council could hardly vote.
+- **Epochs that can never be attested,** such as those of a key that was erased under an older release, are asked for again for ever: one page from each validator every 2 s.
+
+These attacks failed:
+
+| attack | why | test |
+|---|---|---|
+| A forged, altered or replayed batch, or another network's | The signature covers the genesis and every field. The precompile refuses points outside the group. | `posting.test.js` |
+| A batch of the wrong era, or a second handover by one key | Each key has a range of epochs, which its first handover closes. | the same |
+| A false absence, by distant pages, a false index or count, or a node passed off as a leaf | The count is in the stored hash, two pages are neighbours by construction, and leaves have a prefix. | `reading.test.js` |
+| Bad shares, or a good one under another's number | The whole is verified before it is kept. | `a_quorum_of_good_shares_combines_among_8_bad_ones_in_either_order` |
+| A retired committee's shares under the next key | They fail as any bad share does. | `a_share_of_a_retired_coin_counts_for_nothing_under_the_next` |
+| Shares lost in a restart | They are synced, and a damaged slot is signed again. | `a_long_backlog_is_signed_…` |
+| A rescue that replaces a final batch | It was not anchored, so nobody signed it. | `devnet.test.js` |
+| Learning a coin from a share | The signed bytes begin with the tag's length, which is 23 here and 16 for a coin, and no request chooses any of them. | the vectors pin those bytes |

@@ -6,17 +6,27 @@ import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { after } from "node:test";
-import { createWalletClient, decodeErrorResult, encodeDeployData, http, parseEventLogs, publicActions } from "viem";
+import {
+  createWalletClient,
+  decodeErrorResult,
+  encodeDeployData,
+  http,
+  parseEventLogs,
+  publicActions,
+  testActions,
+} from "viem";
 import { foundry } from "viem/chains";
 import { constructorArguments, postArguments } from "../calls.js";
 
-const path = (...parts) => resolve(import.meta.dirname, "../..", ...parts);
+export const path = (...parts) => resolve(import.meta.dirname, "../..", ...parts);
 const json = (...parts) => JSON.parse(readFileSync(path(...parts), "utf8"));
 
 export const Outcome = { Absent: 0, NoConsensus: 1, TooFewBackers: 2, Agreed: 3 };
 export const NO_HASH = `0x${"00".repeat(32)}`;
 
-export const writtenByRust = (name) => json(process.env.CARGO_TARGET_DIR ?? "target", "tmp", name);
+export const TARGET = path(process.env.CARGO_TARGET_DIR ?? "target");
+export const writtenByRust = (name) => json(TARGET, "tmp", name);
+export const compiled = (name) => json("contracts/out", `${name}.json`);
 
 /** What the contract must say of a result that Rust has verified, to a reader who needs one backer. */
 export function expected({ hash, backers, submitters }) {
@@ -43,9 +53,15 @@ export async function startChain(hardfork = "osaka") {
       (line) => line.startsWith("Listening on") && listening(line.split(" ")[2]),
     );
   });
-  const transport = http(`http://${address}`, { retryCount: 0, timeout: 60_000 });
+  return chainAt(`http://${address}`);
+}
+
+export async function chainAt(url) {
+  const transport = http(url, { retryCount: 0, timeout: 60_000 });
   const [account] = await createWalletClient({ transport }).getAddresses();
-  const client = createWalletClient({ account, chain: foundry, transport, pollingInterval: 10 }).extend(publicActions);
+  const client = createWalletClient({ account, chain: foundry, transport, pollingInterval: 10 })
+    .extend(publicActions)
+    .extend(testActions({ mode: "anvil" }));
 
   async function mined(sending) {
     const receipt = await client.waitForTransactionReceipt({ hash: await sending });
@@ -54,8 +70,13 @@ export async function startChain(hardfork = "osaka") {
   }
 
   async function deploy(name, args) {
-    const { abi, bytecode } = json("contracts/out", `${name}.json`);
-    const { contractAddress: address } = await mined(client.deployContract({ abi, bytecode, args }));
+    const { abi, bytecode } = compiled(name);
+    return contractAt(name, (await mined(client.deployContract({ abi, bytecode, args }))).contractAddress);
+  }
+
+  function contractAt(name, address) {
+    const { abi } = compiled(name);
+    const events = (eventName) => client.getContractEvents({ address, abi, eventName, fromBlock: 0n });
     const read = (functionName, ...args) => client.readContract({ address, abi, functionName, args });
     const send = async (functionName, ...args) => {
       const { request } = await client.simulateContract({ address, abi, functionName, args, gas: 1_000_000n });
@@ -63,15 +84,22 @@ export async function startChain(hardfork = "osaka") {
       const events = parseEventLogs({ abi, logs }).map(({ eventName, args }) => ({ [eventName]: args }));
       return { gas: Number(gasUsed), events };
     };
-    return { address, read, send, post: (attestation) => send("post", ...postArguments(attestation)) };
+    return { address, events, read, send, post: (attestation) => send("post", ...postArguments(attestation)) };
   }
 
   /** The name of the error with which the constructor refuses these arguments. */
   async function refusal(args) {
-    const { abi, bytecode } = json("contracts/out/Tidemark.json");
+    const { abi, bytecode } = compiled("Tidemark");
     const error = await client.call({ data: encodeDeployData({ abi, bytecode, args }) }).catch((error) => error);
     return decodeErrorResult({ abi, data: error.walk().data }).errorName;
   }
 
-  return { deploy, refusal, found: ({ hash, charter }) => deploy("Tidemark", constructorArguments(hash, charter)) };
+  return {
+    url,
+    client,
+    contractAt,
+    deploy,
+    refusal,
+    found: ({ hash, charter }) => deploy("Tidemark", constructorArguments(hash, charter)),
+  };
 }

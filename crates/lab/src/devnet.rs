@@ -3,13 +3,16 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidemark_client::unix_ms;
+use tidemark_client::{Error, Follower, unix_ms};
 use tidemark_types::files::write_key;
 use tidemark_types::{BatchHeader, Epoch};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
+use crate::chain::Chain;
 use crate::interrupt;
 use crate::load::{self};
 use crate::mesh::{Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
@@ -47,6 +50,12 @@ pub struct Args {
     /// Stop after this many epochs.
     #[arg(long, value_name = "N")]
     epochs: Option<u64>,
+    // Off by default, because it needs `anvil`. Turn it on to try a contract that reads results. See
+    // journal/relay.md.
+    /// Also run an Ethereum chain with Foundry's `anvil`, and a relay that posts each batch to a
+    /// contract on it.
+    #[arg(long)]
+    chain: bool,
 }
 
 impl Args {
@@ -97,6 +106,11 @@ impl Args {
         }
         let setup = MeshSetup::plain(std::env::current_exe()?, self.dir.join("logs"));
         let mesh = Mesh::start(network, setup).await?;
+        let _chain = if self.chain {
+            Some(self.start_chain(&mesh).await?)
+        } else {
+            None
+        };
         let first = mesh.next_whole_epoch();
         self.suggest(&mesh, first);
 
@@ -111,6 +125,17 @@ impl Args {
             ended = traffic => ended,
             ended = self.show_batches(&mesh, first) => ended,
         }
+    }
+
+    async fn start_chain(&self, mesh: &Mesh) -> Result<Chain> {
+        let chain = Chain::start(mesh).await?;
+        let (Chain { rpc, contract, .. }, dir) = (&chain, self.dir.display());
+        println!(
+            "
+An Ethereum chain is at {rpc}. A relay posts each batch to the
+contract at {contract}. {dir}/chain.json has both."
+        );
+        Ok(chain)
     }
 
     fn suggest(&self, mesh: &Mesh, first: Epoch) {
@@ -149,7 +174,7 @@ Ctrl-C stops everything. The first batch is due in {wait_s} s.
         let mut deaths_shown = 0;
         println!("  epoch  submissions  results  no-consensus   late       lag  hash");
         for _ in 0..self.epochs.unwrap_or(ENDLESS) {
-            let header = batches.next().await?.batch.header;
+            let header = next_header(&mut batches).await?;
             let lag_ms = unix_ms() as i64 - mesh.network.genesis.cutoff_ms(header.epoch) as i64;
             println!("{}", line(&header, lag_ms));
             for death in mesh.deaths().iter().skip(deaths_shown) {
@@ -158,6 +183,20 @@ Ctrl-C stops everything. The first batch is due in {wait_s} s.
             }
         }
         Ok(())
+    }
+}
+
+/// Waits through any outage or rescue, since a devnet is for trying those, and stops its processes when it ends.
+async fn next_header(batches: &mut Follower) -> Result<BatchHeader> {
+    let mut has_told = false;
+    loop {
+        match batches.next().await {
+            Ok(reply) => return Ok(reply.batch.header),
+            Err(error @ Error::Rival(_)) => return Err(error.into()),
+            Err(error) if !has_told || matches!(error, Error::Replaced(_)) => println!("{error}"),
+            Err(_) => sleep(Duration::from_secs(1)).await,
+        }
+        has_told = true;
     }
 }
 
@@ -223,10 +262,12 @@ fn is_made_by_a_devnet(path: &Path) -> bool {
     };
     [
         "anchor",
+        "chain.json",
         "genesis.json",
         "logs",
         "mesh.json",
         "registrar.key",
+        "relay.key",
     ]
     .contains(&&*name)
         || number("validator-", "").is_some()

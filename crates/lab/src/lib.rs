@@ -8,6 +8,7 @@
 
 pub mod audit;
 pub mod bench;
+mod chain;
 mod clock;
 pub mod devnet;
 pub mod faults;

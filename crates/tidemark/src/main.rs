@@ -11,6 +11,8 @@ mod keys;
 mod mesh;
 mod output;
 mod registry;
+#[cfg(feature = "relay")]
+mod relay;
 mod rescue;
 mod serve;
 mod status;
@@ -58,6 +60,8 @@ enum Command {
     Validator(serve::ValidatorCommand),
     Observer(serve::ObserverCommand),
     Anchor(serve::Anchor),
+    #[cfg(feature = "relay")]
+    Relay(relay::RelayCommand),
     #[command(subcommand)]
     Rescue(rescue::RescueCommand),
     #[command(subcommand)]
@@ -91,6 +95,8 @@ impl Command {
             Self::Validator(args) => args.run().map(success),
             Self::Observer(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
+            #[cfg(feature = "relay")]
+            Self::Relay(args) => mesh::block_on(args.run()).map(success),
             Self::Rescue(step) => mesh::block_on(step.run()).map(success),
             Self::Amend(step) => mesh::block_on(step.run()),
             #[cfg(feature = "lab")]

@@ -47,6 +47,11 @@ impl Ports {
         self.at(1)
     }
 
+    /// Where an Ethereum node listens.
+    pub fn chain(&self) -> SocketAddr {
+        self.at(2)
+    }
+
     /// Where a validator serves clients.
     pub fn api(&self, validator: usize) -> SocketAddr {
         self.at(10 + validator)

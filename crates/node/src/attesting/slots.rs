@@ -17,7 +17,7 @@ use tracing::warn;
 
 const SLOT_BYTES: usize = 64;
 /// The most epochs that are worked on, or asked for, at once.
-pub const PAGE: u64 = 64;
+pub const PAGE: u64 = tidemark_client::SignatureParts::PAGE;
 
 /// What is known of an anchored batch's attestation.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

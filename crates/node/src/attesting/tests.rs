@@ -1,5 +1,6 @@
 //! Tests of both chores over a real archive, as validator 0 of 7. The tests play the other six.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -7,13 +8,14 @@ use std::time::Instant;
 
 use tempfile::TempDir;
 use tidemark_ceremony::CeremonyCoin;
+use tidemark_client::SignatureParts;
 use tidemark_protocol::Erasure;
 use tidemark_store::Folder;
 use tidemark_types::attestation::{SignaturePart, Statement};
 use tidemark_types::files::{write_key, write_secret};
 use tidemark_types::*;
 
-use super::gathering::{Answer, combine};
+use super::gathering::combine;
 use super::signing::{LONGEST_WAIT, Retirement, Signer, WaitFor};
 use super::sweep::Sweep;
 use super::*;
@@ -34,6 +36,9 @@ static SECRETS: LazyLock<(Vec<SecretKey>, [CeremonyCoin; 2])> = LazyLock::new(||
 fn secret(coin: usize, validator: usize) -> Vec<u8> {
     SECRETS.1[coin].shares[validator].clone()
 }
+
+/// A server's URL, and its parts.
+type Answer = (String, BTreeMap<Epoch, SignaturePart>);
 
 struct Desk {
     history: Arc<History>,
@@ -176,15 +181,14 @@ impl Desk {
         let attesters = attestation::Attesters::of(&self.history.genesis()).unwrap();
         let attester = attesters.attester(&secret(0, validator)).unwrap();
         let share = |epoch| (Epoch(epoch), attester.sign(&self.statement(epoch)));
-        Answer {
-            url: validator.to_string(),
-            parts: epochs.map(share).collect(),
-        }
+        (validator.to_string(), epochs.map(share).collect())
     }
 
     fn combine(&self, epochs: Range<u64>, answers: impl IntoIterator<Item = Answer>) {
         let epochs = Vec::from_iter(epochs.map(Epoch));
-        combine(&self.history, &epochs, Vec::from_iter(answers)).unwrap();
+        let mut parts = SignatureParts::default();
+        parts.answers.extend(answers);
+        combine(&self.history, &epochs, parts).unwrap();
     }
 
     /// A letter for each slot: whole, share, unsigned, gap or empty. Each signature is verified.
@@ -264,8 +268,8 @@ fn liars_spoil_no_signature_and_each_is_dropped_at_its_first_lie() {
         |it| it,
         |it: SignaturePart| SignaturePart::whole(it.signature),
     ];
-    for (liar, lie) in liars.iter_mut().zip(lies) {
-        liar.parts.insert(Epoch(0), lie(liar.parts[&Epoch(1)]));
+    for ((_, parts), lie) in liars.iter_mut().zip(lies) {
+        parts.insert(Epoch(0), lie(parts[&Epoch(1)]));
     }
     // The last epoch would need the liars' shares, which are good.
     let honest = [(3, 3), (4, 3), (5, 3), (6, 2)].map(|(it, end)| desk.answer(it, 0..end));

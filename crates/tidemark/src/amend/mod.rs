@@ -226,7 +226,7 @@ impl ShareCommand {
 pub fn show_applied(output: &OutputArgs, era: u64, first: Epoch) -> Result<()> {
     let text = format!(
         "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
-         once that epoch is anchored."
+         once that epoch is anchored, and it has erased its share."
     );
     output.show(&json!({ "era": era, "in_force": first }), text)
 }

@@ -1,0 +1,103 @@
+// `tidemark devnet --chain` under load, with the commands of the operator's guide.
+
+import assert from "node:assert/strict";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { packProof } from "../calls.js";
+import { chainAt, expected } from "./chain.js";
+import { eventually, startDevnet, untilPosted } from "./devnet.js";
+
+const devnet = await startDevnet(200);
+const chain = await chainAt(devnet.rpc);
+const contract = chain.contractAt("Tidemark", devnet.contract);
+const { anchor, validators } = devnet.json("mesh.json");
+const OPERATORS = [0, 1, 2, 3].map((index) => `validator-${index}`);
+
+async function everyOperator(command) {
+  for (const name of OPERATORS) await devnet.run(command.replace("NAME", name), { cwd: name });
+}
+
+async function changeTheKey() {
+  for (const step of ["card --name NAME", "deal", "accept", "close"]) {
+    await everyOperator(`ceremony ${step} --dir ../next`);
+  }
+  await everyOperator("amend share --ceremony ../next");
+  await devnet.run("amend draft change.json --ceremony next");
+  await everyOperator("amend sign ../change.json --ceremony ../next");
+  await devnet.run("amend submit change.json");
+}
+
+/** Kills the devnet's processes that run this command, and waits until their URLs are dead. */
+async function kill(command, urls) {
+  const read = (file) => readFileSync(`/proc/${file}`, "utf8");
+  const children = read(`${devnet.pid}/task/${devnet.pid}/children`).trim().split(" ");
+  const doomed = children.filter((pid) => read(`${pid}/cmdline`).split("\0")[1] === command);
+  assert.equal(doomed.length, urls.length);
+  for (const pid of doomed) process.kill(Number(pid), "SIGKILL");
+  for (const url of urls) {
+    await eventually(`the end of ${url}`, async () => (await fetch(url).catch(() => "gone")) === "gone");
+  }
+}
+
+/** Loses every validator's disk while the anchor log is down, and returns a final batch that is lost with them. */
+async function loseFinalBatches() {
+  await kill("anchor", [anchor]);
+  const final = (epoch) => eventually("a batch", () => devnet.get(`batches/${epoch}`, validators[0]));
+  const lost = await final(devnet.now());
+  await final(lost.epoch + 3);
+  await kill("validator", validators);
+  for (const name of OPERATORS) rmSync(devnet.inFolder(name, "data"), { recursive: true });
+  devnet.start("anchor --config anchor.toml --trust-folder", { cwd: "anchor" });
+  await eventually("the anchor log", () => devnet.get("status"));
+  return lost;
+}
+
+/** The validators come back without `directory`, so that the relay alone combines their shares. */
+async function rescue() {
+  await everyOperator(`rescue sign ../NAME.json --accept-the-risk --give-up-before ${devnet.now()}`);
+  await devnet.run(`rescue submit ${OPERATORS.map((name) => `${name}.json`).join(" ")}`);
+  for (const name of OPERATORS) {
+    const settings = devnet.inFolder(name, "validator.toml");
+    writeFileSync(settings, readFileSync(settings, "utf8").replace(/^directory = .*$/m, ""));
+    devnet.start("validator", { cwd: name });
+  }
+}
+
+test("every agreed batch reaches the contract and reads as in the mesh, through a handover and a rescue", async (t) => {
+  const allPosted = async () => {
+    const epochs = await devnet.agreedThrough(devnet.now() + 5);
+    await untilPosted(contract, epochs).catch((error) => {
+      assert.fail(`${error.message}: ${readFileSync(devnet.inFolder("logs/relay.log"))}`);
+    });
+    return epochs;
+  };
+  const hasAgreed = async () => (await devnet.get("batches/latest/results/0"))?.result.hash;
+  await eventually("an agreed result", hasAgreed);
+  await changeTheKey();
+  await allPosted();
+  const lost = await loseFinalBatches();
+  await rescue();
+  const epochs = await allPosted();
+  assert.notEqual((await devnet.get(`batches/${lost.epoch}`)).hash, lost.hash);
+  assert.equal((await eventually("the handovers", () => devnet.get("handovers"))).length, 2);
+  assert.equal(await devnet.get(`batches/${epochs.at(-1)}/attestation`, validators[0]), undefined);
+
+  const [posted, handovers] = await Promise.all(["Posted", "HandedOver"].map(contract.events));
+  assert.equal(handovers.length, 1);
+  assert.equal(posted.filter(({ args }) => args.epoch <= epochs.at(-1)).length, epochs.length);
+  const most = { batch: 0, handover: 0, result: 0 };
+  for (const epoch of epochs) {
+    const { hash, batch } = await eventually("a batch", () => devnet.get(`batches/${epoch}?results=false`));
+    const read = await eventually("a result", () => devnet.get(`batches/${epoch}/results/0`));
+    const proof = packProof(hash, batch.header.results, read.proof);
+    assert.deepEqual(await contract.read("result", epoch, 0, 1, proof), expected(read.result));
+
+    const { transactionHash } = posted.find(({ args }) => args.epoch === BigInt(epoch));
+    const { gasUsed } = await chain.client.getTransactionReceipt({ hash: transactionHash });
+    const kind = batch.header.handover ? "handover" : "batch";
+    most[kind] = Math.max(most[kind], Number(gasUsed));
+    most.result = Math.max(most.result, (await contract.send("result", epoch, 0, 1, proof)).gas);
+  }
+  t.diagnostic(`the most gas in ${epochs.length} batches: ${JSON.stringify(most)}`);
+  assert.ok(most.batch < most.handover && most.handover <= 220_000 && most.result <= 100_000);
+});

@@ -1,0 +1,226 @@
+// `tidemark relay` against chains that misbehave. Each test has its own chain, and they share one mesh.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { keccak256, parseEther, parseGwei, toHex } from "viem";
+import { privateKeyToAddress } from "viem/accounts";
+import { constructorArguments } from "../calls.js";
+import { compiled, path, startChain, writtenByRust } from "./chain.js";
+import { eventually, startDevnet, untilPosted } from "./devnet.js";
+
+const devnet = await startDevnet(0);
+const [ash, birch] = ["ash", "birch"].map((name) => {
+  const secret = keccak256(toHex(name));
+  writeFileSync(devnet.inFolder(`${name}.key`), `${secret}\r\n`);
+  return { secret, file: `${name}.key`, address: privateKeyToAddress(secret) };
+});
+const soFar = () => devnet.agreedThrough(devnet.now());
+
+/** A chain with funded accounts, and a contract that the relay has deployed. */
+async function setUp(context) {
+  const chain = await startChain();
+  for (const { address } of [ash, birch]) await chain.client.setBalance({ address, value: parseEther("100") });
+  const address = await devnet.run(`relay --deploy --log error --rpc ${chain.url} --key ${birch.file}`);
+  function relay(flags = "", account = ash, url = chain.url) {
+    const command = `relay --contract ${address} --key ${account.file} ${flags}`.trim();
+    const running = devnet.start(command, { env: { TIDEMARK_RPC: url } });
+    context.after(() => running.stop("SIGKILL"));
+    return Object.assign(running, { says: (words) => eventually(words, () => running.output.includes(words)) });
+  }
+  async function receipts() {
+    const numbers = [...Array(1 + Number(await chain.client.getBlockNumber())).keys()];
+    const ofBlock = (number) => chain.client.request({ method: "eth_getBlockReceipts", params: [toHex(number)] });
+    return (await Promise.all(numbers.map(ofBlock))).flat();
+  }
+  async function mineAt(gwei) {
+    await chain.client.setNextBlockBaseFeePerGas({ baseFeePerGas: parseGwei(gwei) });
+    await chain.client.mine({ blocks: 1 });
+  }
+  return {
+    ...chain,
+    contract: chain.contractAt("Tidemark", address),
+    reverted: async () => (await receipts()).filter(({ status }) => status !== "0x1"),
+    waiting: (count) => eventually("the pool", async () => (await chain.client.getTxpoolStatus()).pending >= count),
+    relay,
+    mineAt,
+  };
+}
+
+test("the relay's copy of the bytecode is what the source compiles to", () => {
+  const copy = readFileSync(path("crates/relay/src/Tidemark.hex"), "utf8").trim();
+  assert.ok(copy === compiled("Tidemark").bytecode, "run: node build.js --relay");
+});
+
+test("after a crash it posts what it missed, and nothing twice", async (context) => {
+  const { contract, relay, reverted } = await setUp(context);
+  const first = relay();
+  await untilPosted(contract, await soFar());
+  await first.stop("SIGKILL");
+  await devnet.agreedThrough(devnet.now() + 2);
+  const second = relay();
+  await untilPosted(contract, await soFar());
+  assert.equal(await second.stop("SIGTERM"), 0);
+  assert.deepEqual(await reverted(), []);
+});
+
+test("it posts again what a reorganisation took away, whether the new chain is shorter or longer", async (context) => {
+  const { client, contract, relay } = await setUp(context);
+  const [id, running] = [await client.snapshot(), relay()];
+  let snapshot = id;
+  for (const blocks of [1, 100]) {
+    const epochs = await soFar();
+    await untilPosted(contract, epochs);
+    running.signal("SIGSTOP");
+    await client.revert({ id: snapshot });
+    snapshot = await client.snapshot();
+    await client.mine({ blocks });
+    assert.equal(await contract.read("isPosted", epochs[0]), false);
+    running.signal("SIGCONT");
+    await untilPosted(contract, epochs);
+  }
+});
+
+test("it follows the base fee up to its limit, and waits above it", async (context) => {
+  const { client, contract, relay, mineAt, waiting } = await setUp(context);
+  await client.setAutomine(false);
+  const running = relay();
+  await waiting(2);
+  await untilPosted(contract, await soFar(), () => mineAt("40"));
+  await mineAt("51");
+  await running.says("more than --max-fee");
+  await untilPosted(contract, await soFar(), () => mineAt("1"));
+});
+
+test("it outbids the stuck transactions of an earlier run, but never passes its limit", async (context) => {
+  const { client, contract, relay, mineAt, waiting } = await setUp(context);
+  const bids = async () =>
+    Object.values((await client.getTxpoolContent()).pending)
+      .flatMap(Object.values)
+      .map(({ maxFeePerGas }) => Number(maxFeePerGas) / 1e9);
+  await client.setAutomine(false);
+  await mineAt("8");
+  const first = relay();
+  await waiting(2);
+  await first.stop("SIGKILL");
+  assert.equal((await bids())[0], 17);
+
+  // With a lower limit, its first bids are lower than those in the pool. A higher bidder fills each block.
+  await relay("--max-fee 23").says("failed eth_sendRawTransaction");
+  await client.setBlockGasLimit({ gasLimit: 1_000_000n });
+  await eventually("a bid at the limit", async () => {
+    await client.sendTransaction({ data: "0xfe", gas: 1_000_000n, gasPrice: parseGwei("100") });
+    await mineAt("8");
+    return (await bids())[0] === 23;
+  });
+  await client.setBlockGasLimit({ gasLimit: 30_000_000n });
+  await untilPosted(contract, await soFar(), async () => {
+    assert.ok((await bids()).every((bid) => bid <= 23));
+    await mineAt("8");
+  });
+});
+
+test("it sends again what a node has dropped, although no block comes", async (context) => {
+  const { client, contract, relay, waiting } = await setUp(context);
+  await client.setAutomine(false);
+  relay();
+  await waiting(1);
+  await client.request({ method: "anvil_dropAllTransactions" });
+  await client.setAutomine(true);
+  await untilPosted(contract, await soFar());
+});
+
+test("three relays, of which two share a key, post each batch once, and a lost race is cheap", async (context) => {
+  const { client, contract, relay, reverted, mineAt, waiting } = await setUp(context);
+  await client.setAutomine(false);
+  for (const account of [ash, ash, birch]) relay("", account);
+  // No account has more than 16 waiting, so both have bid for the first batch.
+  await waiting(17);
+  await untilPosted(contract, await devnet.agreedThrough(devnet.now() + 3), () => mineAt("1"));
+  const epochs = (await contract.events("Posted")).map(({ args }) => args.epoch);
+  assert.equal(new Set(epochs).size, epochs.length);
+  const lost = (await reverted()).map(({ gasUsed }) => Number(gasUsed));
+  context.diagnostic(`${lost.length} lost races for ${epochs.length} batches, at up to ${Math.max(...lost)} gas`);
+  assert.ok(lost.length > 0 && lost.every((gas) => gas < 50_000));
+});
+
+test("it posts only the batches that it is told to", async (context) => {
+  const { contract, relay } = await setUp(context);
+  const before = await devnet.agreedThrough(Math.max(devnet.now(), 20));
+  relay("--catch-up 12 --every 3 --delay 6");
+  const posted = await eventually("three batches", async () => {
+    const epochs = (await contract.events("Posted")).map(({ args }) => Number(args.epoch));
+    return epochs.length >= 3 && epochs;
+  });
+  const isChosen = (epoch) => epoch % 3 === 0 && epoch >= (before.at(-14) ?? 0) && epoch + 6 <= devnet.now();
+  assert.ok(posted.every(isChosen), String(posted));
+});
+
+test("an empty account is named, and works once it is funded", async (context) => {
+  const { client, contract, relay } = await setUp(context);
+  await client.setBalance({ address: ash.address, value: 1n });
+  await relay().says(`${ash.address} needs more ether`);
+  await client.setBalance({ address: ash.address, value: parseEther("1") });
+  await untilPosted(contract, await soFar());
+});
+
+test("it gets past an endpoint that loses replies and quotes its URL, and shows no secret", async (context) => {
+  const { url, contract, relay } = await setUp(context);
+  const [route, login] = ["/v3/hidden1?token=hidden2", Buffer.from("hidden3:hidden/4x").toString("base64")];
+  const quoted = `${route} ${login} hidden3:hidden/4x \u001b[2J`;
+  const lies = [{ error: { code: 1, message: quoted, data: quoted } }, { result: quoted }, { result: null }];
+  let count = 0;
+  const proxy = createServer(async (request, response) => {
+    if (request.url !== route || request.headers.authorization !== `Basic ${login}`) return request.destroy();
+    const forward = async () => {
+      const [headers, body] = [{ "content-type": "application/json" }, await text(request)];
+      return (await fetch(url, { method: "POST", headers, body })).text();
+    };
+    const reply = await forward().catch(String);
+    if (++count % 29 !== 0) return response.end(reply);
+    const lie = lies[(count / 29) % 4];
+    return lie ? response.end(JSON.stringify({ jsonrpc: "2.0", id: 1, ...lie })) : response.destroy();
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  const secretUrl = `http://hidden3:hidden%2F4x@127.0.0.1:${proxy.address().port}${route}`;
+  const running = relay("--log trace", ash, secretUrl);
+  await untilPosted(contract, await soFar());
+  await running.says("/***/***?***=***");
+  await running.says("malformed");
+  proxy.close().closeAllConnections();
+  await running.says("refused");
+
+  const outputs = [running.output, await devnet.run("relay --help", { env: { TIDEMARK_RPC: secretUrl } })];
+  for (const bad of [secretUrl, secretUrl.replace("http", "ws"), secretUrl.replace("%2F", "/"), secretUrl.slice(7)]) {
+    outputs.push(await devnet.run(`relay --deploy --key ash.key --rpc ${bad}`, { code: 1 }));
+  }
+  outputs.push(await devnet.run(`relay --deploy --key ${ash.secret} --rpc ${url}`, { code: 1 }));
+  for (const secret of ["hidden", login, ash.secret.slice(2), "\u001b"]) {
+    assert.deepEqual(
+      outputs.flatMap((it) => it.split("\n")).filter((line) => line.includes(secret)),
+      [],
+    );
+  }
+});
+
+test("it refuses a validator's key, and a contract that is not this network's", async (context) => {
+  const { url, contract, deploy } = await setUp(context);
+  const [hash, key] = constructorArguments((await contract.read("GENESIS")).slice(2), devnet.json("genesis.json"));
+  const other = writtenByRust("contract-cases.json").history.genesis;
+  const [otherHash, otherKey] = constructorArguments(other.hash, other.charter);
+  writeFileSync(devnet.inFolder("zero.key"), "00".repeat(32));
+  for (const [{ address }, file, why] of [
+    [contract, "validator-0/validator.key", /is a validator's key/],
+    [contract, "zero.key", /is not an Ethereum key/],
+    [birch, ash.file, /no Tidemark contract/],
+    [await deploy("Tidemark", [otherHash, key]), ash.file, /another network's/],
+    [await deploy("Tidemark", [hash, otherKey]), ash.file, /trusts a key/],
+  ]) {
+    assert.match(await devnet.run(`relay --rpc ${url} --contract ${address} --key ${file}`, { code: 1 }), why);
+  }
+  const old = await startChain("cancun");
+  assert.match(await devnet.run(`relay --deploy --rpc ${old.url}`, { code: 1 }), /EIP-2537/);
+});

@@ -1,0 +1,135 @@
+//! The calls of `contracts/src/Tidemark.sol`, and a cache of which epochs it holds.
+
+use std::collections::BTreeSet;
+
+use alloy::primitives::{Address, Bytes, TxKind, hex, keccak256};
+use alloy::sol_types::{SolCall, SolValue};
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidemark_types::attestation::{Attestation, Attesters};
+use tidemark_types::{Epoch, Genesis};
+
+use crate::endpoint::{Block, Endpoint};
+use crate::wallet::Call;
+
+/// What `contracts/build.js` compiles. It is committed, so that building the relay needs no `solc`.
+const BYTECODE: &str = include_str!("Tidemark.hex");
+/// The most posted epochs that are remembered. Forgetting them costs only a call for each.
+const MOST_REMEMBERED: usize = 1 << 20;
+
+alloy::sol! {
+    struct Statement {
+        uint64 epoch;
+        bytes32 batch;
+        uint32 resultCount;
+        bytes32 resultRoot;
+        uint64 nextEpoch;
+        bytes nextKey;
+    }
+
+    function GENESIS() returns (bytes32);
+    function FIRST_KEY() returns (bytes32);
+    function isPosted(uint64 epoch) returns (bool);
+    function post(Statement statement, bytes key, bytes signature);
+}
+
+/// The transaction that deploys a network's contract.
+pub fn creation(genesis: &Genesis) -> Result<Call> {
+    let key = Bytes::from(Attesters::of(&genesis.eras()[0].membership)?.key().0);
+    let arguments = (genesis.hash().0, key).abi_encode_params();
+    Ok(Call {
+        to: TxKind::Create,
+        input: [hex::decode(BYTECODE.trim())?, arguments].concat().into(),
+        epoch: None,
+    })
+}
+
+/// A contract as it is in one block.
+pub struct Contract<'a> {
+    endpoint: &'a Endpoint,
+    address: Address,
+    block: Block,
+    /// The first epoch of the key with which it was deployed.
+    first: Epoch,
+    posted: BTreeSet<Epoch>,
+}
+
+impl<'a> Contract<'a> {
+    /// Checks that the contract at this address is this network's.
+    pub async fn at(endpoint: &'a Endpoint, address: Address, eras: &Genesis) -> Result<Self> {
+        let mut contract = Self {
+            block: endpoint.latest_block().await?,
+            first: Epoch(0),
+            posted: BTreeSet::new(),
+            endpoint,
+            address,
+        };
+        ensure!(
+            contract.read(GENESISCall {}).await? == eras.hash().0,
+            "the contract at {address} is another network's"
+        );
+        let key = contract.read(FIRST_KEYCall {}).await?;
+        let era = eras.eras().iter().find(|era| {
+            Attesters::of(&era.membership).is_ok_and(|it| keccak256(it.key().0) == key)
+        });
+        let foreign =
+            || format!("the contract at {address} trusts a key that is not this network's");
+        contract.first = era.with_context(foreign)?.first_epoch;
+        Ok(contract)
+    }
+
+    /// Forgets what was posted, unless the last block is still in the chain.
+    pub async fn move_to(&mut self, block: &Block) -> Result<()> {
+        let Block { number, hash, .. } = self.block;
+        if hash != block.hash
+            && hash != block.parent_hash
+            && (self.endpoint.block(number).await?).is_none_or(|it| it.hash != hash)
+            || self.posted.len() > MOST_REMEMBERED
+        {
+            self.posted.clear();
+        }
+        self.block = *block;
+        Ok(())
+    }
+
+    /// Whether it has no batch for this epoch, and could have one.
+    pub async fn lacks(&mut self, epoch: Epoch) -> Result<bool> {
+        if epoch < self.first || self.posted.contains(&epoch) {
+            return Ok(false);
+        }
+        let is_posted = self.read(isPostedCall { epoch: epoch.0 }).await?;
+        self.posted.extend(is_posted.then_some(epoch));
+        Ok(!is_posted)
+    }
+
+    /// The transaction that posts a batch.
+    pub fn posting(&self, attestation: &Attestation) -> Call {
+        let signed = &attestation.statement;
+        let next = (signed.successor.as_ref()).map(|it| (it.first_epoch.0, Bytes::from(it.key.0)));
+        let (next_epoch, next_key) = next.unwrap_or_default();
+        let post = postCall {
+            statement: Statement {
+                epoch: signed.epoch.0,
+                batch: signed.batch.0.into(),
+                resultCount: signed.results.count,
+                resultRoot: signed.results.root.0.into(),
+                nextEpoch: next_epoch,
+                nextKey: next_key,
+            },
+            key: attestation.key.0.into(),
+            signature: attestation.signature.0.into(),
+        };
+        Call {
+            to: self.address.into(),
+            input: post.abi_encode().into(),
+            epoch: Some(signed.epoch),
+        }
+    }
+
+    async fn read<C: SolCall>(&self, call: C) -> Result<C::Return> {
+        let call = json!({ "to": self.address, "data": Bytes::from(call.abi_encode()) });
+        let output: Bytes = (self.endpoint.call("eth_call", (call, self.block.number))).await?;
+        let output = C::abi_decode_returns(&output).ok();
+        output.with_context(|| format!("this chain has no Tidemark contract at {}", self.address))
+    }
+}

@@ -1,0 +1,193 @@
+//! The relay, which posts a network's batches to its contract. `docs/contract.md` describes both.
+//!
+//! It stores nothing. Each round it compares the [`backlog`] of batches with what the [`contract`]
+//! holds, and has the [`wallet`] send the difference. So a crash, a reorganisation of the chain and
+//! a second relay need no rules of their own.
+
+mod backlog;
+mod contract;
+mod endpoint;
+mod fees;
+mod wallet;
+
+use std::convert::Infallible;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::Duration;
+
+pub use alloy::primitives::Address;
+use anyhow::{Context, Result, bail};
+use tidemark_client::Client;
+use tidemark_types::Epoch;
+use tidemark_types::api::Url;
+use tidemark_types::attestation::Statement;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use self::backlog::Backlog;
+use self::contract::Contract;
+use self::endpoint::{Block, Endpoint};
+use self::wallet::Wallet;
+
+/// How many epochs a batch may go without an attestation before the operator is told.
+const USUAL_EPOCHS: u64 = 10;
+
+/// A chain, and how to pay for transactions on it.
+pub struct Chain {
+    /// A JSON-RPC endpoint. No part of it is ever shown.
+    pub rpc: Url,
+    /// The file with the secret key of the account that pays.
+    pub key: PathBuf,
+    /// The most wei to pay for a unit of gas.
+    pub max_fee: u128,
+}
+
+/// Which batches to post. A handover to another key is always posted.
+pub struct Choice {
+    /// Only this many of the latest agreed batches.
+    pub catch_up: usize,
+    /// Only those whose epoch is a multiple of this.
+    pub every: NonZeroU64,
+    /// Only once this many more epochs have passed.
+    pub delay: u64,
+}
+
+/// Deploys a contract for the client's network, and returns its address once it is in a block.
+pub async fn deploy(client: &Client, chain: &Chain) -> Result<Address> {
+    let endpoint = Endpoint::new(&chain.rpc)?;
+    let mut wallet = Wallet::open(&endpoint, chain, &client.eras()).await?;
+    let block = endpoint.latest_block().await?;
+    wallet.tend(&block).await?;
+    let creation = contract::creation(client.genesis())?;
+    let sent = wallet.send(&block, creation).await;
+    let nonce = sent.context("cannot deploy the contract, which needs a chain with EIP-2537")?;
+    let address = wallet.address().create(nonce);
+    info!(contract = %address, "waiting for the deployment to be in a block");
+    while wallet.nonce() <= nonce {
+        sleep(round(client)).await;
+        let tend = async { wallet.tend(&endpoint.latest_block().await?).await };
+        if let Err(error) = tend.await {
+            warn!("{error:#}");
+        }
+    }
+    Contract::at(&endpoint, address, &client.eras()).await?;
+    Ok(address)
+}
+
+/// Posts batches for ever. It fails only at its start, if it cannot use the key or the contract.
+pub async fn run(
+    client: &Client,
+    chain: &Chain,
+    address: Address,
+    choice: &Choice,
+) -> Result<Infallible> {
+    let (endpoint, eras) = (&Endpoint::new(&chain.rpc)?, client.eras());
+    let mut relay = Relay {
+        wallet: Wallet::open(endpoint, chain, &eras).await?,
+        contract: Contract::at(endpoint, address, &eras).await?,
+        backlog: Backlog::default(),
+        client,
+        endpoint,
+        choice,
+    };
+    info!(account = %relay.wallet.address(), contract = %address, "relaying");
+    let (mut of_mesh, mut of_chain) = (Trouble::default(), Trouble::default());
+    loop {
+        let read = relay.backlog.update(client, choice.catch_up).await;
+        of_mesh.note(read.context("cannot read the network's batches"));
+        of_chain.note(relay.post().await);
+        sleep(round(client)).await;
+    }
+}
+
+fn round(client: &Client) -> Duration {
+    let epoch_ms = client.genesis().charter().epoch_ms;
+    Duration::from_millis((epoch_ms / 6).clamp(250, 2000).into())
+}
+
+struct Relay<'a> {
+    client: &'a Client,
+    endpoint: &'a Endpoint,
+    choice: &'a Choice,
+    backlog: Backlog,
+    contract: Contract<'a>,
+    wallet: Wallet<'a>,
+}
+
+impl Relay<'_> {
+    /// Sends what the contract lacks, as far as the wallet has room. All that it reads of the chain
+    /// is of one block. A batch that has no attestation holds up no other.
+    async fn post(&mut self) -> Result<()> {
+        let block = self.endpoint.latest_block().await?;
+        self.contract.move_to(&block).await?;
+        self.wallet.tend(&block).await?;
+        let (eras, now) = (self.client.eras(), self.client.current_epoch());
+        let is_due = |it: &Statement| it.epoch.0.saturating_add(self.choice.delay) <= now.0;
+
+        // Nothing under a key can be posted before the handover to that key is in a block.
+        let mut handover = None;
+        for statement in backlog::changes_of_key(&eras) {
+            if self.contract.lacks(statement.epoch).await? {
+                handover = Some(statement);
+                break;
+            }
+        }
+        let successor = handover.as_ref().and_then(|it| it.successor.as_ref());
+        let batches = self.backlog.statements().filter(|it| {
+            it.successor.is_none()
+                && it.epoch.0 % self.choice.every == 0
+                && successor.is_none_or(|next| it.epoch < next.first_epoch)
+        });
+        let batches = Vec::from_iter(batches.filter(|it| is_due(it)).cloned());
+        let handover = Vec::from_iter(handover.filter(is_due));
+
+        let mut overdue = None;
+        for statements in handover.chunks(1).chain(batches.chunks(wallet::IN_FLIGHT)) {
+            let unattested = self.send(&block, statements).await?;
+            overdue = overdue.or(unattested.filter(|it| it.0 + USUAL_EPOCHS < now.0));
+        }
+        match overdue {
+            Some(epoch) => bail!("too few validators have attested to epoch {epoch} so far"),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the first epoch that it left out for want of an attestation.
+    async fn send(&mut self, block: &Block, statements: &[Statement]) -> Result<Option<Epoch>> {
+        let (mut wanted, mut unattested) = (Vec::new(), None);
+        for statement @ &Statement { epoch, .. } in statements {
+            if self.wallet.has_room_for(epoch) && self.contract.lacks(epoch).await? {
+                wanted.push(statement.clone());
+            }
+        }
+        let attestations = self.client.attestations(&wanted).await;
+        for (Statement { epoch, .. }, attestation) in wanted.into_iter().zip(attestations) {
+            match attestation {
+                Some(attestation) if self.wallet.has_room_for(epoch) => {
+                    let posting = self.contract.posting(&attestation);
+                    let sent = self.wallet.send(block, posting).await;
+                    sent.with_context(|| format!("cannot post epoch {epoch} yet"))?;
+                }
+                Some(_) => break,
+                None => unattested = unattested.or(Some(epoch)),
+            }
+        }
+        Ok(unattested)
+    }
+}
+
+/// The last round's error, so that one which lasts is logged only once.
+#[derive(Default)]
+struct Trouble(Option<String>);
+
+impl Trouble {
+    fn note(&mut self, outcome: Result<()>) {
+        let now = outcome.err().map(|error| format!("{error:#}"));
+        match &now {
+            _ if now == self.0 => {}
+            Some(error) => warn!("{error}"),
+            None => info!("working again"),
+        }
+        self.0 = now;
+    }
+}

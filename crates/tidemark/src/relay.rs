@@ -1,0 +1,80 @@
+//! `tidemark relay`, which deploys the contract and posts batches to it.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use tidemark_relay::{Address, Chain, Choice};
+
+use crate::mesh::MeshArgs;
+use crate::serve::Logs;
+
+/// Post a network's batches to its contract on an Ethereum chain, until SIGTERM or Ctrl-C.
+///
+/// A relay needs nobody's permission, and stores nothing.
+#[derive(clap::Args)]
+pub struct RelayCommand {
+    #[command(flatten)]
+    mesh: MeshArgs,
+    /// The chain's JSON-RPC endpoint. If its URL holds a secret, use the variable, which other users
+    /// cannot see.
+    #[arg(long, env = "TIDEMARK_RPC", hide_env_values = true, value_name = "URL")]
+    rpc: String,
+    /// The file with the secret key of the account that pays, in hex.
+    #[arg(long, value_name = "FILE", default_value = "relay.key")]
+    key: PathBuf,
+    /// The contract's address.
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "deploy")]
+    contract: Option<Address>,
+    /// Only deploy a contract, and print its address.
+    #[arg(long, conflicts_with = "contract")]
+    deploy: bool,
+    /// The most to pay for a unit of gas, in gwei.
+    #[arg(long, value_name = "GWEI", default_value = "50", value_parser = wei)]
+    max_fee: u128,
+    /// Post whichever of this many latest batches the contract lacks.
+    #[arg(long, value_name = "N", default_value = "300")]
+    catch_up: NonZeroUsize,
+    /// Post only the epochs that are multiples of this, and the handovers.
+    #[arg(long, value_name = "N", default_value = "1")]
+    every: NonZeroU64,
+    /// Leave each batch to other relays for this many epochs.
+    #[arg(long, value_name = "EPOCHS", default_value_t = 0)]
+    delay: u64,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+fn wei(gwei: &str) -> Result<u128> {
+    let wei = (gwei.parse::<f64>()? * 1e9).round();
+    ensure!(
+        (1.0..=1e18).contains(&wei),
+        "it must be from one wei to one ether"
+    );
+    Ok(wei as u128)
+}
+
+impl RelayCommand {
+    pub async fn run(self) -> Result<()> {
+        self.logs.start();
+        let client = self.mesh.client().await?;
+        let chain = Chain {
+            rpc: self.rpc.trim().into(),
+            key: self.key,
+            max_fee: self.max_fee,
+        };
+        let Some(contract) = self.contract else {
+            println!("{}", tidemark_relay::deploy(&client, &chain).await?);
+            return Ok(());
+        };
+        let choice = Choice {
+            catch_up: self.catch_up.get(),
+            every: self.every,
+            delay: self.delay,
+        };
+        tokio::select! {
+            Err(error) = tidemark_relay::run(&client, &chain, contract, &choice) => Err(error),
+            () = tidemark_node::terminated() => Ok(()),
+        }
+    }
+}
