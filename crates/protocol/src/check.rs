@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tidemark_types::{
-    Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, ValidatorId,
+    Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, ValidatorId, bundles,
 };
 
 use crate::message::Pull;
@@ -51,8 +51,8 @@ impl std::ops::Deref for Authentic {
 /// A parcel, and which of its submitters' signatures to check.
 pub(crate) struct Unchecked {
     pub parcel: Arc<Parcel>,
-    /// The indexes of the submissions to check. A copy of a submission that is already known to be
-    /// genuine is left out.
+    /// The index at which each bundle to check begins. A copy of a bundle that is already known to
+    /// be genuine is left out.
     pub signatures: Vec<u32>,
     /// The registry of the parcel's epoch, by which all its submissions are judged, late ones too.
     pub registry: Arc<Registry>,
@@ -174,7 +174,9 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
                 authenticate(genesis, registry, parcel, &mut checks)?;
             }
             for &place in signatures {
-                parcel.submissions[place as usize].check(registry, &mut checks)?;
+                let bundle = bundles(&parcel.submissions[place as usize..]).next();
+                let bundle = bundle.expect("a bundle begins there");
+                bundle.check(registry, &mut checks)?;
             }
         }
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tidemark_types::{
     Acks, BatchHeader, Certificate, Charter, Claim, Domain, Entries, Entry, Epoch, FinalBatch,
     Genesis, Handover, Hash, Height, Limits, Listing, Member, Parcel, ParcelHeader, ProjectId,
-    Quorum, Rescue, Schedule, SecretKey, SignedRescue, SubmitterId, ValidatorId, ValidatorSet,
-    merkle,
+    Quorum, Rescue, Schedule, SecretKey, SignedRescue, Submission, SubmitterId, ValidatorId,
+    ValidatorSet, merkle, sign_bundles,
 };
 
 use crate::check::Authentic;
@@ -158,12 +158,22 @@ impl Network {
             .iter()
             .map(|c| c.sign(&self.genesis, &submitter_key(c.submitter.0)))
             .collect();
+        self.parcel_of(after, submissions)
+    }
+
+    /// One submitter's claims, under one signature.
+    pub fn bundle(&self, claims: &[Claim]) -> Vec<Submission> {
+        sign_bundles(claims, &self.genesis, &submitter_key(claims[0].submitter.0))
+    }
+
+    /// A parcel of lane 0 in epoch 0, with these submissions, genuine or not.
+    pub fn parcel_of(&self, after: Option<&Authentic>, submissions: Vec<Submission>) -> Authentic {
         let header = ParcelHeader {
             epoch: Epoch(0),
             lane: ValidatorId(0),
             height: after.map_or(Height(0), |parent| Height(parent.header().height.0 + 1)),
             previous: after.map_or(Hash::ZERO, Authentic::hash),
-            count: claims.len() as u32,
+            count: submissions.len() as u32,
             root: merkle::Tree::new(&submissions).root(),
             shown: None,
             closes: false,

@@ -4,7 +4,9 @@
 //! simple. The guests' records change all the time, and the guests keep submitting with old keys
 //! and for projects that they may no longer use.
 
-use tidemark_types::{Claim, Epoch, Genesis, Hash, ProjectId, SecretKey, Submission, SubmitterId};
+use tidemark_types::{
+    Claim, Epoch, Genesis, Hash, ProjectId, SecretKey, Submission, SubmitterId, sign_bundles,
+};
 
 use crate::dice::Dice;
 
@@ -31,15 +33,25 @@ pub(crate) fn content(turn: u32) -> Hash {
 /// A random guest's submission for a random guest project, under any of its keys. The registry may
 /// well not allow it.
 pub(crate) fn submission(genesis: &Genesis, dice: &mut Dice, epoch: Epoch) -> Submission {
+    bundle(genesis, dice, epoch, 1)[0]
+}
+
+/// The same for several projects, under one signature. The registry may allow only some of them.
+pub(crate) fn bundle(
+    genesis: &Genesis,
+    dice: &mut Dice,
+    epoch: Epoch,
+    size: u32,
+) -> Vec<Submission> {
     let mut draw = |most: u32| dice.pick(&[0, 0, 0, 1, 1, 2]).min(most - 1);
     let submitter = SubmitterId(genesis.registry().submitter_count() + draw(MOST));
-    let project = ProjectId(genesis.registry().project_count() + draw(MOST));
-    let turn = draw(KEYS);
-    Claim {
-        project,
+    let (first, turn) = (draw(MOST), draw(KEYS));
+    let claim = |guest| Claim {
+        project: ProjectId(genesis.registry().project_count() + guest % MOST),
         epoch,
         submitter,
         hash: content(turn),
-    }
-    .sign(genesis, &key(submitter, turn))
+    };
+    let claims = Vec::from_iter((first..first + size).map(claim));
+    sign_bundles(&claims, genesis, &key(submitter, turn))
 }

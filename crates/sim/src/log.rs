@@ -75,6 +75,10 @@ pub enum Situation {
     LiarWantedMoreRoom,
     /// An honest process was running without a batch that had long been final.
     LongBehind,
+    /// A claim in a bundle got a receipt.
+    BundleReceipted,
+    /// A claim was refused because its bundle could not be taken whole.
+    Unbundled,
 }
 
 type LogReader<'a> = &'a mut dyn FnMut(fmt::Arguments<'_>);

@@ -11,6 +11,7 @@ mod amendment_log;
 pub mod api;
 pub mod attestation;
 mod batch;
+mod bundle;
 mod council;
 mod equation;
 mod era;
@@ -43,6 +44,7 @@ pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
 };
+pub use bundle::{Bundle, MAX_BUNDLE, bundles, sign_bundles};
 pub use council::{Contact, Council};
 pub use era::{Era, Handover, News, Teller};
 pub use fate::{Fate, FateProof};

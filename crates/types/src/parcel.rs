@@ -1,4 +1,4 @@
-//! Parcels: the signed bundles in which submissions travel between validators.
+//! Parcels: the signed lists in which submissions travel between validators.
 //!
 //! Each parcel names the hash of the one before, so one validator's parcels for one epoch form a
 //! chain, called its lane. Two different parcels at the same height are evidence of a fork.

@@ -130,6 +130,8 @@ pub enum RefusalCode {
     NotAssigned,
     #[error("This validator is not in the committee now; see /v1/handovers, and ask one that is.")]
     HandedOver,
+    #[error("This claim's bundle cannot be taken whole; sign the claim alone, and send it again.")]
+    Unbundle,
 }
 
 impl RefusalCode {
@@ -151,6 +153,7 @@ impl RefusalCode {
             Self::Retired => "retired",
             Self::NotAssigned => "not_assigned",
             Self::HandedOver => "handed_over",
+            Self::Unbundle => "unbundle",
         }
     }
 

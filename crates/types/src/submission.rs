@@ -1,10 +1,7 @@
 //! Claims and submissions. A claim says which hash a submitter reports for a project and an epoch,
 //! and a submission is a claim with the submitter's signature.
 
-use crate::{
-    Checks, Domain, Epoch, Hash, Invalid, Membership, ProjectId, Registry, SecretKey, Signature,
-    SubmitterId, data,
-};
+use crate::{Domain, Epoch, Hash, Membership, ProjectId, SecretKey, Signature, SubmitterId, data};
 
 data! {
     /// A submitter's report of one hash for one project and epoch. It identifies the submission.
@@ -26,13 +23,13 @@ data! {
     pub struct Submission {
         /// What is claimed.
         pub claim: Claim,
-        /// The submitter's signature on the claim.
+        /// The submitter's signature on the claim, or on the whole bundle that it is part of.
         pub signature: Signature,
     }
 }
 
 impl Claim {
-    /// Signs the claim with its submitter's key.
+    /// Signs the claim alone. Several are cheaper [as a bundle](crate::sign_bundles).
     pub fn sign(self, membership: &Membership, key: &SecretKey) -> Submission {
         Submission {
             claim: self,
@@ -44,16 +41,5 @@ impl Claim {
     /// which it is listed as late.
     pub fn window(&self, membership: &Membership) -> std::ops::RangeInclusive<Epoch> {
         self.epoch..=self.epoch.plus(membership.limits().late_window)
-    }
-}
-
-impl Submission {
-    /// Adds the submitter's signature to `checks`. Fails if the registry does not allow the claim.
-    pub fn check(&self, registry: &Registry, checks: &mut Checks) -> Result<(), Invalid> {
-        let key = registry
-            .signer(&self.claim)
-            .map_err(|_| Invalid::Signature)?;
-        checks.push(key, Domain::Submission, &self.claim, &self.signature);
-        Ok(())
     }
 }

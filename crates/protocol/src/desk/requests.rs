@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use tidemark_types::{BusyReason, Receipt, Refusal};
 
+use super::Waiter;
 use crate::context::Context;
 use crate::{Reply, Ticket};
 
@@ -14,6 +15,16 @@ use crate::{Reply, Ticket};
 pub(super) struct Slot {
     request: u64,
     index: usize,
+}
+
+impl Slot {
+    /// The slot that is `places` later in the same request.
+    pub fn plus(self, places: usize) -> Self {
+        Self {
+            index: self.index + places,
+            ..self
+        }
+    }
 }
 
 #[derive(Default)]
@@ -42,12 +53,8 @@ impl Requests {
         self.open.values().any(|it| it.ticket != Ticket::ORPHANS)
     }
 
-    pub fn open(
-        &mut self,
-        cx: &mut Context,
-        ticket: Ticket,
-        size: usize,
-    ) -> impl Iterator<Item = Slot> + use<> {
+    /// Opens a request, and returns the slot of its first submission.
+    pub fn open(&mut self, cx: &mut Context, ticket: Ticket, size: usize) -> Slot {
         let request = self.arrivals;
         self.arrivals += 1;
         self.unanswered += size;
@@ -68,7 +75,7 @@ impl Requests {
                 },
             );
         }
-        (0..size).map(move |index| Slot { request, index })
+        Slot { request, index: 0 }
     }
 
     /// Whether this submission is still waiting for its answer.
@@ -97,6 +104,13 @@ impl Requests {
                 ticket,
                 answers: answers.into_iter().flatten().collect(),
             });
+        }
+    }
+
+    /// Refuses each submission of a bundle that has no answer yet.
+    pub fn refuse(&mut self, cx: &mut Context, waiter: &Waiter, refusal: Refusal) {
+        for (slot, _) in waiter.members() {
+            self.answer(cx, slot, Err(refusal));
         }
     }
 

@@ -3,17 +3,17 @@
 //! An operator may neither sign a rescue nor start with the rest. The epochs of its parcels are then
 //! finished without them, and we call their submissions *orphans*. Some have receipts, whose deadlines
 //! nobody can meet any more, but they can still be listed as late. So the process hands them to its own
-//! desk, as a client would. The desk checks them, and packs none that a batch lists.
+//! desk, as a client would. The desk checks them, and packs no bundle that batches list in full.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, Genesis, Parcel, Submission, ValidatorSet};
+use tidemark_types::{Bundle, Claim, Epoch, Genesis, Parcel, Submission, ValidatorSet, bundles};
 
 use crate::ledger::Ledger;
 use crate::{Now, Record, Reply, Request, Ticket};
 
-/// A request is filled until it has this many submissions.
+/// A request is filled until it has this many submissions, or a parcel more.
 const PER_REQUEST: usize = 1024;
 /// After most rescues every submission is listed. Only about this many are looked up in one step.
 const PER_STEP: usize = 8 * PER_REQUEST;
@@ -24,9 +24,10 @@ const RETRY_MS: u64 = 250;
 pub(super) struct Orphans {
     /// The parcels that have yet to be looked through, by epoch.
     parcels: BTreeMap<Epoch, Vec<Arc<Parcel>>>,
-    /// The submissions of the request that is out, or else of the next.
-    pending: Vec<Submission>,
-    is_out: bool,
+    /// The bundles of the request that is out, or else of the next.
+    pending: Vec<Bundle>,
+    /// The claims of the request that is out, if one is.
+    out: Vec<Claim>,
     not_before: u64,
 }
 
@@ -64,31 +65,37 @@ impl Orphans {
         genesis: &Genesis,
         ledger: &Ledger,
     ) -> Option<Request> {
-        if self.is_out || now.steady_ms < self.not_before {
+        if !self.out.is_empty() || now.steady_ms < self.not_before {
             return None;
         }
         let next = ledger.next_epoch();
         let is_orphan =
             |it: &Submission| next <= *it.claim.window(genesis).end() && !ledger.lists(&it.claim);
-        self.pending.retain(is_orphan);
+        self.pending.retain(|it| it.iter().any(is_orphan));
+        let mut size: usize = self.pending.iter().map(|it| it.len()).sum();
         let mut looked_up = 0;
         while looked_up < PER_STEP
-            && self.pending.len() < PER_REQUEST
+            && size < PER_REQUEST
             && let Some(mut oldest) = self.parcels.first_entry().filter(|it| *it.key() < next)
         {
             match oldest.get_mut().pop() {
                 Some(parcel) => {
                     looked_up += parcel.submissions.len();
-                    let submissions = parcel.submissions.iter().copied();
-                    self.pending.extend(submissions.filter(is_orphan));
+                    for bundle in bundles(&parcel.submissions).filter(|it| it.iter().any(is_orphan))
+                    {
+                        size += bundle.len();
+                        self.pending.push(bundle.shared());
+                    }
                 }
                 None => drop(oldest.remove()),
             }
         }
-        self.is_out = !self.pending.is_empty();
-        self.is_out.then(|| Request {
+        self.pending.dedup();
+        let submissions = end_to_end(&self.pending);
+        self.out = submissions.iter().map(|it| it.claim).collect();
+        (size > 0).then_some(Request {
             ticket: Ticket::ORPHANS,
-            submissions: self.pending.clone(),
+            submissions,
             sole: false,
             crowd: ValidatorSet::EMPTY,
         })
@@ -97,18 +104,66 @@ impl Orphans {
     /// Takes the reply to our request out of those for clients, if it is among them.
     pub fn take_reply(&mut self, now: Now, replies: &mut Vec<Reply>) {
         for reply in replies.extract_if(.., |it| it.ticket == Ticket::ORPHANS) {
-            let mut refusals = reply.answers.into_iter().map(Result::err);
-            let may_pass = |_: &_| {
-                refusals
-                    .next()
-                    .flatten()
-                    .is_some_and(|it| it.retry_after_ms.is_some())
-            };
-            self.pending.retain(may_pass);
-            self.is_out = false;
+            let answers = self.out.drain(..).zip(reply.answers);
+            let may_pass =
+                answers.filter_map(|(claim, it)| it.err()?.retry_after_ms.and(Some(claim)));
+            let may_pass = BTreeSet::from_iter(may_pass);
+            self.pending
+                .retain(|bundle| bundle.iter().any(|it| may_pass.contains(&it.claim)));
             if !self.pending.is_empty() {
                 self.not_before = now.steady_ms + RETRY_MS;
             }
         }
+    }
+}
+
+/// The submissions of a request that the desk will split into these same bundles.
+///
+/// A liar's parcel may have been stored unchecked, with a forgery that copies a genuine bundle's
+/// signature. Side by side the two would be read as one, and both refused. So a submission with
+/// another signature, which is refused in its turn, goes between them.
+fn end_to_end(bundles: &[Bundle]) -> Vec<Submission> {
+    let mut submissions = Vec::<Submission>::new();
+    for bundle in bundles {
+        let last = submissions.last().copied();
+        if let Some(mut spacer) = last.filter(|it| it.signature == *bundle.signature()) {
+            spacer.signature.0[0] ^= 1;
+            submissions.push(spacer);
+        }
+        submissions.extend_from_slice(bundle);
+    }
+    submissions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{Network, claim};
+
+    #[test]
+    fn an_orphan_is_sent_with_its_whole_bundle_and_apart_from_a_forgery_with_its_signature() {
+        let network = Network::new();
+        let mut ledger = Ledger::new(&network.genesis);
+        ledger.push(Arc::new(network.batches(1).remove(0)));
+        let bundle = network.bundle(&[claim(0, 0, 0), claim(0, 0, 1)]);
+        assert!(ledger.lists(&bundle[0].claim));
+        let forged = vec![Submission {
+            claim: claim(0, 0, 2),
+            ..bundle[0]
+        }];
+        let parcels =
+            [&forged, &bundle, &forged].map(|it| network.parcel_of(None, it.clone()).shared());
+        let mut orphans = Orphans {
+            parcels: BTreeMap::from([(Epoch(0), parcels.into())]),
+            ..Orphans::default()
+        };
+        let now = Now {
+            unix_ms: 0,
+            steady_ms: 0,
+        };
+        let request = orphans
+            .next_request(now, &network.genesis, &ledger)
+            .unwrap();
+        assert!(bundles(&request.submissions).any(|it| *it == bundle));
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Receipt, Refusal, RefusalCode};
+use tidemark_types::{Receipt, Refusal, RefusalCode, bundles};
 
 use crate::{Reply, Request, Ticket};
 
@@ -16,8 +16,9 @@ type SubmissionAnswer = Result<Receipt, Refusal>;
 pub(super) struct Relay {
     /// The requests that the old seat has yet to answer.
     at_old_seat: BTreeMap<Ticket, Request>,
-    /// The old seat's answers to the requests of which some submissions are now with the new seat.
-    at_new_seat: BTreeMap<Ticket, Vec<SubmissionAnswer>>,
+    /// The old seat's answers to the requests of which some bundles are now with the new seat, each
+    /// with whether its submission is among those.
+    at_new_seat: BTreeMap<Ticket, Vec<(SubmissionAnswer, bool)>>,
 }
 
 /// What becomes of a seat's reply.
@@ -34,22 +35,31 @@ impl Relay {
 
     pub fn on_reply(&mut self, Reply { ticket, answers }: Reply) -> Relayed {
         if let Some(mut first) = self.at_new_seat.remove(&ticket) {
-            let places = first.iter_mut().filter(|answer| is_handed_over(answer));
-            places
-                .zip(answers)
-                .for_each(|(place, answer)| *place = answer);
+            let places = first.iter_mut().filter(|(_, is_passed_on)| *is_passed_on);
+            for ((place, _), answer) in places.zip(answers) {
+                if is_handed_over(place) {
+                    *place = answer;
+                }
+            }
             return Relayed::ToClient(Reply {
                 ticket,
-                answers: first,
+                answers: first.into_iter().map(|(answer, _)| answer).collect(),
             });
         }
         match self.at_old_seat.remove(&ticket) {
             Some(mut request) if answers.iter().any(is_handed_over) => {
-                let mut passed_on = answers.iter().map(is_handed_over);
-                request
-                    .submissions
-                    .retain(|_| passed_on.next() == Some(true));
-                self.at_new_seat.insert(ticket, answers);
+                let (mut answers, mut first) = (answers.into_iter(), Vec::new());
+                for bundle in bundles(&std::mem::take(&mut request.submissions)) {
+                    let is_passed_on = answers.as_slice()[..bundle.len()]
+                        .iter()
+                        .any(is_handed_over);
+                    if is_passed_on {
+                        request.submissions.extend_from_slice(&bundle);
+                    }
+                    let its_own = answers.by_ref().take(bundle.len());
+                    first.extend(its_own.map(|answer| (answer, is_passed_on)));
+                }
+                self.at_new_seat.insert(ticket, first);
                 Relayed::ToNewSeat(request)
             }
             _ => Relayed::ToClient(Reply { ticket, answers }),
@@ -65,4 +75,36 @@ fn is_handed_over(answer: &SubmissionAnswer) -> bool {
             ..
         })
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::RefusalCode::{Busy, HandedOver, Retired, TooLate};
+    use tidemark_types::ValidatorSet;
+
+    use super::*;
+    use crate::fixtures::{Network, claim};
+
+    #[test]
+    fn a_bundle_goes_to_the_new_seat_whole_and_keeps_the_answers_that_it_has() {
+        let (network, ticket, mut relay) = (Network::new(), Ticket(0), Relay::default());
+        let bundle = network.bundle(&[claim(0, 0, 1), claim(0, 0, 2)]);
+        relay.remember(&Request {
+            ticket,
+            submissions: [network.bundle(&[claim(1, 0, 1)]), bundle.clone()].concat(),
+            sole: true,
+            crowd: ValidatorSet::EMPTY,
+        });
+        let reply = |codes: &[RefusalCode]| Reply {
+            ticket,
+            answers: codes.iter().map(|&code| Err(code.into())).collect(),
+        };
+        let passed_on = relay.on_reply(reply(&[TooLate, Retired, HandedOver]));
+        assert!(matches!(passed_on, Relayed::ToNewSeat(it) if it.submissions == bundle));
+        let (merged, expected) = (
+            relay.on_reply(reply(&[Busy, Busy])),
+            reply(&[TooLate, Retired, Busy]),
+        );
+        assert!(matches!(merged, Relayed::ToClient(it) if it.answers == expected.answers));
+    }
 }

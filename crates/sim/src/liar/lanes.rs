@@ -54,6 +54,9 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
     let victims = |kit: &Kit, _| kit.honest();
     replace_parcels(kit, mail, victims, |kit, real| {
         let (header, limits) = (*real.header(), *kit.genesis.limits());
+        if let Some(mangled) = super::mangling::mangled_bundle(kit) {
+            return vec![pack(kit, header, real.shown.clone(), mangled)];
+        }
         let (Some(&oldest), Some(&newest)) = (kit.overheard.front(), kit.overheard.back()) else {
             return vec![real.clone()];
         };

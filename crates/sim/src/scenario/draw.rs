@@ -59,6 +59,7 @@ impl Scenario {
             amending,
             traffic: Traffic {
                 early,
+                bundled: Dice::new("bundled", seed).pick(&[0, 60, 100]),
                 ..scenario.traffic
             },
             ..scenario
@@ -288,6 +289,7 @@ fn traffic(dice: &mut Dice) -> Traffic {
         untimely: share(),
         dissenting: share(),
         forged: share() / 2,
+        bundled: 0,
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidemark_types::{
     Checks, Epoch, Genesis, Hash, Height, Parcel, Registry, SubmitterId, ValidatorId, ValidatorSet,
+    bundles,
 };
 
 /// Every parcel that an honest validator has stored.
@@ -39,10 +40,8 @@ impl Parcels {
             let registry = registries
                 .get(&parcel.header().epoch)
                 .unwrap_or(genesis.registry());
-            let are_known = parcel
-                .submissions
-                .iter()
-                .all(|it| it.check(registry, &mut checks).is_ok());
+            let are_known =
+                bundles(&parcel.submissions).all(|it| it.check(registry, &mut checks).is_ok());
             if forged.contains(&parcel.header().previous) || !are_known || !checks.all_pass() {
                 forged.insert(*hash);
             }

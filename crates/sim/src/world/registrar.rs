@@ -213,10 +213,16 @@ impl World<'_> {
 
         let dice = &mut registrar.dice;
         let named = epoch.minus(dice.pick(&[0, 0, 0, 1]));
-        let guest = guests::submission(&genesis, dice, named);
+        let size = if self.scenario.traffic.bundled > 0 {
+            dice.pick(&[1, 2])
+        } else {
+            1
+        };
+        let guest = guests::bundle(&genesis, dice, named, size);
+        let guest = guest.into_iter().map(|it| (it, false)).collect();
         self.agenda.add(
             now,
-            Due::Call(PlannedCall::new(dice.one_of(in_office), guest, true)),
+            Due::Call(PlannedCall::of_many(dice.one_of(in_office), guest, true)),
         );
         let next_at = now + dice.roll(1..=EPOCH_MS / 3);
         let (to, deed) = (dice.up_to(everyone, 2), dice.roll(0..=9));

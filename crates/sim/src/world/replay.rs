@@ -5,7 +5,7 @@ use std::iter::Peekable;
 use tidemark_lab::workload::{Row, Trace, Workload, content_hash};
 use tidemark_types::{Claim, Epoch, ProjectId, Submission, SubmitterId, ValidatorId};
 
-use super::clients::PlannedCall;
+use super::clients::{PlannedCall, bundle_up};
 use crate::founding::Founding;
 use crate::scenario::Scenario;
 
@@ -16,6 +16,7 @@ pub(super) struct TraceReplay {
     first_epoch: u64,
     /// The validators that clients ask. None of them lies, so every wait is an honest one's doing.
     honest: Vec<ValidatorId>,
+    is_bundled: bool,
 }
 
 impl TraceReplay {
@@ -32,6 +33,7 @@ impl TraceReplay {
             start,
             first_epoch: start / epoch_ms,
             honest,
+            is_bundled: scenario.traffic.bundled > 0,
         }
     }
 
@@ -46,7 +48,10 @@ impl TraceReplay {
 
         // Each of its validators is sent the same submissions.
         let sent = rows.iter().filter(|row| row.validator == first.validator);
-        let sent = Vec::from_iter(sent.map(|row| (self.sign(founding, row), row.forged != 0)));
+        let mut sent = Vec::from_iter(sent.map(|row| (self.sign(founding, row), row.forged != 0)));
+        if self.is_bundled {
+            bundle_up(founding, &mut sent);
+        }
         let asked = &rows[..rows.len() / sent.len()];
         let call = |row: &Row| {
             let to = self.honest[row.validator];

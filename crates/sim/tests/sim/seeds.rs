@@ -58,6 +58,8 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
         TrueCrowd,
         FalseCrowd,
         LongBehind,
+        BundleReceipted,
+        Unbundled,
     ] {
         let runs = sweep.situations.get(&situation);
         assert!(runs > Some(&100), "few runs had {situation:?}\n{sweep}");

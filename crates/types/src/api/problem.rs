@@ -92,6 +92,7 @@ impl Code {
             Self::Refusal(Refused::TooLate | Refused::Retired) => 410,
             Self::Refusal(Refused::TooLarge) => 413,
             Self::Refusal(Refused::HandedOver) => 421,
+            Self::Refusal(Refused::Unbundle) => 424,
             Self::Refusal(Refused::TooEarly) => 425,
             Self::Refusal(Refused::OverQuota) => 429,
             Self::Refusal(Refused::Busy | Refused::NoQuorum | Refused::Recovering) => 503,

@@ -5,6 +5,7 @@
 
 mod attestations;
 mod attested;
+mod bundles;
 mod chain;
 mod contract;
 mod eras;
@@ -78,6 +79,8 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
             vec![hashed(network.genesis.charter(), network.genesis.hash())],
         ),
         ("submissions", submissions(&network)),
+        ("bundles", bundles::signed(&network.genesis)),
+        ("bundle_splits", bundles::splits(&network.genesis)),
         ("signatures", zip215::vectors(&network.genesis)),
         ("amendments", amendments(&network)),
         ("trees", trees()),

@@ -1,0 +1,41 @@
+//! Checks the signatures of clients' bundles. This runs on a worker.
+
+use tidemark_types::{Bundle, Checks, Domain, Genesis, PublicKey};
+
+/// What the check of one bundle found.
+pub(crate) enum Verdict {
+    Genuine,
+    /// The submitter did not sign this bundle. It did sign the submissions at these indexes alone:
+    /// a forgery that copies a lone submission's signature makes the two look like a bundle.
+    Forged {
+        but_for: Vec<usize>,
+    },
+}
+
+/// Judges each bundle by the key that should have signed it.
+pub(crate) fn judge(genesis: &Genesis, bundles: &[(Bundle, PublicKey)]) -> Vec<Verdict> {
+    let mut whole = Checks::new(genesis);
+    for (bundle, key) in bundles {
+        bundle.push_to(key, &mut whole);
+    }
+    let (mut verdicts, mut alone, mut places) = (Vec::new(), Checks::new(genesis), Vec::new());
+    for ((bundle, key), is_genuine) in bundles.iter().zip(whole.verdicts()) {
+        if is_genuine {
+            verdicts.push(Verdict::Genuine);
+            continue;
+        }
+        for (index, it) in bundle.iter().enumerate().filter(|_| bundle.len() > 1) {
+            alone.push(key, Domain::Submission, &it.claim, &it.signature);
+            places.push((verdicts.len(), index));
+        }
+        verdicts.push(Verdict::Forged {
+            but_for: Vec::new(),
+        });
+    }
+    for ((place, index), is_genuine) in places.into_iter().zip(alone.verdicts()) {
+        if is_genuine && let Verdict::Forged { but_for } = &mut verdicts[place] {
+            but_for.push(index);
+        }
+    }
+    verdicts
+}

@@ -1,0 +1,146 @@
+//! Bundles: several claims of one submitter for one epoch, under one signature.
+//!
+//! A bundle has no encoding of its own. In a request or a parcel it is a run of submissions that
+//! repeat its signature, so a receipt is the same whether or not its claim was bundled. Every list
+//! of submissions [splits](bundles) into bundles in exactly one way, and part of a bundle is just a
+//! bundle whose signature fails.
+//!
+//! No registered key has a signature that fits two different bundles. So genuine bundles can be
+//! laid end to end in any order, and will split into the same bundles again.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use crate::{
+    Checks, Claim, Domain, Epoch, Hash, Invalid, Membership, ProjectId, PublicKey, Registry,
+    SecretKey, Signature, Submission, SubmitterId,
+};
+
+/// The most claims under one signature.
+pub const MAX_BUNDLE: usize = 16;
+
+/// From 1 to [`MAX_BUNDLE`] submissions with one submitter, one epoch and one signature, which has
+/// not been checked. It dereferences to those submissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bundle<S = Arc<[Submission]>>(S);
+
+/// Splits a request's or a parcel's submissions into their bundles.
+pub fn bundles(mut rest: &[Submission]) -> impl Iterator<Item = Bundle<&[Submission]>> {
+    std::iter::from_fn(move || {
+        let signature = &rest.first()?.signature;
+        let run = rest.iter().take_while(|it| it.signature == *signature);
+        rest.split_off(..first_bundle_len(run.map(|it| &it.claim)))
+            .map(Bundle)
+    })
+}
+
+/// Signs claims with as few signatures as their order allows: neighbours with the same submitter
+/// and epoch share one. The submissions are in the order of the claims, and must be sent so.
+pub fn sign_bundles(
+    mut claims: &[Claim],
+    membership: &Membership,
+    key: &SecretKey,
+) -> Vec<Submission> {
+    let mut submissions = Vec::with_capacity(claims.len());
+    while let Some(run @ [_, ..]) = claims.split_off(..first_bundle_len(claims.iter())) {
+        let (domain, payload) = signed_for(run.iter());
+        let signature = key.sign(membership, domain, &payload);
+        submissions.extend(run.iter().map(|&claim| Submission { claim, signature }));
+    }
+    submissions
+}
+
+/// How many of the first claims one signature covers. A bundle ends where its first claim comes
+/// again, so one that is sent twice is read as two.
+fn first_bundle_len<'a>(mut claims: impl Iterator<Item = &'a Claim>) -> usize {
+    let Some(first) = claims.next() else {
+        return 0;
+    };
+    let belongs =
+        |it: &&Claim| (it.submitter, it.epoch) == (first.submitter, first.epoch) && *it != first;
+    1 + claims.take(MAX_BUNDLE - 1).take_while(belongs).count()
+}
+
+/// What the submitter of a bundle signs.
+enum Payload {
+    Lone(Claim),
+    Several(SubmitterId, Epoch, Vec<(ProjectId, Hash)>),
+}
+
+impl borsh::BorshSerialize for Payload {
+    /// The variant is not written, since the signature's domain tells it.
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match self {
+            Self::Lone(claim) => claim.serialize(writer),
+            Self::Several(submitter, epoch, votes) => (submitter, epoch, votes).serialize(writer),
+        }
+    }
+}
+
+fn signed_for<'a>(claims: impl ExactSizeIterator<Item = &'a Claim> + Clone) -> (Domain, Payload) {
+    let first = claims.clone().next().expect("no bundle is empty");
+    if claims.len() == 1 {
+        return (Domain::Submission, Payload::Lone(*first));
+    }
+    let votes = claims.map(|it| (it.project, it.hash)).collect();
+    let payload = Payload::Several(first.submitter, first.epoch, votes);
+    (Domain::Bundle, payload)
+}
+
+impl<S: Deref<Target = [Submission]>> Bundle<S> {
+    /// The submitter of all its claims.
+    pub fn submitter(&self) -> SubmitterId {
+        self[0].claim.submitter
+    }
+
+    /// The epoch of all its claims.
+    pub fn epoch(&self) -> Epoch {
+        self[0].claim.epoch
+    }
+
+    /// The signature that all its submissions repeat.
+    pub fn signature(&self) -> &Signature {
+        &self[0].signature
+    }
+
+    /// A copy that borrows nothing, and is cheap to clone.
+    pub fn shared(&self) -> Bundle {
+        Bundle(self[..].into())
+    }
+
+    /// Adds to `checks` that `key` signed the bundle.
+    pub fn push_to(&self, key: &PublicKey, checks: &mut Checks) {
+        let (domain, payload) = signed_for(self.iter().map(|it| &it.claim));
+        checks.push(key, domain, &payload, self.signature());
+    }
+
+    /// Adds the submitter's signature to `checks`. Fails unless the registry allows every claim.
+    pub fn check(&self, registry: &Registry, checks: &mut Checks) -> Result<(), Invalid> {
+        let signer = |it: &Submission| registry.signer(&it.claim);
+        let key = self.iter().map(signer).reduce(Result::and);
+        self.push_to(key.and_then(Result::ok).ok_or(Invalid::Signature)?, checks);
+        Ok(())
+    }
+
+    /// Whether `key` signed the bundle.
+    #[must_use]
+    pub fn verify(&self, membership: &Membership, key: &PublicKey) -> bool {
+        let mut checks = Checks::new(membership);
+        self.push_to(key, &mut checks);
+        checks.all_pass()
+    }
+}
+
+impl From<Submission> for Bundle {
+    fn from(lone: Submission) -> Self {
+        Self([lone].into())
+    }
+}
+
+impl<S: Deref<Target = [Submission]>> Deref for Bundle<S> {
+    type Target = [Submission];
+
+    fn deref(&self) -> &[Submission] {
+        &self.0
+    }
+}
