@@ -78,6 +78,13 @@ class Clients:
         signature = (key or self.mesh.keys[signed.submitter]).sign(message).signature
         return {"claim": claim._asdict(), "signature": signature.hex()}
 
+    def bundle(self, claims: list[Claim]) -> list[Json]:
+        """Submissions of two or more of a submitter's claims, under one signature."""
+        value = claims[0]._asdict() | {"votes": [claim._asdict() for claim in claims]}
+        message = self.genesis.message("bundle", encode("Bundle", value))
+        signature = self.mesh.keys[claims[0].submitter].sign(message).signature
+        return [{"claim": claim._asdict(), "signature": signature.hex()} for claim in claims]
+
     async def vote(self, claims: list[Claim], style: str, draw: random.Random) -> None:
         epoch, window = claims[0].epoch, self.genesis.late_window
         delays = {
@@ -93,9 +100,13 @@ class Clients:
         self.readers.claims += claims
         genuine = [self.sign(claim) for claim in claims]
         forged = [self.sign(claim, claim._replace(hash="00" * 32)) for claim in claims]
+        if is_bundled := len(claims) > 1 and epoch % 2 == 1:
+            genuine = self.bundle(claims)
         order = draw.sample(self.mesh.validators, len(self.mesh.validators))
         if style in ("forged", "shadowed"):
             self.readers.meanwhile(self.send(order[0], forged, "forged", draw))
+        elif is_bundled:
+            self.readers.meanwhile(self.send(order[0], genuine[1:], "forged", draw))
         if style == "fanned":
             for validator in order[: self.genesis.faults + 1]:
                 self.readers.meanwhile(self.send(validator, genuine, "fanned", draw))

@@ -35,6 +35,8 @@ STRUCTS = {
         "Quorum": "signers:Set signatures:[Signature]",
         "Claim": "project:u32 epoch:u64 submitter:u32 hash:Hash",
         "Submission": "claim:Claim signature:Signature",
+        "Vote": "project:u32 hash:Hash",
+        "Bundle": "submitter:u32 epoch:u64 votes:[Vote]",
         "SignedHeader": "header:BatchHeader signatures:Quorum",
         "BatchHeader": "epoch:u64 previous:Hash results:Commitment entries:Commitment"
         " totals:Totals digests:Set schedule:Schedule handover:Council?",
