@@ -3,11 +3,11 @@
 
 use parking_lot::RwLock;
 use tidemark_types::{
-    Claim, Epoch, Fate, Hash, ProjectId, Receipt, RefusalCode, SecretKey, Submission, SubmitterId,
-    ValidatorId,
+    Claim, Epoch, Fate, Hash, ProjectId, PublicKey, Receipt, RefusalCode, SecretKey, Submission,
+    SubmitterId, ValidatorId, sign_bundles,
 };
 
-use crate::{Client, EraRoster, Error, Failure, First, SignError, Suspects};
+use crate::{Client, EraRoster, Error, Failure, First, Keyring, SignError, Suspects};
 
 /// One snapshotter: its key, and what it has learned of the validators.
 pub struct Submitter {
@@ -79,18 +79,43 @@ impl Submitter {
         epoch: Epoch,
         hash: Hash,
     ) -> Result<Submission, SignError> {
-        let claim = self.claim(project, epoch, hash);
-        self.record(&claim)?;
-        Ok(claim.sign(self.client.genesis(), &self.key))
+        self.sign_all(epoch, &[(project, hash)]).remove(0)
     }
 
     /// Like [`sign`](Self::sign), but signs even a second hash. If the batch of their epoch lists
     /// both, it marks them as a conflict, and counts neither.
     pub fn sign_another(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Submission {
-        let claim = self.claim(project, epoch, hash);
+        self.sign_others(epoch, &[(project, hash)]).remove(0)
+    }
+
+    /// Signs a hash for each of several projects, by the rule of [`sign`](Self::sign). One that is
+    /// refused does not stop the others.
+    ///
+    /// Up to 16 share each signature, which costs the validators far less. So submit them all
+    /// together, in this order.
+    pub fn sign_all(
+        &self,
+        epoch: Epoch,
+        hashes: &[(ProjectId, Hash)],
+    ) -> Vec<Result<Submission, SignError>> {
+        let claims = hashes
+            .iter()
+            .map(|&(project, hash)| self.claim(project, epoch, hash));
+        let claims = Vec::from_iter(claims.map(|it| self.record(&it).and(Ok(it))));
+        let allowed = Vec::from_iter(claims.iter().flatten().copied());
+        let mut signed = sign_bundles(&allowed, self.client.genesis(), &self.key).into_iter();
+        let mut next = |_| signed.next().expect("each is signed");
+        claims.into_iter().map(|it| it.map(&mut next)).collect()
+    }
+
+    /// Like [`sign_all`](Self::sign_all), by the rule of [`sign_another`](Self::sign_another).
+    pub fn sign_others(&self, epoch: Epoch, hashes: &[(ProjectId, Hash)]) -> Vec<Submission> {
+        let claims = hashes
+            .iter()
+            .map(|&(project, hash)| self.claim(project, epoch, hash));
         // The caller has overruled any objection, but a first hash must still be remembered.
-        let _ = self.record(&claim);
-        claim.sign(self.client.genesis(), &self.key)
+        let claims = Vec::from_iter(claims.inspect(|it| _ = self.record(it)));
+        sign_bundles(&claims, self.client.genesis(), &self.key)
     }
 
     fn claim(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Claim {
@@ -112,16 +137,16 @@ impl Submitter {
     }
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
+    /// If a validator cannot take a bundle whole, its claims are signed alone and sent on.
     ///
     /// A rescue can undo the amendment that gave the key its number. What was signed with that number
     /// is then refused, and this looks the key up again. If [`id`](Self::id) has changed, sign afresh.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
         use RefusalCode::{BadSignature, NotAssigned, Revoked, UnknownSubmitter};
         let first = self.preferred.map_or(First::Any, First::One);
-        let signer = Some((self.id(), self.key.public()));
         let answers = self
             .client
-            .submit_to(signer, submissions, first, &self.suspects)
+            .submit_to(self, submissions, first, &self.suspects)
             .await
             .answers;
         let doubts_number = |answer: &Result<_, _>| {
@@ -144,5 +169,15 @@ impl Submitter {
         self.client
             .outcomes_from(claims, roster.server(self.home_in(&roster)))
             .await
+    }
+}
+
+impl Keyring for &Submitter {
+    fn public_key(&self, submitter: SubmitterId) -> Option<PublicKey> {
+        (submitter == self.id()).then(|| self.key.public())
+    }
+
+    fn sign_alone(&self, claim: Claim) -> Option<Submission> {
+        Some(claim.sign(self.client.genesis(), &self.key))
     }
 }

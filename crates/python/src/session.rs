@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use pyo3::PyResult;
 use tidemark_client::{Client, Submitter, Suspects};
 use tidemark_types::{
-    Epoch, Hash, ProjectId, PublicKey, Receipt, SecretKey, Submission, SubmitterId, ValidatorId,
-    ValidatorSet,
+    Epoch, Hash, MAX_BUNDLE, ProjectId, PublicKey, Receipt, SecretKey, Submission, SubmitterId,
+    ValidatorId, ValidatorSet,
 };
 use tokio::task::coop::consume_budget;
 use tokio::time::Instant;
@@ -46,13 +46,25 @@ impl Terms {
         project: ProjectId,
         hash: Hash,
     ) -> PyResult<Submission> {
+        self.sign_all(submitter, &[(project, hash)]).remove(0)
+    }
+
+    fn sign_all(
+        self,
+        submitter: &Submitter,
+        hashes: &[(ProjectId, Hash)],
+    ) -> Vec<PyResult<Submission>> {
         let Self(epoch, allows_second_hash) = self;
-        match allows_second_hash {
-            true => Ok(submitter.sign_another(project, Epoch(epoch), hash)),
-            false => submitter
-                .sign(project, Epoch(epoch), hash)
-                .map_err(unsigned),
+        if allows_second_hash {
+            return Vec::from_iter(
+                submitter
+                    .sign_others(Epoch(epoch), hashes)
+                    .into_iter()
+                    .map(Ok),
+            );
         }
+        let signed = submitter.sign_all(Epoch(epoch), hashes).into_iter();
+        signed.map(|it| it.map_err(unsigned)).collect()
     }
 }
 
@@ -169,23 +181,30 @@ impl Session {
             stream::iter(projects).map(|it| self.project(it, give_up_at - Instant::now()));
         let numbers: Vec<_> = numbers.buffered(NAMES_AT_ONCE).collect().await;
 
-        let (mut signed, mut submissions) = (Vec::new(), Vec::new());
-        for (project, hash) in numbers.into_iter().zip(hashes) {
-            let submission = project.and_then(|it| terms.sign(&submitter, it, hash));
-            signed.push(submission.map(|it| submissions.push(it)));
+        let found = numbers.iter().zip(hashes);
+        let found = Vec::from_iter(found.filter_map(|(it, hash)| Some((*it.as_ref().ok()?, hash))));
+        let mut signed = Vec::new();
+        for bundle in found.chunks(MAX_BUNDLE) {
+            signed.extend(terms.sign_all(&submitter, bundle));
             // The client's other calls go on while thousands are signed.
             consume_budget().await;
         }
-        let mut answers = submitter.submit(&submissions).await.into_iter();
-        let mut next = |()| {
-            answers
-                .next()
-                .expect("each has an answer")
-                .map_err(no_receipt)
-        };
-        Ok(signed
-            .into_iter()
-            .map(|it| it.and_then(&mut next))
-            .collect())
+        let submissions = Vec::from_iter(signed.iter().flatten().copied());
+        let answers = submitter.submit(&submissions).await.into_iter();
+        let answers = answers.map(|it| it.map_err(no_receipt)).collect();
+        Ok(in_place_of_successes(
+            numbers,
+            in_place_of_successes(signed, answers),
+        ))
     }
+}
+
+/// The failures of one step, with the results of the next step in the places of its successes.
+fn in_place_of_successes<A, B>(
+    first: Vec<PyResult<A>>,
+    next: Vec<PyResult<B>>,
+) -> Vec<PyResult<B>> {
+    let mut next = next.into_iter();
+    let mut take = |_| next.next().expect("each success has a result");
+    first.into_iter().map(|it| it.and_then(&mut take)).collect()
 }

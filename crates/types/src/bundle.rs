@@ -12,8 +12,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use crate::{
-    Checks, Claim, Domain, Epoch, Hash, Invalid, Membership, ProjectId, PublicKey, Registry,
-    SecretKey, Signature, Submission, SubmitterId,
+    Checks, Claim, Domain, Epoch, Invalid, Membership, PublicKey, Registry, SecretKey, Signature,
+    Submission, SubmitterId,
 };
 
 /// The most claims under one signature.
@@ -36,18 +36,23 @@ pub fn bundles(mut rest: &[Submission]) -> impl Iterator<Item = Bundle<&[Submiss
 
 /// Signs claims with as few signatures as their order allows: neighbours with the same submitter
 /// and epoch share one. The submissions are in the order of the claims, and must be sent so.
-pub fn sign_bundles(
-    mut claims: &[Claim],
-    membership: &Membership,
-    key: &SecretKey,
-) -> Vec<Submission> {
-    let mut submissions = Vec::with_capacity(claims.len());
-    while let Some(run @ [_, ..]) = claims.split_off(..first_bundle_len(claims.iter())) {
-        let (domain, payload) = signed_for(run.iter());
-        let signature = key.sign(membership, domain, &payload);
-        submissions.extend(run.iter().map(|&claim| Submission { claim, signature }));
-    }
-    submissions
+pub fn sign_bundles(claims: &[Claim], membership: &Membership, key: &SecretKey) -> Vec<Submission> {
+    let sign = |bundle: UnsignedBundle| {
+        let signature = key.sign(membership, bundle.domain(), &bundle);
+        bundle
+            .0
+            .into_iter()
+            .map(move |claim| Submission { claim, signature })
+    };
+    unsigned_bundles(claims).flat_map(sign).collect()
+}
+
+/// Groups claims as [`sign_bundles`] does, for a caller that makes its own signatures.
+pub fn unsigned_bundles(mut rest: &[Claim]) -> impl Iterator<Item = UnsignedBundle> {
+    std::iter::from_fn(move || {
+        let claims = rest.split_off(..first_bundle_len(rest.iter()))?;
+        (!claims.is_empty()).then(|| UnsignedBundle(claims.to_vec()))
+    })
 }
 
 /// How many of the first claims one signature covers. A bundle ends where its first claim comes
@@ -61,30 +66,36 @@ fn first_bundle_len<'a>(mut claims: impl Iterator<Item = &'a Claim>) -> usize {
     1 + claims.take(MAX_BUNDLE - 1).take_while(belongs).count()
 }
 
-/// What the submitter of a bundle signs.
-enum Payload {
-    Lone(Claim),
-    Several(SubmitterId, Epoch, Vec<(ProjectId, Hash)>),
-}
+/// The claims of one bundle. Its encoding is what their submitter signs.
+#[derive(Clone, Debug)]
+pub struct UnsignedBundle(Vec<Claim>);
 
-impl borsh::BorshSerialize for Payload {
-    /// The variant is not written, since the signature's domain tells it.
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        match self {
-            Self::Lone(claim) => claim.serialize(writer),
-            Self::Several(submitter, epoch, votes) => (submitter, epoch, votes).serialize(writer),
+impl UnsignedBundle {
+    /// The claims, of which there is at least one.
+    pub fn claims(&self) -> &[Claim] {
+        &self.0
+    }
+
+    /// The domain to sign it in.
+    pub fn domain(&self) -> Domain {
+        match self.0[..] {
+            [_] => Domain::Submission,
+            _ => Domain::Bundle,
         }
     }
 }
 
-fn signed_for<'a>(claims: impl ExactSizeIterator<Item = &'a Claim> + Clone) -> (Domain, Payload) {
-    let first = claims.clone().next().expect("no bundle is empty");
-    if claims.len() == 1 {
-        return (Domain::Submission, Payload::Lone(*first));
+impl borsh::BorshSerialize for UnsignedBundle {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let first = &self.0[0];
+        if self.domain() == Domain::Submission {
+            return first.serialize(writer);
+        }
+        (first.submitter, first.epoch, self.0.len() as u32).serialize(writer)?;
+        self.0
+            .iter()
+            .try_for_each(|it| (it.project, it.hash).serialize(writer))
     }
-    let votes = claims.map(|it| (it.project, it.hash)).collect();
-    let payload = Payload::Several(first.submitter, first.epoch, votes);
-    (Domain::Bundle, payload)
 }
 
 impl<S: Deref<Target = [Submission]>> Bundle<S> {
@@ -110,8 +121,8 @@ impl<S: Deref<Target = [Submission]>> Bundle<S> {
 
     /// Adds to `checks` that `key` signed the bundle.
     pub fn push_to(&self, key: &PublicKey, checks: &mut Checks) {
-        let (domain, payload) = signed_for(self.iter().map(|it| &it.claim));
-        checks.push(key, domain, &payload, self.signature());
+        let signed = UnsignedBundle(self.iter().map(|it| it.claim).collect());
+        checks.push(key, signed.domain(), &signed, self.signature());
     }
 
     /// Adds the submitter's signature to `checks`. Fails unless the registry allows every claim.

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use foldhash::HashMap;
 use tidemark_client::{Answers, Client, Failure, First, Suspects};
-use tidemark_types::{PublicKey, Receipt, Submission, SubmitterId};
+use tidemark_types::{Receipt, Submission, SubmitterId};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -36,8 +36,7 @@ pub(super) struct Sender {
 struct Prepared {
     request: PlannedRequest,
     submissions: Vec<Submission>,
-    /// Its submitter's key, if that is registered.
-    key: Option<PublicKey>,
+    signer: Arc<Signer>,
     /// What its submitter, and nobody else, has learned of the validators.
     suspects: Arc<Suspects>,
 }
@@ -54,18 +53,25 @@ pub(super) fn start(threads: &mut Builder, mut stopped: watch::Receiver<()>) -> 
 /// Signs each slice as soon as it comes, which is seconds before it is due.
 async fn prepare(
     signer: Arc<Signer>,
+    singles: bool,
     mut slices: mpsc::Receiver<Vec<PlannedRequest>>,
     prepared: mpsc::Sender<Vec<Prepared>>,
 ) {
     let mut suspects = HashMap::<SubmitterId, Arc<Suspects>>::default();
-    while let Some(slice) = slices.recv().await {
-        let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
-        // Every claim is signed alone, since validators take nothing else. Once a request's genuine
-        // claims can share a signature, `Manners::singles` is to choose between the two here.
-        let mut signed = signer.sign(&claims).into_iter();
+    while let Some(mut slice) = slices.recv().await {
+        let mut signed = if singles {
+            signer.sign(slice.iter().flat_map(|it| it.claims.chunks(1)))
+        } else {
+            // Only neighbours can share a signature.
+            for PlannedRequest { claims, .. } in &mut slice {
+                claims.sort_by_key(|(claim, forged)| (*forged, claim.epoch));
+            }
+            signer.sign(slice.iter().map(|it| &it.claims[..]))
+        }
+        .into_iter();
         let prepare = |request: PlannedRequest| Prepared {
             submissions: signed.by_ref().take(request.claims.len()).collect(),
-            key: signer.public_key(request.submitter),
+            signer: signer.clone(),
             suspects: suspects.entry(request.submitter).or_default().clone(),
             request,
         };
@@ -81,7 +87,12 @@ impl Sender {
     /// Sends each request when it is due, until the planner has no more.
     pub(super) async fn run(mut self, slices: mpsc::Receiver<Vec<PlannedRequest>>) {
         let (queue, mut prepared) = mpsc::channel(slices.max_capacity());
-        tokio::spawn(prepare(self.signer.clone(), slices, queue));
+        tokio::spawn(prepare(
+            self.signer.clone(),
+            self.manners.singles,
+            slices,
+            queue,
+        ));
         let mut own_clients = HashMap::default();
         while let Some(slice) = prepared.recv().await {
             for request in slice {
@@ -140,17 +151,18 @@ async fn send(
     let Prepared {
         request,
         submissions,
-        key,
+        signer,
         suspects,
     } = prepared;
     let micros = |at: Instant| (at - due).as_micros().try_into().unwrap_or(u32::MAX);
     let lateness_us = micros(Instant::now());
-    let signer = key.map(|key| (request.submitter, key));
     let Answers {
         answers,
         preferred,
         asks,
-    } = client.submit_to(signer, submissions, first, suspects).await;
+    } = client
+        .submit_to(&**signer, submissions, first, suspects)
+        .await;
     let wait_us = micros(Instant::now());
     let sent = |((claim, forged), answer): (_, Result<Receipt, _>)| Sent {
         claim,

@@ -24,8 +24,8 @@ pub struct Manners {
     #[arg(long, help_heading = CLIENTS)]
     pub spread: bool,
     // Off by default, so that the load signs as the library does. Turn it on to measure submitters
-    // that sign each claim alone whatever the library does. See journal/waves.md.
-    /// Sign every claim alone. The library has no other way yet, so this changes nothing at present.
+    // that sign each claim alone whatever the library does. See journal/bundles.md.
+    /// Sign every claim alone. Otherwise a request's genuine claims share one signature.
     #[arg(long, help_heading = CLIENTS)]
     pub singles: bool,
     // Off by default, because our clients name their crowds, which saves the mesh many copies. Turn
