@@ -24,8 +24,9 @@ const verdict = (isValid: unknown): string => (isValid ? "valid" : "invalid");
 
 test("no section of the file is left out here", () => {
   const tested = `amendments attestations batch_headers batches certificates eras fates genesis parcel_headers receipts
-    rescue_records rescues results signatures submissions trees`;
-  expect(Object.keys(vectors).sort()).toEqual(tested.split(/\s+/));
+    bundles rescue_records rescues results signatures submissions trees`;
+  // This client signs each claim alone, so it never has to find where a bundle ends.
+  expect(Object.keys(vectors).sort()).toEqual([...tested.split(/\s+/), "bundle_splits"].sort());
 });
 
 const certificate = { encode: (it) => Uint8Array.of(...F.hash.encode(it.parcel), ...F.acks.encode(it.acks)) };
@@ -46,6 +47,12 @@ test.each([
 
 test.each(vectors.submissions)("submission %#", ({ claim, seed, signature }) => {
   expect(sign(founded(), claim, hexToBytes(seed))).toEqual({ claim, signature });
+});
+
+test.each(vectors.bundles)("bundle %#", ({ claims, message, seed, signature }) => {
+  const key = vectors.genesis[0].value.submitters[claims[0].submitter];
+  expect(isSigned(key, hexToBytes(message), signature)).toBe(true);
+  expect(sign(founded(), claims[0], hexToBytes(seed)).signature).not.toBe(signature);
 });
 
 test.each(vectors.signatures)("signature %#: $why", ({ key, message, signature, valid }) => {
