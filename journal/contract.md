@@ -101,3 +101,6 @@ These attacks failed:
 | Shares lost in a restart | They are synced, and a damaged slot is signed again. | `a_long_backlog_is_signed_…` |
 | A rescue that replaces a final batch | It was not anchored, so nobody signed it. | `devnet.test.js` |
 | Learning a coin from a share | The signed bytes begin with the tag's length, which is 23 here and 16 for a coin, and no request chooses any of them. | the vectors pin those bytes |
+
+The test of a real mesh has 4 validators. It was also run once with 25, of which 8 lied, and epochs of 4 s. It passed in 47 s, through a handover of every seat. The lag was not measured
+with and without attestations: nothing is signed until the batch is anchored.

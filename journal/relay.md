@@ -48,3 +48,7 @@ test's client. The relay needs eight methods, and sends them with the `hyper` cl
 - Its second form found a real bug. We took `eth_estimateGas` to use the latest block, but `anvil` tries a call after its pool. So a restarted relay saw its own stuck transaction as
   `AlreadyPosted`, and never outbid it. The block is now named.
 - The request's URL was made by printing a `Url`, which drops its password. When printing came to hide a query too, endpoints with a token there failed.
+
+## Planted bugs
+
+Three were planted in one build, and each failed its own test: keeping the answers after a reorganisation, keeping the batches after a rescue, and showing the words of the URL.

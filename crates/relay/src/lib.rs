@@ -1,7 +1,7 @@
 //! The relay, which posts a network's batches to its contract. `docs/contract.md` describes both.
 //!
-//! It stores nothing. Each round it compares the [`backlog`] of batches with what the [`contract`]
-//! holds, and has the [`wallet`] send the difference. So a crash, a reorganisation of the chain and
+//! It stores nothing. Each round it compares the `backlog` of batches with what the `contract`
+//! holds, and has the `wallet` send the difference. So a crash, a reorganisation of the chain and
 //! a second relay need no rules of their own.
 
 mod backlog;
