@@ -1,6 +1,7 @@
 """The Debian package, made from the program that the other tests use."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -37,6 +38,8 @@ def test_the_package_has_a_stripped_program_that_its_three_units_run(
 def test_the_installed_servers_join_a_network_and_a_purge_keeps_their_keys(
     package: Path, tmp_path: Path
 ) -> None:
+    if not shutil.which("systemd-sysusers"):
+        pytest.skip("the package depends on systemd, which this machine lacks")
     overlay = "mkdir a b && mount -nt overlay -o lowerdir=/etc,upperdir=a,workdir=b overlay /etc"
     if subprocess.run(["unshare", "--mount", "sh", "-c", overlay], cwd=tmp_path).returncode:
         pytest.skip("installing without a trace needs root, and overlay mounts")

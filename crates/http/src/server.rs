@@ -1,7 +1,6 @@
 //! Accepts connections, serves HTTP/1.1 or HTTP/2 on each, and closes those that make no progress.
 
 use std::convert::Infallible;
-use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +58,7 @@ pub struct ServerLimits {
     /// How many bytes are read from one connection before the others get their turns.
     pub turn_bytes: usize,
     /// How long there may be connections waiting to be accepted. All that wait are then closed.
+    /// So is one that has waited as long for its TLS handshake to begin.
     pub accept_timeout: Duration,
     /// The time allowed for a new connection's first headers, and also for any request's body.
     pub request_timeout: Duration,
@@ -205,13 +205,33 @@ impl ConnectionServer {
         };
         let deadline = client.connected + self.limits.request_timeout;
         let socket = tokio::select! {
-            socket = timeout_at(deadline, Box::pin(shake_hands(socket, tls, client))) => socket,
+            socket = timeout_at(deadline, Box::pin(self.shake_hands(socket, tls, client))) => socket,
             () = client.evicted() => return,
             () = self.stopped() => return,
         };
-        if let Ok(Ok(socket)) = socket {
+        if let Ok(Some(socket)) = socket {
             Box::pin(self.speak_http(socket, client, backlog, NOT_PUBLIC)).await;
         }
+    }
+
+    /// TLS lies above the pacing, so all that it reads is charged to the client and waits its turn.
+    async fn shake_hands(
+        &self,
+        socket: Paced,
+        config: Arc<ServerConfig>,
+        client: &OpenConnection,
+    ) -> Option<Box<TlsStream<Paced>>> {
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket);
+        let hello = hello.await.ok()?;
+        // As with the queue to be accepted, we would otherwise work only for those about to leave.
+        if client.connected.elapsed() > self.limits.accept_timeout {
+            (self.count_busy)(BusyReason::StaleRequest);
+            return None;
+        }
+        client.update_footprint(Footprint::said_hello);
+        let rest =
+            hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
+        rest.await.ok().map(Box::new)
     }
 
     async fn speak_http(
@@ -279,16 +299,4 @@ impl ConnectionServer {
             sleep_until(progress + self.limits.idle_timeout).await;
         }
     }
-}
-
-/// TLS lies above the pacing, so all that it reads is charged to the client and waits its turn.
-async fn shake_hands(
-    socket: Paced,
-    config: Arc<ServerConfig>,
-    client: &OpenConnection,
-) -> io::Result<Box<TlsStream<Paced>>> {
-    let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-    client.update_footprint(Footprint::said_hello);
-    let rest = hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
-    Ok(Box::new(rest.await?))
 }

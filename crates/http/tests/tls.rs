@@ -87,6 +87,16 @@ impl Site {
         version: &'static SupportedProtocolVersion,
         protocol: &str,
     ) -> TlsStream<TcpStream> {
+        let socket = TcpStream::connect(address).await.unwrap();
+        self.shake_hands(socket, version, protocol).await.unwrap()
+    }
+
+    async fn shake_hands(
+        &self,
+        socket: TcpStream,
+        version: &'static SupportedProtocolVersion,
+        protocol: &str,
+    ) -> std::io::Result<TlsStream<TcpStream>> {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut config = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[version])
@@ -95,15 +105,14 @@ impl Site {
             .with_no_client_auth();
         // The other names make the hello as long as a browser's.
         config.alpn_protocols = [vec![vec![b'x'; 250]; 4], vec![protocol.into()]].concat();
-        let socket = TcpStream::connect(address).await.unwrap();
         let connecting =
             TlsConnector::from(Arc::new(config)).connect("ash".try_into().unwrap(), socket);
-        let stream = timeout(SOON, connecting).await.unwrap().unwrap();
+        let stream = timeout(SOON, connecting).await.unwrap()?;
         assert_eq!(
             stream.get_ref().1.alpn_protocol(),
             Some(protocol.as_bytes())
         );
-        stream
+        Ok(stream)
     }
 }
 
@@ -171,6 +180,19 @@ async fn a_handshake_that_is_not_finished_in_time_is_closed() {
         ..patient()
     });
     until_closed(begin_handshake(address, 1).await).await;
+}
+
+#[tokio::test]
+async fn no_work_is_spent_on_a_handshake_that_has_waited_too_long_to_begin() {
+    let site = Site::new();
+    let [_, address] = site.start(patient());
+    let old = TcpStream::connect(address).await.unwrap();
+    // This shows that the one before it has been accepted.
+    site.connect(address, &TLS13, "h2").await;
+    tokio::time::pause();
+    tokio::time::advance(2 * patient().accept_timeout).await;
+    tokio::time::resume();
+    assert!(site.shake_hands(old, &TLS13, "h2").await.is_err());
 }
 
 #[tokio::test]
