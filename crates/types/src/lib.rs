@@ -32,6 +32,7 @@ mod receipt;
 mod refusal;
 mod registry;
 mod rescue;
+mod sieve;
 mod signature;
 mod submission;
 
@@ -61,6 +62,7 @@ pub use receipt::{AckedParcel, Receipt};
 pub use refusal::{BusyReason, Refusal, RefusalCode};
 pub use registry::{Access, Project, Registration, Registry, RegistryChange, RegistryError};
 pub use rescue::{Rescue, Restart, SignedRescue};
+pub use sieve::Sieve;
 pub use signature::{Arithmetic, Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
 

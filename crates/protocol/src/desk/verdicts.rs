@@ -1,6 +1,6 @@
 //! Checks the signatures of clients' bundles. This runs on a worker.
 
-use tidemark_types::{Bundle, Checks, Domain, Genesis, PublicKey};
+use tidemark_types::{Bundle, Checks, Domain, Genesis, PublicKey, Sieve};
 
 /// What the check of one bundle found.
 pub(crate) enum Verdict {
@@ -12,14 +12,24 @@ pub(crate) enum Verdict {
     },
 }
 
+/// A verdict for each bundle of a job, and the sieve for the next job.
+pub(crate) struct Verdicts {
+    pub each: Vec<Verdict>,
+    pub sieve: Sieve,
+}
+
 /// Judges each bundle by the key that should have signed it.
-pub(crate) fn judge(genesis: &Genesis, bundles: &[(Bundle, PublicKey)]) -> Vec<Verdict> {
+pub(crate) fn judge(
+    genesis: &Genesis,
+    bundles: &[(Bundle, PublicKey)],
+    mut sieve: Sieve,
+) -> Verdicts {
     let mut whole = Checks::new(genesis);
     for (bundle, key) in bundles {
         bundle.push_to(key, &mut whole);
     }
     let (mut verdicts, mut alone, mut places) = (Vec::new(), Checks::new(genesis), Vec::new());
-    for ((bundle, key), is_genuine) in bundles.iter().zip(whole.verdicts()) {
+    for ((bundle, key), is_genuine) in bundles.iter().zip(whole.sift(&mut sieve)) {
         if is_genuine {
             verdicts.push(Verdict::Genuine);
             continue;
@@ -37,5 +47,8 @@ pub(crate) fn judge(genesis: &Genesis, bundles: &[(Bundle, PublicKey)]) -> Vec<V
             but_for.push(index);
         }
     }
-    verdicts
+    Verdicts {
+        each: verdicts,
+        sieve,
+    }
 }

@@ -2,14 +2,19 @@
 //! not agree on a batch, so our verdicts, singly and in batches, are compared with the reference
 //! implementation of ZIP-215.
 
+use std::time::Instant;
+
 use borsh::BorshSerialize;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
+use tidemark_types::meter::Operation;
 use tidemark_types::{
-    Arithmetic, Checks, Domain, Genesis, Hash, PublicKey, SecretKey, Signature, encode,
+    Arithmetic, Checks, Domain, Genesis, Hash, PublicKey, SecretKey, Sieve, Signature, encode,
 };
 
 use crate::network;
@@ -301,5 +306,67 @@ fn a_change_to_any_bit_of_a_key_or_a_signature_fails_its_batch() {
             !checks(&genesis, &batch).using(arithmetic).all_pass(),
             "{bit}, {arithmetic:?}"
         );
+    }
+}
+
+/// Signatures by distinct keys, of which about `share` are genuine signatures on something else.
+fn partly_forged(genesis: &Genesis, count: u32, share: f64) -> Vec<Case> {
+    let mut rng = ChaCha20Rng::seed_from_u64(count.into());
+    let sign = |_| {
+        let (key, valid) = (SecretKey::generate(&mut rng), !rng.random_bool(share));
+        let payload = if valid { PAYLOAD } else { Hash::ZERO };
+        Case {
+            why: "it may be on another payload",
+            key: key.public(),
+            signature: key.sign(genesis, Domain::Batch, &payload),
+            valid,
+        }
+    };
+    (0..count).map(sign).collect()
+}
+
+/// Before each is found, a forgery is in some batches that fail. Those checks are the waste.
+#[test]
+fn forgeries_are_found_exactly_and_with_few_checks_however_common_they_are() {
+    let genesis = network::genesis();
+    // The share that is forged, and the most checks for each signature: in a batch, and alone.
+    let bounds = [(0.0, 1.0, 0.0), (0.005, 1.6, 0.05), (1.0, 0.0, 1.0)];
+    for (share, in_batches, alone) in bounds {
+        let cases = partly_forged(&genesis, 4096, share);
+        for arithmetic in ARITHMETICS {
+            let mut sieve = Sieve::default();
+            let [_learning, counts] = [&cases[..2048], &cases[2048..]].map(|job| {
+                let verdicts = checks(&genesis, job).using(arithmetic).sift(&mut sieve);
+                assert!(job.iter().map(|it| it.valid).eq(verdicts));
+                [Operation::CheckInBatch, Operation::CheckAlone]
+                    .map(|it| it.take_count() as f64 / 2048.0)
+            });
+            assert!(
+                counts[0] <= in_batches && counts[1] <= alone,
+                "{share}: {counts:?}"
+            );
+        }
+    }
+}
+
+/// Prints the table in `journal/sifting.md`.
+#[test]
+#[ignore = "a measurement"]
+fn what_a_signature_costs_among_forgeries() {
+    let genesis = network::genesis();
+    for share in [0.0, 0.001, 0.005, 0.015, 0.05, 0.2, 1.0] {
+        let cases = partly_forged(&genesis, 16_384, share);
+        for arithmetic in ARITHMETICS {
+            let time = |size| {
+                let (start, mut sieve) = (Instant::now(), Sieve::default());
+                for job in cases.chunks(size) {
+                    let verdicts = checks(&genesis, job).using(arithmetic).sift(&mut sieve);
+                    assert!(job.iter().map(|it| it.valid).eq(verdicts));
+                }
+                start.elapsed().as_secs_f64() * 1e6 / cases.len() as f64
+            };
+            let micros = [16, 128, 1024].map(time);
+            println!("{share} forged, {arithmetic:?}: {micros:.1?} µs in jobs of 16, 128, 1024");
+        }
     }
 }
