@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidemark_http::{BatchSource, Library};
+use tidemark_http::{BatchSource, Library, Loan};
 use tidemark_protocol::{Machine, Seats};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
@@ -43,12 +43,13 @@ impl Handle {
         &self.history.library
     }
 
-    /// A receipt or a refusal for each submission, in order.
+    /// A receipt or a refusal for each submission, in order. The `loan` is repaid as they are packed.
     pub async fn submit(
         &self,
         submissions: Vec<Submission>,
         sole: bool,
         crowd: ValidatorSet,
+        loan: Option<Arc<Loan>>,
     ) -> Vec<Result<Receipt, Refusal>> {
         let (count, start) = (submissions.len(), Instant::now());
         let (answer, answers) = oneshot::channel();
@@ -56,6 +57,7 @@ impl Handle {
             submissions,
             sole,
             crowd,
+            loan,
             answer,
         });
         let answers = answers

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidemark_http::Loan;
 use tidemark_protocol::{Done, Machine, Message, Packet, Seats, ShellInput};
 use tidemark_types::{
     News, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
@@ -37,6 +38,8 @@ pub struct Call {
     pub submissions: Vec<Submission>,
     pub sole: bool,
     pub crowd: ValidatorSet,
+    /// What the request has borrowed from the ration. It is repaid as the submissions are packed.
+    pub loan: Option<Arc<Loan>>,
     pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
 }
 
@@ -234,8 +237,6 @@ impl Call {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidemark_types::{Ack, Claim, Epoch, Hash, Height, ProjectId, Signature, SubmitterId};
     use tokio::sync::Semaphore;
     use tokio::sync::oneshot::error::TryRecvError;
@@ -263,6 +264,7 @@ mod tests {
             submissions,
             sole: true,
             crowd: ValidatorSet::EMPTY,
+            loan: None,
             answer,
         });
         matches!(answers.try_recv(), Err(TryRecvError::Empty))

@@ -14,7 +14,7 @@ use tidemark_types::{
 
 use crate::event::{Event, Fault, Mark};
 use crate::job::{Job, Work};
-use crate::machine::{Reply, Serve, Writes};
+use crate::machine::{Reply, Serve, Ticket, Writes};
 use crate::message::Message;
 use crate::record::Record;
 
@@ -78,6 +78,7 @@ pub(crate) struct Effects {
     pub writes: Writes,
     pub messages: Vec<(ValidatorSet, Message)>,
     pub replies: Vec<Reply>,
+    pub packed: Vec<(Ticket, usize)>,
     pub serves: Vec<Serve>,
     pub jobs: Vec<Job>,
     pub events: Vec<Event>,

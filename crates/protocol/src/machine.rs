@@ -197,6 +197,11 @@ impl Unsynced {
             .collect()
     }
 
+    /// Takes out [`Output::packed`], which promises nothing, and so need not wait for the disk.
+    pub fn take_packed(&mut self) -> Vec<(Ticket, usize)> {
+        std::mem::take(&mut self.output.packed)
+    }
+
     /// Merges the next step into this one, so that one sync serves both. Returns that step if the
     /// two must be synced separately.
     ///
@@ -213,6 +218,7 @@ impl Unsynced {
         let Output {
             packets,
             replies,
+            packed,
             serves,
             old_batches,
             queries,
@@ -226,6 +232,7 @@ impl Unsynced {
         self.writes.records.extend(later.writes.records);
         self.output.packets.extend(packets);
         self.output.replies.extend(replies);
+        self.output.packed.extend(packed);
         self.output.serves.extend(serves);
         None
     }
@@ -316,6 +323,9 @@ pub struct Output {
     pub packets: Vec<Envelope>,
     /// Replies for clients.
     pub replies: Vec<Reply>,
+    /// How many more of each request's submissions are now in our lane. They were genuine, new and
+    /// within their quota, so the shell knows before the reply that they wasted no work.
+    pub packed: Vec<(Ticket, usize)>,
     /// Peers' requests for batches, which the shell answers from the archive.
     pub serves: Vec<Serve>,
     /// Old batches to store in the archive. Each run is consecutive, and lies in a range that

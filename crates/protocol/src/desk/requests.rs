@@ -39,6 +39,8 @@ pub(super) struct Requests {
 struct PendingRequest {
     ticket: Ticket,
     answers: Vec<Option<Result<Receipt, Refusal>>>,
+    /// Which of the submissions have been put in our lane.
+    packed: Vec<bool>,
     unanswered: usize,
     deadline: u64,
 }
@@ -70,6 +72,7 @@ impl Requests {
                 PendingRequest {
                     ticket,
                     answers: vec![None; size],
+                    packed: vec![false; size],
                     unanswered: size,
                     deadline,
                 },
@@ -104,6 +107,18 @@ impl Requests {
                 ticket,
                 answers: answers.into_iter().flatten().collect(),
             });
+        }
+    }
+
+    /// Tells the shell that a bundle is in our lane, unless it has been packed before.
+    pub fn note_packed(&mut self, cx: &mut Context, waiter: &Waiter) {
+        let Some(pending) = self.open.get_mut(&waiter.slot.request) else {
+            return;
+        };
+        let packed = &mut pending.packed[waiter.slot.index..][..waiter.bundle.len()];
+        if !packed.contains(&true) {
+            packed.fill(true);
+            cx.out.packed.push((pending.ticket, packed.len()));
         }
     }
 

@@ -337,3 +337,19 @@ async fn a_request_may_name_the_validators_that_are_asked_at_once() {
         }
     }
 }
+
+#[tokio::test]
+async fn new_connections_do_not_wait_for_the_receipts_of_what_is_already_packed() {
+    let api = Fixture::start();
+    let (request, mut unanswered) = ([api.submission(0); MAX_SUBMISSIONS], Vec::new());
+    // Together they borrow twice what the ration's funds hold.
+    for _ in 0..32 {
+        let mut response = tokio::spawn(api.post_binary(&request));
+        let call = tokio::select! {
+            mut turn = api.turn() => turn.calls.remove(0),
+            refusal = &mut response => panic!("{refusal:?}"),
+        };
+        call.loan.as_ref().unwrap().repay(request.len());
+        unanswered.push(call);
+    }
+}

@@ -4,7 +4,7 @@ use tidemark_types::{Claim, ProjectId, RefusalCode, bundles};
 
 use super::*;
 
-const ROOMY: Limits = Limits {
+pub(super) const ROOMY: Limits = Limits {
     parcel_submissions: 64,
     lane_parcels: 256,
     lane_submissions: 256,
@@ -16,13 +16,13 @@ const ROOMY: Limits = Limits {
 
 impl Scene {
     /// A submitter's claims of these hashes, under one signature.
-    fn bundle(&self, submitter: u32, hashes: &[u8]) -> Vec<Submission> {
+    pub(super) fn bundle(&self, submitter: u32, hashes: &[u8]) -> Vec<Submission> {
         let claims = Vec::from_iter(hashes.iter().map(|hash| claim(submitter, 0, *hash)));
         self.network.bundle(&claims)
     }
 
     /// Sends a request, and lets a beat pass.
-    fn request(&mut self, submissions: &[Submission]) {
+    pub(super) fn request(&mut self, submissions: &[Submission]) {
         self.submit(&self.network.parcel_of(None, submissions.to_vec()), true);
         self.cx.unix_ms += 50;
         self.run(50);
