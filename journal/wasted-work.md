@@ -79,6 +79,18 @@ alternately, had a median wait of 146 and 132 ms before and 131 and 135 ms after
 The half-sent bodies were helped by something else. The listener now yields after every 8 connections, so that a
 crowd's first reads do not all come before the clients who are inside: that alone took the load's p99 from 719 to 84 ms.
 
+## Repaying the fund when a submission is packed
+
+A loan was held until its receipt. So connections without credit could start only 4,096 submissions in each round trip to a quorum:
+about 14,000 a second if a receipt takes 300 ms. Now the desk reports each bundle that it puts in its lane, and the driver repays that
+much, without waking the request. The fund then turns over once a beat, which is 100,000 a second at 40 ms. Both figures are computed.
+
+Repaying at the signature check, which is usually in the same step, was rejected by argument. Replays and a key's submissions beyond its
+quota have good signatures. Those that wait for a parcel or a crowd could fill the gate, and charging them afterwards would leave
+the fund in debt, with newcomers shut out. What is packed is genuine, new to the lane and within its quota, so a repayment is final.
+
+A submission that relies on another lane's copy still holds its loan until its receipt, and credit is still earned only then.
+
 ## Wrong guesses
 
 - **That sparse forgeries were the danger.** They spoil every batch check, but only at the validator that is asked, and
