@@ -21,9 +21,9 @@ show it. In the second, the log takes no rescue while it knows of a handover tha
 **A wrong first try.** The log counted the lowest epoch that each validator had named, as it does to get ready. But newcomers name a low one
 until they have caught up. A log that had heard them then went on taking the retired committee's batches on their signatures alone, long after the newcomers had begun.
 It now counts each one's last answer: `newcomers_who_were_only_slow_to_catch_up_have_not_given_up_their_handover`.
-That was not enough either, since whoever had recorded the first answers could play them back (`nor_have_they_if_their_first_answers_are_played_back`).
-So an answer takes a validator back only if it is lower than all its others in that roll call. One that falls back to an epoch which it has named before
-is heard after a restart of the log.
+That was not enough either, since whoever had recorded the first answers could play them back. We next let an answer take a validator back only if it was
+lower than all its others (`0b89dde`). That still fell to a delayed answer, and refused real rescues, whose newcomers fall back to an epoch that they have named before.
+So each answer now signs its time (`nor_have_they_if_their_first_answers_come_last`). A validator whose clock has been put back is heard after a restart of the log.
 
 At first, too, a newcomer gave its word only while the log wanted headers. It wants none if the handover is the very next batch, so
 a wholly new committee could not give that one up. A newcomer now gives its word once it has looked for copies.

@@ -46,6 +46,8 @@ pub struct Answer {
     progress: Progress,
     /// The next epoch that it gave last, where `progress` has the lowest.
     latest: Epoch,
+    /// When it gave that, by its own clock.
+    at_us: u64,
     /// The log's eras, and those that the answer added.
     eras: Genesis,
     lineage: Lineage,
@@ -79,6 +81,7 @@ impl Answer {
             key,
             progress: answer.progress,
             latest: answer.progress.next,
+            at_us: answer.at_us,
             lineage: lineage(&eras),
             eras,
         })
@@ -97,8 +100,9 @@ impl RollCall {
     /// cannot have been anchored before it.
     pub fn add(&mut self, own: &Genesis, mut answer: Answer) {
         if let Some(earlier) = self.answers.remove(&answer.key) {
-            // Anyone can play an earlier answer back, so only a new low shows that batches were lost.
-            if answer.latest >= earlier.progress.next {
+            // An earlier answer may be delayed or played back, and does not show that batches were lost.
+            if answer.at_us <= earlier.at_us {
+                answer.at_us = earlier.at_us;
                 answer.latest = answer.latest.max(earlier.latest);
             }
             answer.progress.next = answer.progress.next.min(earlier.progress.next);

@@ -283,7 +283,7 @@ async fn newcomers_who_were_only_slow_to_catch_up_have_not_given_up_their_handov
 }
 
 #[tokio::test]
-async fn nor_have_they_if_their_first_answers_are_played_back() {
+async fn nor_have_they_if_their_first_answers_come_last() {
     let (network, real, forged) = histories();
     let (log, running) = network.start().await;
     log.offer(&real.chain[..6]).await.unwrap();
@@ -291,8 +291,14 @@ async fn nor_have_they_if_their_first_answers_are_played_back() {
     fs::remove_dir_all(&network.config.data_dir).unwrap();
 
     let (log, _running) = network.start_alone().await;
-    for next in [0, 12, 0] {
-        network.attend(&log, 4..8, &real.eras, next).await;
+    let mut first = Vec::new();
+    for newcomer in 4..8 {
+        first.push(network.answer(&log, newcomer, &real.eras, 0).await);
+    }
+    network.attend(&log, 4..8, &real.eras, 12).await;
+    // Each is delayed, and then played back as well.
+    for answer in first.iter().chain(&first) {
+        log.roll_call(answer.clone()).await.unwrap();
     }
     network.attend(&log, 0..4, &network.genesis, 0).await;
     assert_takes_only(&real, &forged, &log).await;

@@ -1,5 +1,7 @@
 //! The *roll call*, by which an anchor log that has just started learns what its disk lacks.
 
+use std::time::UNIX_EPOCH;
+
 use super::{AnchorStatus, MAX_HANDOVERS_BYTES, json};
 use crate::{Approval, Domain, Epoch, Genesis, Handover, Hash, SecretKey, encodable, encode};
 
@@ -17,9 +19,11 @@ encodable! {
     pub struct RollCallAnswer {
         /// What it says.
         pub progress: Progress,
+        /// When it says so, in microseconds of Unix time. That only orders its own answers.
+        pub at_us: u64,
         /// Its handovers after the log's newest era.
         pub handovers: Vec<Handover>,
-        /// Its signature on the roll call's number and on the other two fields.
+        /// Its signature on the roll call's number and on the other fields.
         pub approval: Approval,
     }
 }
@@ -56,13 +60,15 @@ impl RollCallAnswer {
             bytes <= Self::MOST_BYTES
         });
         let handovers: Vec<_> = handovers.cloned().collect();
-        let signed = (log.roll_call?, progress, &handovers);
+        let at_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let signed = (log.roll_call?, progress, at_us, &handovers);
         let approval = Approval {
             key: key.public(),
             signature: key.sign(eras, Domain::RollCall, &signed),
         };
         Some(Self {
             progress,
+            at_us,
             handovers,
             approval,
         })
@@ -71,7 +77,7 @@ impl RollCallAnswer {
     /// Whether its key signed it for this roll call. That key may be anyone's.
     pub fn is_signed_for(&self, genesis: &Genesis, roll_call: Hash) -> bool {
         let Approval { key, signature } = &self.approval;
-        let signed = (roll_call, self.progress, &self.handovers);
+        let signed = (roll_call, self.progress, self.at_us, &self.handovers);
         key.verify(genesis, Domain::RollCall, &signed, signature)
     }
 }
