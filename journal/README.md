@@ -51,6 +51,13 @@ won, and our wrong guesses.
 | [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
 | [committee.md](committee.md) | changing the committee: one validator for each era |
 | [amendments.md](amendments.md) | how an amendment reaches a batch, how the registry is kept, and what one key can add |
+| [bundles.md](bundles.md) | one signature over several claims |
+| [sifting.md](sifting.md) | finding forgeries without spoiling good batches |
+| [python-binding.md](python-binding.md) | Python on the Rust client |
+| [typescript.md](typescript.md) | a client with few rules, for browsers |
+| [relay.md](relay.md) | posting batches to a chain |
+| [tls.md](tls.md) | TLS in the servers, and a wave of new connections |
+| [package.md](package.md) | one command for a release |
 | [bugs.md](bugs.md) | the earlier bugs, and what found each. Later ones have a page each, and are listed below |
 
 ## Open bugs
@@ -138,6 +145,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [A second `devnet` deleted the files that the user had put in its folder](bug-devnet-deletes-users-files.md) | a review |
 | [Validators that were one batch behind at a rescue listed old submissions again](bug-disks-one-batch-behind-list-again.md) | the simulator, and a tester on real processes |
 | [Entries were lost when each disk was replaced as soon as the one before it said `voting`](bug-disks-replaced-in-turn.md) | a review |
+| [A mesh did not heal while DNS was down](bug-dns-outage.md) | a review |
 | [A rescue broke a receipt that a signer had kept, if the anchor log lost its disk before the mesh started](bug-emptied-log-loses-signers-parcels.md) | a tester on real processes |
 | [An observer that had fetched nothing called its history complete](bug-empty-history-called-complete.md) | a review |
 | [An anchor log on an empty folder took batches that a rescue had replaced](bug-empty-log-takes-replaced-batches.md) | the outside check |
@@ -300,6 +308,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [Python's `result` waited 15 s for silent validators before it asked the anchor log](bug-python-waits-before-asking-the-log.md) | a tester on real processes |
 | [A quorum that went back to its backups signed second batches for anchored epochs](bug-quorum-from-backups.md) | the outside check |
 | [One failed read at a start deleted sound final batches](bug-read-error-cuts-archive.md) | a tester on real processes |
+| [Readers took the open files that the disk needs](bug-readers-take-the-open-files.md) | a review |
 | [The README did not say that one registrar's key can decide every result](bug-readme-hides-whom-to-trust.md) | a review |
 | [A validator with a quorum denied an anchored batch that it had signed itself](bug-ready-signer-denies-a-batch.md) | a tester on real processes |
 | [A validator that had once replaced its disk said `recovering` after every restart, while any peer was down](bug-recovering-again-after-a-restart.md) | a tester on real processes |
