@@ -85,6 +85,16 @@ A loan was held until its receipt. So connections without credit could start onl
 about 14,000 a second if a receipt takes 300 ms. Now the desk reports each bundle that it puts in its lane, and the driver repays that
 much, without waking the request. The fund then turns over once a beat, which is 100,000 a second at 40 ms. Both figures are computed.
 
+These are six alternating runs of `tidemark bench --workload wave --validators 4 --epochs 1 --stretch-ms 100`, with and without
+the repayment alone. The machine was busy and getting quieter, which favours the second of each pair. In the first two pairs the load
+ran too late to trust. Every submission got its receipt and was counted in all six.
+
+| pair | receipt p50, ms | receipt p99, ms | asks for each request |
+|---|---|---|---|
+| 1 | 1,482 → 798 | 3,308 → 1,820 | 1.74 → 1.41 |
+| 2 | 1,406 → 599 | 2,698 → 1,283 | 1.96 → 1.23 |
+| 3 | 404 → 404 | 1,111 → 610 | 1.16 → 1.00 |
+
 Repaying at the signature check, which is usually in the same step, was rejected by argument. Replays and a key's submissions beyond its
 quota have good signatures. Those that wait for a parcel or a crowd could fill the gate, and charging them afterwards would leave
 the fund in debt, with newcomers shut out. What is packed is genuine, new to the lane and within its quota, so a repayment is final.
