@@ -101,7 +101,8 @@ def measure(program: str) -> Any:
         for config in map(str, Path("net").glob("validator-*/validator.toml")):
             run("init", "--config", config)
             start("validator", "--config", config)
-        run("load", "--mesh", str(mesh), "--first-epoch", "2", "--epochs", str(EPOCHS), *WORKLOAD)
+        epochs = ("--first-epoch", "2", "--epochs", str(EPOCHS))
+        run("load", "--singles", "--mesh", str(mesh), *epochs, *WORKLOAD)
         return json.loads(run("audit", "record", "--mesh", str(mesh), "--json"))
 
 

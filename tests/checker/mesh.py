@@ -174,7 +174,7 @@ class Mesh:
 
     def start_load(self, label: str, scale: float, *options: object, epochs: int = 100_000) -> None:
         self.spawn(
-            *(label, self.program, "load", "--mesh", self.folder / "mesh.json"),
+            *(label, self.program, "load", "--singles", "--mesh", self.folder / "mesh.json"),
             *("--workload", "quarry", "--scale", scale, "--seed", self.seed),
             *("--epochs", epochs, "--out", self.folder / label, *options),
         )

@@ -200,7 +200,7 @@ class Mesh {
 
   /** Plays the project's own workload for epochs 0 up to `epochs`, and gives its exit status. */
   async load(epochs) {
-    const [status] = await once(this.#spawn('load', this.opts.bin, ['load', '--mesh', 'mesh/mesh.json', '--workload', 'quarry',
+    const [status] = await once(this.#spawn('load', this.opts.bin, ['load', '--singles', '--mesh', 'mesh/mesh.json', '--workload', 'quarry',
       '--scale', this.opts.scale, '--seed', this.opts.seed, '--first-epoch', 0, '--epochs', epochs, '--out', 'load'], this.dir), 'exit');
     return status;
   }

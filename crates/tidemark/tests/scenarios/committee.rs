@@ -71,7 +71,8 @@ async fn grow_and_replace(size: usize, epochs: u64) {
         Trace::generate(Workload::Quarry, spec, DEFAULT_SEED),
         folder.join("record"),
     );
-    let plan = mesh.plan(trace, DEFAULT_SEED, mesh.next_whole_epoch());
+    let mut plan = mesh.plan(trace, DEFAULT_SEED, mesh.next_whole_epoch());
+    plan.manners.singles = true;
     let load = load::run(
         load::Plan {
             record: Some(kept.clone()),

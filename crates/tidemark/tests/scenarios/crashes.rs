@@ -25,6 +25,15 @@ fn the_whole_mesh_killed_at_once_comes_back_and_honours_every_receipt() {
 }
 
 #[test]
+fn receipts_for_bundles_are_honoured_too_after_the_whole_mesh_is_killed() {
+    let mut scenario = Scenario::scripted("all-killed", 10);
+    scenario.spec.name.push_str("-bundled");
+    let run = scenario.run_bundled(&[]);
+    run.assert_resumed_within_two_epochs();
+    run.assert_whole_history_at(&ALL);
+}
+
+#[test]
 fn paused_validators_catch_up_when_woken() {
     let run = Scenario::scripted("paused", 11).run(&[]);
     run.assert_resumed_within_two_epochs();

@@ -38,6 +38,12 @@ fn colluding_liars_break_nothing_and_do_not_halt_the_mesh() {
 }
 
 #[test]
+fn nor_do_they_when_clients_send_bundles() {
+    let run = Scenario::calm("lying-bundled", 15).run_bundled(&["--faulty", "2:lying"]);
+    assert_the_sound_are_served(&run);
+}
+
+#[test]
 fn random_faults_break_no_promise() {
     let run = Scenario::calm("chaos", 40).run(&["--chaos"]);
     assert!(run.record.conditions.faults.len() >= 10);

@@ -53,7 +53,13 @@ impl Scenario {
     }
 
     /// Runs it with these further options, and fails the test unless the benchmark passes.
+    /// Each claim is signed alone, which is the heavier load.
     pub fn run(self, options: &[&str]) -> Run {
+        self.run_bundled(&[options, &["--singles"]].concat())
+    }
+
+    /// The same, with each request's claims under one signature, unless an option says otherwise.
+    pub fn run_bundled(self, options: &[&str]) -> Run {
         let folder = fresh_folder(&self.spec.name);
         let (trace, epochs) = (folder.join("trace"), self.spec.epochs);
         Trace::generate(Workload::Quarry, self.spec, DEFAULT_SEED)

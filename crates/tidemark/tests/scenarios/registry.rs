@@ -192,7 +192,8 @@ async fn the_registry_changes_under_load_and_survives_a_restart_and_a_lost_disk(
     let (mesh, trace) = start("registry", 20).await;
     let (client, kept) = (mesh.client().unwrap(), mesh.network.folder.join("record"));
     let others = (trace.spec.submitters..).take((SPARE_SUBMITTERS + NEWCOMERS) as usize);
-    let plan = mesh.plan(trace, DEFAULT_SEED, mesh.next_whole_epoch());
+    let mut plan = mesh.plan(trace, DEFAULT_SEED, mesh.next_whole_epoch());
+    plan.manners.singles = true;
     let load = load::run(
         Plan {
             record: Some(kept.clone()),

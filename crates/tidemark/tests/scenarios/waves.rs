@@ -6,7 +6,7 @@ use crate::harness::Scenario;
 
 #[test]
 fn fleets_get_their_receipts_while_two_validators_are_down_from_one_crest_to_another() {
-    let options = "--fleets 0.75 --spread --singles --limit submitter_quota=48 \
+    let options = "--fleets 0.75 --spread --limit submitter_quota=48 \
                    --faulty 2:crashed --faulty-validators 0,1 --at-crest 1 --back-at-crest 3";
     let run = Scenario::calm("crests", 5).run(&Vec::from_iter(options.split(' ')));
     run.assert_all_but_a_thousandth_receipted();

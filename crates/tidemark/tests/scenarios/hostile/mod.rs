@@ -171,12 +171,13 @@ async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     let other_submitters = (0..SPARE_SUBMITTERS)
         .map(|i| SubmitterId(spec.submitters + i))
         .collect();
-    let plan = mesh.plan(
+    let mut plan = mesh.plan(
         Trace::generate(Workload::Quarry, spec, DEFAULT_SEED),
         DEFAULT_SEED,
         first,
     );
     let (progress, _) = tokio::sync::mpsc::channel(1);
+    plan.manners.singles = true;
     let load = load::run(
         Plan {
             record: Some(kept.clone()),
