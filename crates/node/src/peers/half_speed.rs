@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 use quinn::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
 
+use super::crew::{Crew, Task};
+
 /// Converts a real duration to QUIC's clock.
 pub fn to_quic(real: Duration) -> Duration {
     real / 2
@@ -29,20 +31,23 @@ pub fn to_real(quic: Duration) -> Duration {
 }
 
 /// Tokio, with a clock that has gone at half speed since it was made.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct HalfSpeed {
     start: Instant,
+    /// The threads that help with the connections' tasks, if any do.
+    crew: Option<Crew>,
 }
 
 impl HalfSpeed {
-    pub fn new() -> Self {
+    pub fn new(crew: Option<Crew>) -> Self {
         Self {
             start: TokioRuntime.now(),
+            crew,
         }
     }
 
     /// The real time at which this clock will show `shown`.
-    fn when(self, shown: Instant) -> Instant {
+    fn when(&self, shown: Instant) -> Instant {
         self.start + to_real(shown - self.start)
     }
 }
@@ -54,13 +59,13 @@ impl Runtime for HalfSpeed {
 
     fn new_timer(&self, at: Instant) -> Pin<Box<dyn AsyncTimer>> {
         Box::pin(Timer {
-            clock: *self,
+            clock: self.clone(),
             real: TokioRuntime.new_timer(self.when(at)),
         })
     }
 
-    fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
-        TokioRuntime.spawn(super::leash::attach(task));
+    fn spawn(&self, task: Task) {
+        TokioRuntime.spawn(super::leash::attach(task, self.crew.as_ref()));
     }
 
     fn wrap_udp_socket(&self, socket: UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {

@@ -6,7 +6,6 @@
 
 use std::cell::Cell;
 use std::ops::Deref;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +13,10 @@ use quinn::{Connecting, Connection, ConnectionError};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::crew::{Crew, Task};
+
 /// The time that the task is given to tell the other side that the connection is closed.
 const PARTING: Duration = Duration::from_millis(100);
-
-type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 thread_local! {
     /// The leash for the task that the library is about to spawn. It gives us no other way to know
@@ -54,10 +53,14 @@ pub fn leashed<E>(
     })
 }
 
-/// Puts a task that the library spawns on its leash, if it is a connection's.
-pub fn attach(task: Task) -> Task {
+/// Puts a task that the library spawns on its leash, and in the crew's care, if it is a connection's.
+pub fn attach(task: Task, crew: Option<&Crew>) -> Task {
     let Some(dropped) = NEXT.take() else {
         return task;
+    };
+    let task = match crew {
+        Some(crew) => crew.assist(task),
+        None => task,
     };
     Box::pin(async {
         tokio::select! {

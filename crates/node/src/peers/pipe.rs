@@ -1,7 +1,7 @@
 //! One channel to one peer. A [`Pipe`] writes its queue of messages to a QUIC stream, and reads the
 //! peer's messages from that stream.
 //!
-//! All peers share one thread. Reading and writing each yield it after every [`TURN`] bytes of
+//! Peers share their threads. Reading and writing each yield after every [`TURN`] bytes of
 //! work, which includes decoding what was read. So a busy peer delays the others by no more than
 //! that.
 

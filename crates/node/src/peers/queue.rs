@@ -49,7 +49,8 @@ impl Queue {
         self.state.lock().bytes
     }
 
-    pub fn push(&self, entry: QueuedMessage) {
+    /// Adds a message if there is room, and returns roughly how many bytes it has.
+    pub fn push(&self, entry: QueuedMessage) -> usize {
         let weight = weight(&entry.1);
         let mut state = self.state.lock();
         if state.overflowed || state.bytes >= self.limit {
@@ -59,6 +60,7 @@ impl Queue {
             state.entries.push_back((entry, weight));
             self.filled.notify_one();
         }
+        weight
     }
 
     pub fn pop(&self) -> Option<QueuedMessage> {

@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::lookup_host;
 
 use super::congestion;
+use super::crew::Crew;
 use super::half_speed::{HalfSpeed, to_quic};
 use super::leash::{Leashed, leashed};
 use super::tls::{self, Tls};
@@ -61,13 +62,18 @@ pub struct Session {
 /// Starts to serve `socket` on the current runtime. It answers no call until [`answer_for`] is
 /// called.
 pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
+    endpoint_with(socket, None)
+}
+
+/// The same, with a crew that helps with its connections.
+pub(super) fn endpoint_with(socket: UdpSocket, crew: Option<Crew>) -> io::Result<Endpoint> {
     let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
     let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
     // The library's default connection IDs have only 24 random bits. Among a flood of callers, a
     // new call could be given the ID of an open connection, and would then never be heard.
     let mut config = EndpointConfig::default();
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(8)));
-    Endpoint::new(config, None, socket, Arc::new(HalfSpeed::new()))
+    Endpoint::new(config, None, socket, Arc::new(HalfSpeed::new(crew)))
 }
 
 /// Has an endpoint answer the calls for these protocols, and no others.

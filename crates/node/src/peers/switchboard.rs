@@ -12,6 +12,7 @@ use quinn::{Connection, Endpoint};
 use tidemark_types::{Genesis, PublicKey, SecretKey, ValidatorId};
 use tokio::task::JoinSet;
 
+use super::crew::Crew;
 use super::introductions::{Host, Introductions};
 use super::listen::{Caller, Callers, listen};
 use super::quic::{self, Port};
@@ -22,6 +23,7 @@ use crate::metrics::Metrics;
 pub struct Switchboard {
     pub introductions: Introductions,
     pub(super) endpoint: Endpoint,
+    crew: Crew,
     key: PublicKey,
     tls: Tls,
     eras: RwLock<BTreeMap<u64, EraLinks>>,
@@ -43,10 +45,12 @@ impl Switchboard {
         socket: UdpSocket,
         host: impl Host,
     ) -> io::Result<Arc<Self>> {
-        let (endpoint, tls) = (quic::endpoint(socket)?, Tls::new(key));
+        let (crew, tls) = (Crew::start()?, Tls::new(key));
+        let endpoint = quic::endpoint_with(socket, Some(crew.clone()))?;
         let switchboard = Arc::new(Self {
             introductions: Introductions::new(endpoint.clone(), genesis, &tls, host),
             endpoint,
+            crew,
             key: key.public(),
             tls,
             eras: RwLock::default(),
@@ -69,7 +73,7 @@ impl Switchboard {
             .expect("we have a seat in this era");
         let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.tls));
         let (peers, callers, _tasks) =
-            PeerLinks::start(genesis, me, addresses, &port, deliver, metrics);
+            PeerLinks::start(genesis, me, addresses, &port, &self.crew, deliver, metrics);
         let peers = Arc::new(peers);
         let lines = EraLinks {
             port,
