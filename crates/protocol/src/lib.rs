@@ -18,6 +18,7 @@
 //! |---|---|
 //! | `machine`, `validator` | take inputs, and return output that is held back until it is synced |
 //! | `desk` | checks a client's submission, removes duplicates, and packs it into a parcel |
+//! | [`wire`] | turns parcels and all other messages into the bytes that a link carries |
 //! | `check`, `check_queue`, `lane` | verify peers' parcels, and add them to their lanes |
 //! | `epoch` | streams and repairs lanes, turns acks into receipts, and seals the digest |
 //! | [`subset`] | agrees with the other validators on a quorum of digests |
@@ -63,6 +64,7 @@ mod reduce;
 mod seats;
 pub mod subset;
 mod validator;
+pub mod wire;
 
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};

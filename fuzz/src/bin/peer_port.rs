@@ -11,6 +11,7 @@ use tidemark_fuzz::network::{GENESIS, KEYS};
 use tidemark_fuzz::sow;
 use tidemark_node::fuzzing::{FuzzedPort, Handshake, Reached, Side};
 use tidemark_protocol::Message;
+use tidemark_protocol::wire::MOST_EXPANSION;
 use tidemark_types::{decode, encode};
 use tokio::runtime::{Builder, Runtime};
 
@@ -25,7 +26,7 @@ fuzz_target!(init: sow("peer_port", seeds()), |bytes: &[u8]| {
     }
 
     let delivered = RUNTIME.block_on(PORT.messages(bytes));
-    assert!(delivered.iter().map(Vec::len).sum::<usize>() <= 2 * bytes.len());
+    assert!(delivered.iter().map(Vec::len).sum::<usize>() <= MOST_EXPANSION * bytes.len());
     let plain = Vec::from_iter(leading_plain_frames(bytes));
     assert!(delivered.iter().take(plain.len()).eq(plain));
 

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustls::quic::{ClientConnection, Connection, ServerConnection, Space, Version};
 use rustls::{CertificateError, Error};
+use tidemark_protocol::wire::{Encoder, ShortLanes};
 use tidemark_protocol::{Channel, Message};
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
 
 use super::oversize::Oversize;
 use super::pipe::Pipe;
 use super::tls::{Tls, links_in};
-use super::wire::Encoder;
 use super::{Arrival, Deliver};
 use crate::metrics::Metrics;
 
@@ -37,9 +37,10 @@ impl FuzzedPort {
     /// The bytes that a validator sends for these messages, on a new connection.
     pub fn frames(messages: &[Message]) -> Vec<u8> {
         let (mut encoder, mut bytes) = (Encoder::default(), Vec::new());
-        messages
-            .iter()
-            .for_each(|message| encoder.push(&None, message, &mut bytes));
+        let mut lanes = ShortLanes::default();
+        for message in messages {
+            encoder.push(&None, message, lanes.list_for(message).as_ref(), &mut bytes);
+        }
         bytes
     }
 

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tidemark_protocol::Channel;
+use tidemark_protocol::wire::{Decoder, Encoder, HEAD, Malformed, PACKED, PLAIN, POSITION};
 use tidemark_types::ValidatorId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
@@ -21,7 +22,6 @@ use tokio::time::Instant;
 
 use super::oversize::Oversize;
 use super::queue::Queue;
-use super::wire::{Decoder, Encoder, HEAD, Malformed, PACKED, PLAIN, POSITION};
 use super::{Arrival, Deliver, MAX_PACKET};
 use crate::metrics::ChannelCounters;
 
@@ -91,9 +91,9 @@ impl Pipe {
         loop {
             self.queue.filled().await;
             while bytes.len() < TURN
-                && let Some((position, message)) = self.queue.pop()
+                && let Some((position, message, shared)) = self.queue.pop()
             {
-                encoder.push(&position, &message, &mut bytes);
+                encoder.push(&position, &message, shared.as_ref(), &mut bytes);
             }
             self.written
                 .fetch_add(bytes.len() as u64, Ordering::Relaxed);
@@ -130,8 +130,9 @@ impl Pipe {
                 POSITION => decoder.set_position(body)?,
                 PLAIN => self.hand_over(body, &decoder, deliver).await,
                 PACKED => {
-                    self.hand_over(&decoder.unpack(body)?, &decoder, deliver)
-                        .await
+                    let usual = decoder.unpack(body)?;
+                    work += usual.len();
+                    self.hand_over(&usual, &decoder, deliver).await;
                 }
                 _ => return Err(Malformed.into()),
             }
@@ -176,10 +177,4 @@ async fn fill(
         }
     }
     Ok(())
-}
-
-impl From<Malformed> for io::Error {
-    fn from(_: Malformed) -> Self {
-        Self::other("it sent a malformed frame")
-    }
 }

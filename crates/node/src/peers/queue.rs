@@ -1,22 +1,22 @@
 //! The queue of messages that are waiting to be written to one peer on one channel.
 //!
-//! A message is encoded only when the connection has room for it. Until then it shares its parcels
+//! A message is framed only when the connection has room for it. Until then it shares its parcels
 //! with the other peers' queues, so a parcel is in memory only once.
 
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
+use tidemark_protocol::wire::{SUBMISSION, SharedList};
 use tidemark_protocol::{Message, SignedPosition};
 use tokio::sync::Notify;
 
 use super::MAX_PACKET;
-use super::wire::SUBMISSION;
 
 /// Roughly the memory that a queued message or a parcel takes, not counting its contents.
 const OVERHEAD: usize = 256;
 
-/// A message, and the position that its sender's write-ahead log had reached.
-pub type QueuedMessage = (Option<SignedPosition>, Message);
+/// The position that our write-ahead log had reached, a message, and its parcel's short list.
+pub type QueuedMessage = (Option<SignedPosition>, Message, Option<SharedList>);
 
 /// A bounded queue that never blocks its sender, and never drops one message while keeping later
 /// ones. When it is full it [overflows](Self::has_overflowed), and takes nothing more until it is

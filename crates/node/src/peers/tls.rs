@@ -20,7 +20,7 @@ use rustls::{
 use tidemark_types::{Genesis, PublicKey, SecretKey};
 
 /// The version of the framing and of the packets. Raise it with any change to either.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 /// What DER puts before the 32 bytes of an Ed25519 public key, and of a secret one (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";

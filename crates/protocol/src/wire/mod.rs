@@ -1,0 +1,202 @@
+//! The encoding of messages on a link. Both ends of a channel remember a little of what has been
+//! sent, so that it need not be sent again. They start afresh with each connection.
+//!
+//! A channel carries frames. Each has a little-endian `u32` length, one byte for its kind, and then
+//! a body of that length:
+//!
+//! | kind | holds |
+//! |---|---|
+//! | [`POSITION`] | the sender's position, for every message until the next such frame |
+//! | [`PLAIN`] | one message in its usual (Borsh) encoding |
+//! | [`PACKED`] | one message, with a short list in place of each parcel's list of submissions |
+//!
+//! A *short list* gives a bundle's signature once, and leaves out the hashes that the receiver has
+//! in a *table*: see `table.rs`. The receiver keeps three tables. Two follow the sender's own lane
+//! in even and in odd epochs. They are the same at every peer, so a parcel is shortened only once:
+//! see [`ShortLanes`]. The third is for what this peer alone is sent.
+//!
+//! A packed message begins with a byte that names its table. Then stretches of the usual encoding,
+//! each after its length, alternate with short lists. Numbers are LEB128. Unpacking gives back the
+//! usual encoding exactly, and checks nothing that the message's own decoder will check.
+//! journal/parcel-encoding.md has the alternatives.
+
+mod lanes;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::decode;
+
+use self::lanes::Place;
+pub use self::lanes::{SharedList, ShortLanes};
+pub use self::table::MOST_EXPANSION;
+use self::table::Table;
+use crate::{Message, SignedPosition};
+
+/// The bytes in a frame's header: the length and the kind.
+pub const HEAD: usize = 5;
+/// The kind of frame that holds the sender's position.
+pub const POSITION: u8 = 0;
+/// The kind of frame that holds a message with no parcels.
+pub const PLAIN: u8 = 1;
+/// The kind of frame that holds a message with parcels.
+pub const PACKED: u8 = 2;
+
+/// The usual limit on a message's size. It has room for the longest answer to a pull.
+pub const MAX_PACKET: usize = 8 << 20;
+/// The size of a submission in the usual encoding.
+pub const SUBMISSION: usize = 112;
+
+/// How many of the sender's lanes have a table at once. A slow peer is still sent the end of one
+/// lane when the next begins.
+const LANE_TABLES: usize = 2;
+/// The number of the table for what is sent to one peer alone.
+const OWN_TABLE: u8 = LANE_TABLES as u8;
+
+/// The sending end of one channel, for one connection.
+#[derive(Default)]
+pub struct Encoder {
+    position: Option<SignedPosition>,
+    /// The last shared list that was sent for each of the lanes' tables.
+    sent: [Option<Place>; LANE_TABLES],
+    own: Table,
+}
+
+impl Encoder {
+    /// Appends the frames for one message to `out`. `shared` is what [`ShortLanes::list_for`] gave
+    /// for it, and must always come from the same `ShortLanes`.
+    pub fn push(
+        &mut self,
+        position: &Option<SignedPosition>,
+        message: &Message,
+        shared: Option<&SharedList>,
+        out: &mut Vec<u8>,
+    ) {
+        if self.position != *position {
+            self.position = *position;
+            frame(POSITION, out, |out| put(position, out));
+        }
+        if message.parcels().is_empty() {
+            frame(PLAIN, out, |out| put(message, out));
+        } else {
+            let shared = shared.filter(|list| self.advance_to(list.place));
+            frame(PACKED, out, |out| self.pack(message, shared, out));
+        }
+    }
+
+    /// Whether the receiver has had every list on which this one relies. If so, it counts as sent.
+    fn advance_to(&mut self, place: Place) -> bool {
+        let sent = &mut self.sent[place.table()];
+        let can_be_read = place.previous().is_none() || place.previous() == *sent;
+        if can_be_read {
+            *sent = Some(place);
+        }
+        can_be_read
+    }
+
+    fn pack(&mut self, message: &Message, shared: Option<&SharedList>, out: &mut Vec<u8>) {
+        out.push(shared.map_or(OWN_TABLE, |list| list.place.table() as u8));
+        let mut usual = vec![message.kind()];
+        if let Message::Pulled(pull, parcels) | Message::Covered(pull, parcels, _) = message {
+            put(&(pull, parcels.len() as u32), &mut usual);
+        }
+        for parcel in message.parcels() {
+            put(&(&parcel.signed, &parcel.shown), &mut usual);
+            move_stretch(&mut usual, out);
+            match shared {
+                Some(list) => out.extend_from_slice(&list.bytes),
+                None => self.own.shorten(&parcel.submissions, out),
+            }
+        }
+        match message {
+            Message::Parcel(_, push) => put(push, &mut usual),
+            Message::Covered(.., cover) => put(cover, &mut usual),
+            _ => {}
+        }
+        move_stretch(&mut usual, out);
+    }
+}
+
+/// The error for a frame that no [`Encoder`] would have written.
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error("it sent a malformed frame")]
+pub struct Malformed;
+
+impl From<Malformed> for std::io::Error {
+    fn from(error: Malformed) -> Self {
+        Self::other(error)
+    }
+}
+
+/// The receiving end of one channel, for one connection.
+#[derive(Default)]
+pub struct Decoder {
+    position: Option<SignedPosition>,
+    tables: [Table; LANE_TABLES + 1],
+}
+
+impl Decoder {
+    /// The position that goes with the latest message.
+    pub fn position(&self) -> Option<SignedPosition> {
+        self.position
+    }
+
+    /// Takes in a [`POSITION`] frame.
+    pub fn set_position(&mut self, body: &[u8]) -> Result<(), Malformed> {
+        self.position = decode(body).map_err(|_| Malformed)?;
+        Ok(())
+    }
+
+    /// Expands a [`PACKED`] frame into its message's usual encoding. Whatever counts the frame
+    /// claims, the result is at most [`MOST_EXPANSION`] times as long as the frame, and no longer
+    /// than [`MAX_PACKET`].
+    pub fn unpack(&mut self, mut body: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let number: u8 = take(&mut body)?;
+        let table = self.tables.get_mut(usize::from(number)).ok_or(Malformed)?;
+        let mut usual = Vec::new();
+        loop {
+            let length: usize = take_number(&mut body)?;
+            let stretch = body.split_off(..length).ok_or(Malformed)?;
+            if usual.len() + length > MAX_PACKET {
+                return Err(Malformed);
+            }
+            usual.extend_from_slice(stretch);
+            if body.is_empty() {
+                return Ok(usual);
+            }
+            table.expand(&mut body, &mut usual)?;
+        }
+    }
+}
+
+/// Appends a frame whose body `write` appends.
+fn frame(kind: u8, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.extend([0, 0, 0, 0, kind]);
+    write(out);
+    let length = u32::try_from(out.len() - start - HEAD).expect("no batch comes near 4 GiB");
+    out[start..][..size_of::<u32>()].copy_from_slice(&length.to_le_bytes());
+}
+
+fn move_stretch(usual: &mut Vec<u8>, out: &mut Vec<u8>) {
+    put_number(usual.len() as u64, out);
+    out.append(usual);
+}
+
+fn put(value: &impl BorshSerialize, out: &mut Vec<u8>) {
+    value.serialize(out).expect("writing to memory cannot fail");
+}
+
+fn put_number(number: u64, out: &mut Vec<u8>) {
+    leb128::write::unsigned(out, number).expect("writing to memory cannot fail");
+}
+
+fn take<T: BorshDeserialize>(body: &mut &[u8]) -> Result<T, Malformed> {
+    T::deserialize(body).map_err(|_| Malformed)
+}
+
+fn take_number<T: TryFrom<u64>>(body: &mut &[u8]) -> Result<T, Malformed> {
+    let number = leb128::read::unsigned(body).map_err(|_| Malformed)?;
+    number.try_into().map_err(|_| Malformed)
+}
