@@ -1,13 +1,15 @@
-//! Congestion control for the links to peers: CUBIC, changed to tolerate random packet loss.
+//! Congestion control for the links to peers: CUBIC, changed to tolerate random packet loss, and
+//! to suit traffic that comes in waves.
 //!
 //! CUBIC takes every lost packet as a sign of a full link, and slows down. But a long path also
 //! loses packets at random. At 0.5% loss CUBIC settles at about 1 Mbit/s, which is less than a busy
 //! lane needs. So the library's CUBIC is told of losses only while they exceed about 5% of the
 //! bytes delivered. BBRv2 uses a similar threshold.
 //!
-//! CUBIC's window also grows only while it is full, and then slowly. Our traffic comes in waves, so
-//! a spell of loss would slow the waves of the next minute. So once the losses have stopped, the
-//! window returns to its first size, whether or not it is in use. See journal/quic-window.md.
+//! CUBIC's window grows only as a full window is acknowledged, which is too late for a wave that
+//! lasts a few round trips. So while a path is *calm*, with no sign of congestion, its window also
+//! doubles in two other cases: after each round trip, until it is back at its first size, and at
+//! once if we send as fast as it allows. journal/quic-window.md has the trials.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -24,18 +26,19 @@ const DELIVERED_PER_LOST: u64 = 20;
 /// How many more bytes than that may be lost by chance before CUBIC is told. It is about ten
 /// packets.
 const CHANCE: u64 = 14_000;
-/// The congestion window of a new connection. A window grows only while it is full, so with a small
-/// one, a rush of submissions would wait several round trips for it to grow. This size holds the
-/// busiest lane's rush at the end of an epoch.
+/// The congestion window of a new connection. It holds the busiest lane's rush at the end of an
+/// epoch. Packets are paced by the window, so a larger one would send each parcel in a burst that
+/// overflows a narrow uplink.
 const INITIAL_WINDOW: u64 = 512 << 10;
-/// After this many round trips with no congestion, a window that has shrunk begins to grow back.
+/// How far a wave may open the window before any of it is acknowledged. With 24 peers across the
+/// world, that fills 1 Gbit/s.
+const WAVE_WINDOW: u64 = 2 << 20;
+/// How long we count what is sent, to tell its rate. A lane sends one parcel in this time.
+const SAMPLE: Duration = Duration::from_millis(40);
+/// A path is calm after this many round trips in which CUBIC was told of no loss.
 const CALM_ROUNDS: u32 = 4;
-/// A round counts as at least this long, so that it has a few parcels in it.
+/// A round trip counts as at least this long, so that it has a few parcels in it.
 const SHORTEST_ROUND: Duration = Duration::from_millis(100);
-
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-} // TRIAL
 
 /// Makes the controller of each new connection.
 pub struct LossTolerantFactory;
@@ -62,12 +65,11 @@ struct LossTolerant {
     /// Lost bytes that deliveries have not yet made up for.
     unforgiven: u64,
     delivered: u64,
-    /// When the present round trip began, and how many have passed since CUBIC was told of a loss.
+    round_trip: Duration,
     round_began: Instant,
-    calm_rounds: u32,
-    rtt: Duration,
-    beat_began: Instant,
-    sent: u64,
+    rounds_until_calm: u32,
+    sample_began: Instant,
+    sent_in_sample: u64,
 }
 
 fn cubic(window: u64, now: Instant, mtu: u16) -> Box<dyn Controller> {
@@ -79,34 +81,21 @@ fn cubic(window: u64, now: Instant, mtu: u16) -> Box<dyn Controller> {
 impl LossTolerant {
     fn new(now: Instant, mtu: u16) -> Self {
         Self {
-            cubic: cubic(knob("WIN", INITIAL_WINDOW >> 10) << 10, now, mtu),
+            cubic: cubic(INITIAL_WINDOW, now, mtu),
             mtu,
             unforgiven: 0,
             delivered: 0,
+            round_trip: Duration::ZERO,
             round_began: now,
-            calm_rounds: 0,
-            rtt: Duration::ZERO,
-            beat_began: now,
-            sent: 0,
+            rounds_until_calm: CALM_ROUNDS,
+            sample_began: now,
+            sent_in_sample: 0,
         }
     }
 
-    /// Ends a round trip. If the path has been calm for long enough, one cut of the window is undone.
-    fn end_round(&mut self, now: Instant) {
-        self.round_began = now;
-        self.calm_rounds = self.calm_rounds.saturating_add(1);
-        let (window, first) = (
-            self.window(),
-            self.initial_window()
-                .max(knob("RATE", 0) * 2 * self.rtt.as_millis() as u64),
-        );
-        if self.calm_rounds >= knob("CALM", 4) as u32 && window < first {
-            self.cubic = cubic(first.min(2 * window), now, self.mtu);
-            // A new CUBIC would double a full window in the next round trip. This cut stops that,
-            // and leaves the window at 1.4 times what it was.
-            if 2 * window < first && knob("CUT", 1) == 1 {
-                self.cubic.on_congestion_event(now, now, false, 0);
-            }
+    fn double_if_calm(&mut self, now: Instant, limit: u64) {
+        if self.rounds_until_calm == 0 && self.window() < limit {
+            self.cubic = cubic(limit.min(2 * self.window()), now, self.mtu);
         }
     }
 
@@ -119,28 +108,26 @@ impl LossTolerant {
 
 impl Controller for LossTolerant {
     fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
-        let beat = to_quic(Duration::from_millis(40));
-        if now >= self.beat_began + beat {
-            (self.beat_began, self.sent) = (now, 0);
+        if now >= self.sample_began + to_quic(SAMPLE) {
+            (self.sample_began, self.sent_in_sample) = (now, 0);
         }
-        self.sent += bytes;
-        let window = self.window();
-        if self.sent as f64 * self.rtt.div_duration_f64(beat) > window as f64
-            && self.calm_rounds >= CALM_ROUNDS
-            && window >= knob("FROM", 0) << 10
-            && window < knob("RAMP", 0) << 10
-        {
-            self.cubic = cubic((2 * window).min(knob("RAMP", 0) << 10), now, self.mtu);
+        self.sent_in_sample += bytes;
+        let samples = self.round_trip.div_duration_f64(to_quic(SAMPLE));
+        let needed = (self.sent_in_sample as f64 * samples) as u64;
+        if (INITIAL_WINDOW..needed).contains(&self.window()) {
+            self.double_if_calm(now, WAVE_WINDOW);
         }
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
         self.delivered += bytes;
-        self.rtt = rtt.get();
         self.forgive(bytes);
         self.cubic.on_ack(now, sent, bytes, idle, rtt);
-        if now >= self.round_began + rtt.get().max(to_quic(SHORTEST_ROUND)) {
-            self.end_round(now);
+        self.round_trip = rtt.get();
+        if now >= self.round_began + self.round_trip.max(to_quic(SHORTEST_ROUND)) {
+            self.round_began = now;
+            self.rounds_until_calm = self.rounds_until_calm.saturating_sub(1);
+            self.double_if_calm(now, INITIAL_WINDOW);
         }
     }
 
@@ -156,7 +143,8 @@ impl Controller for LossTolerant {
                 ..Self::new(now, self.mtu)
             };
         } else if marked || self.unforgiven > CHANCE {
-            (self.unforgiven, self.calm_rounds, self.round_began) = (0, 0, now);
+            self.unforgiven = 0;
+            (self.rounds_until_calm, self.round_began) = (CALM_ROUNDS, now);
             self.cubic.on_congestion_event(now, sent, false, lost);
         }
     }
@@ -171,7 +159,7 @@ impl Controller for LossTolerant {
     }
 
     fn initial_window(&self) -> u64 {
-        self.cubic.initial_window()
+        INITIAL_WINDOW
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

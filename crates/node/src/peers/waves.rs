@@ -59,8 +59,8 @@ impl Trial {
         beats.map(move |at| (at, (rate(at) * BEAT_MS / 1000) as usize))
     }
 
-    /// How many milliseconds the wave's parcels take to arrive, at the 90th percentile.
-    async fn p90_ms(self) -> u128 {
+    /// How many milliseconds the wave's parcels take to arrive, at this percentile.
+    async fn delay_ms(self, percentile: usize) -> u128 {
         let tls = Tls::new(&SecretKey::from_seed([1; 32]));
         let (trial, start) = (Arc::new(self), Instant::now());
         let (sender, client) = (
@@ -91,13 +91,7 @@ impl Trial {
             never = trial.relay(paths, start) => match never {},
         };
         delays.sort();
-        eprint!(
-            " [{} {} {}]",
-            delays[delays.len() / 2],
-            delays[delays.len() * 9 / 10],
-            delays[delays.len() * 99 / 100]
-        ); // TRIAL
-        delays[delays.len() * 9 / 10]
+        delays[delays.len() * percentile / 100]
     }
 
     async fn send(&self, session: &mut Session, start: Instant) {
@@ -127,10 +121,7 @@ impl Trial {
 
     /// Carries the packets of every path, and moves the clock on.
     async fn relay(&self, paths: Vec<Path>, start: Instant) -> Infallible {
-        let (mut random, mut buffer) = (
-            StdRng::seed_from_u64(super::congestion::knob("SEED", 1)),
-            [0; 1500],
-        );
+        let (mut random, mut buffer) = (StdRng::seed_from_u64(1), [0; 1500]);
         let (mut under_way, mut count, mut uplink_free) = (BTreeMap::new(), 0, start);
         let mut order = Vec::from_iter(&paths);
         loop {
@@ -196,133 +187,43 @@ const WIDE: Trial = Trial {
     storm: 0..0,
     wave: 5000..6000,
     waves: 1,
-    rate: 4_500_000,
+    rate: 3_000_000,
 };
 
 const NARROW: Trial = Trial {
     mbit_per_s: 200,
     loss: 0.005,
+    rate: 600_000,
     ..WIDE
 };
 
-// TRIALS
+/// The farthest peer is 144 ms away. With a window that waits for acknowledgements it takes 300.
 #[tokio::test(start_paused = true)]
-async fn trials() {
-    let all = [
-        (
-            "wide 3.0",
-            Trial {
-                rate: 3_000_000,
-                ..WIDE
-            },
-        ),
-        ("wide 4.5", WIDE),
-        (
-            "wide 7.5",
-            Trial {
-                rate: 7_500_000,
-                ..WIDE
-            },
-        ),
-        (
-            "wide 7.5 b100",
-            Trial {
-                rate: 7_500_000,
-                buffer_ms: 100,
-                ..WIDE
-            },
-        ),
-        (
-            "narrow 0.25",
-            Trial {
-                rate: 250_000,
-                ..NARROW
-            },
-        ),
-        (
-            "narrow 0.6",
-            Trial {
-                rate: 600_000,
-                ..NARROW
-            },
-        ),
-        (
-            "narrow 0.6 b5",
-            Trial {
-                rate: 600_000,
-                buffer_ms: 5,
-                ..NARROW
-            },
-        ),
-        (
-            "narrow 1.4",
-            Trial {
-                rate: 1_400_000,
-                ..NARROW
-            },
-        ),
-        (
-            "narrow 1.4 b100",
-            Trial {
-                rate: 1_400_000,
-                buffer_ms: 100,
-                ..NARROW
-            },
-        ),
-        (
-            "narrow 4.0",
-            Trial {
-                rate: 4_000_000,
-                ..NARROW
-            },
-        ),
-        (
-            "narrow 0.9 for 10s",
-            Trial {
-                rate: 900_000,
-                wave: 3000..13000,
-                ..NARROW
-            },
-        ),
-        (
-            "50M 0.3 for 10s",
-            Trial {
-                mbit_per_s: 50,
-                rate: 300_000,
-                wave: 3000..13000,
-                ..NARROW
-            },
-        ),
-        (
-            "storm +2s",
-            Trial {
-                rate: 600_000,
-                storm: 2000..10000,
-                wave: 12000..13000,
-                ..NARROW
-            },
-        ),
-        (
-            "storm +6s",
-            Trial {
-                rate: 600_000,
-                storm: 2000..10000,
-                wave: 16000..17000,
-                ..NARROW
-            },
-        ),
-    ];
-    for (name, trial) in all {
-        if trial.wave.end == 6000 && trial.rate < 7_000_000 && trial.rate != 4_000_000 {
-            eprint!("\n{name:17} x3");
-            Trial {
-                waves: 3,
-                ..trial.clone()
-            }
-            .p90_ms()
-            .await;
-        }
-        eprint!("\n{name:20}");
-        trial.p90_ms().await;
-    }
+async fn a_wave_after_a_quiet_spell_does_not_wait_for_the_window_to_grow() {
+    let delay = WIDE.delay_ms(99).await;
+    assert!(delay < 240, "it took {delay} ms");
+}
+
+/// It takes about 350 ms, and 800 or more with a window that grows only by CUBIC's rule.
+#[tokio::test(start_paused = true)]
+async fn a_wave_that_comes_two_seconds_after_heavy_loss_is_not_slowed_by_it() {
+    let trial = Trial {
+        storm: 2000..10_000,
+        wave: 12_000..13_000,
+        ..NARROW
+    };
+    let delay = trial.delay_ms(90).await;
+    assert!(delay < 600, "it took {delay} ms");
+}
+
+/// The uplink needs 1.4 s for each of these waves. The delay is about 850 ms.
+#[tokio::test(start_paused = true)]
+async fn waves_that_overflow_a_narrow_lossy_uplink_still_get_through() {
+    let trial = Trial {
+        rate: 1_400_000,
+        waves: 2,
+        ..NARROW
+    };
+    let delay = trial.delay_ms(90).await;
+    assert!(delay < 1200, "it took {delay} ms");
 }
