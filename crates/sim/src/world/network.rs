@@ -13,8 +13,6 @@ use tidemark_types::{ValidatorId, ValidatorSet};
 use crate::dice::Dice;
 use crate::scenario::{Blow, Harm, Scale, Scenario, Weather};
 
-/// The largest message that a link carries, unless it is an answer with batches.
-pub(super) const LARGEST_MESSAGE: usize = 8 << 20;
 /// The most that a packet is delayed beyond the table of round trips.
 const JITTER_MS: u64 = 4;
 /// How long a link that has lost its connection waits before it calls again.
