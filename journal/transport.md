@@ -10,7 +10,7 @@ Our earlier runs hid this, because a TCP relay loses nothing and our test machin
 ## What we tried
 
 All four send a submission in about 72 bytes in place of 112, by leaving out a hash that was the last one sent for
-its project ([`wire.rs`](../crates/node/src/peers/wire.rs)).
+its project ([parcel-encoding.md](parcel-encoding.md)).
 
 | option | what it is | commit |
 |---|---|---|

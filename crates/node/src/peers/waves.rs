@@ -204,7 +204,7 @@ async fn a_wave_after_a_quiet_spell_does_not_wait_for_the_window_to_grow() {
     assert!(delay < 240, "it took {delay} ms");
 }
 
-/// It takes about 350 ms, and 800 or more with a window that grows only by CUBIC's rule.
+/// It takes about 350 ms, and 700 or more with a window that grows only by CUBIC's rule.
 #[tokio::test(start_paused = true)]
 async fn a_wave_that_comes_two_seconds_after_heavy_loss_is_not_slowed_by_it() {
     let trial = Trial {
@@ -213,7 +213,7 @@ async fn a_wave_that_comes_two_seconds_after_heavy_loss_is_not_slowed_by_it() {
         ..NARROW
     };
     let delay = trial.delay_ms(90).await;
-    assert!(delay < 600, "it took {delay} ms");
+    assert!(delay < 500, "it took {delay} ms");
 }
 
 /// The uplink needs 1.4 s for each of these waves. The delay is about 850 ms.
