@@ -8,6 +8,8 @@
 //!  clients ──► API threads ───┘             └──► packets to the outbox, answers to clients
 //! ```
 //!
+//! Spare threads help the network thread while the peers' traffic is heavy: see `peers`.
+//!
 //! Only the driver thread touches the protocol. It also syncs the disk, unless syncs are slow: see
 //! `commit`. The API, the anchor log and peers that are behind are all served from the archive, so
 //! they see a batch only once it is durable.

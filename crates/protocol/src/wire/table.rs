@@ -9,7 +9,7 @@
 //! | the hash | it is the last one that the table saw for this project |
 //! | the submitter and the signature | the submission continues a bundle |
 //!
-//! So a submission takes about 72 bytes alone, and 27 in a bundle of three, in place of 112.
+//! So a submission takes about 72 bytes alone, and 28 in a bundle of three, in place of 112.
 
 use tidemark_types::{
     Claim, Epoch, Hash, MAX_BUNDLE, ProjectId, Signature, Submission, SubmitterId, bundles,
