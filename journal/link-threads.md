@@ -47,4 +47,19 @@ Three meshes ran side by side on their own cores of a 32-core EPYC without AVX-5
 | `quarry --scale 0.5 --validators 7`, on 4 cores | 2.10, 2.03, 1.98 | 2.06, 2.04, 2.04 |
 
 Each median is within the earlier range, but up to 2% higher. That build read the clock at every poll and every message, so now it does so only once in a megabyte.
-`quarry`'s receipt p99 went from 430, 394 and 357 ms to 365, 347 and 352. The small mesh counted 88, 99 and 99% of the last moment before, and 94, 96 and 96% after, which we cannot explain.
+`quarry`'s receipt p99 went from 430, 394 and 357 ms to 365, 347 and 352. The small mesh counted 88, 99 and 99% of the last moment before, and 94, 96 and 96% after.
+
+We then ran the same again, with that change and [the new window](quic-window.md). The host took the machine's processors away for much of the last three runs.
+
+| in the order run | seconds lost to the host | `quarry`: cores | its receipt p99 | its share counted | scale 0.01 | on 4 cores |
+|---|---|---|---|---|---|---|
+| before | 1 | 10.98 | 419 | all | 1.79 | 1.85 |
+| after | 1 | 11.12 | 352 | all | 1.80 | 2.06 |
+| before | 11 | 11.77 | 361 | all | 1.93 | 2.16 |
+| after | 202 | 15.35 | **12,247** | **87%** | 2.68 | 2.27 |
+| before | 173 | 12.24 | 596 | all | 2.62 | 2.24 |
+| after | 176 | 12.42 | 690 | all | 2.64 | 2.23 |
+
+So the idle cost is level, and `quarry` may cost 1 to 2% more, which these runs cannot resolve. The most starved run was overloaded, though it broke no promise.
+To see whether the spare threads make starvation worse, we ran `wave` on ten validators that shared four cores with their clients, and killed two at a crest.
+Two runs before receipted 84 and 98%, with worst lags of 6.6 and 3.8 s. Two after receipted 95 and 89%, with 5.8 and 3.3 s. That shows no difference, but it is a small sample.
