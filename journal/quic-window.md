@@ -14,7 +14,7 @@ with a tail-drop buffer and 1,500-byte packets. QUIC and the sockets are real, a
 
 The figures are the p50 and p99 of a parcel's delay in ms. **The floor is about 80 and 146,** which is distance alone. The first and
 last columns are the middle of three seeds, and the others are one seed. A p99 with loss varies by a third from seed to seed.
-The switches are in `@TRIALS@`.
+The switches are in `890ca20`.
 
 - **Regrowth:** after four round trips with no congestion, a shrunken window doubles in each round trip, full or not.
 - **2 MB:** regrowth, and a first window of 2 MB.
