@@ -53,6 +53,9 @@ won, and our wrong guesses.
 | [amendments.md](amendments.md) | how an amendment reaches a batch, how the registry is kept, and what one key can add |
 | [bundles.md](bundles.md) | one signature over several claims |
 | [sifting.md](sifting.md) | finding forgeries without spoiling good batches |
+| [parcel-encoding.md](parcel-encoding.md) | encoding a parcel once for all peers |
+| [link-threads.md](link-threads.md) | spare threads for the links, only during a surge |
+| [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |
 | [python-binding.md](python-binding.md) | Python on the Rust client |
 | [typescript.md](typescript.md) | a client with few rules, for browsers |
 | [relay.md](relay.md) | posting batches to a chain |

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use tidemark_types::{BusyReason, Receipt, Refusal};
 
-use super::Waiter;
 use crate::context::Context;
 use crate::{Reply, Ticket};
 
@@ -111,11 +110,11 @@ impl Requests {
     }
 
     /// Tells the shell that a bundle is in our lane, unless it has been packed before.
-    pub fn note_packed(&mut self, cx: &mut Context, waiter: &Waiter) {
-        let Some(pending) = self.open.get_mut(&waiter.slot.request) else {
+    pub fn note_packed(&mut self, cx: &mut Context, (first, count): (Slot, usize)) {
+        let Some(pending) = self.open.get_mut(&first.request) else {
             return;
         };
-        let packed = &mut pending.packed[waiter.slot.index..][..waiter.bundle.len()];
+        let packed = &mut pending.packed[first.index..][..count];
         if !packed.contains(&true) {
             packed.fill(true);
             cx.out.packed.push((pending.ticket, packed.len()));
@@ -123,9 +122,9 @@ impl Requests {
     }
 
     /// Refuses each submission of a bundle that has no answer yet.
-    pub fn refuse(&mut self, cx: &mut Context, waiter: &Waiter, refusal: Refusal) {
-        for (slot, _) in waiter.members() {
-            self.answer(cx, slot, Err(refusal));
+    pub fn refuse(&mut self, cx: &mut Context, (first, count): (Slot, usize), refusal: Refusal) {
+        for member in 0..count {
+            self.answer(cx, first.plus(member), Err(refusal));
         }
     }
 
