@@ -64,6 +64,7 @@ mod reduce;
 mod seats;
 pub mod subset;
 mod validator;
+mod verdicts;
 pub mod wire;
 
 pub use context::Tuning;
