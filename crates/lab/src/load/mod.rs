@@ -275,10 +275,10 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
     let mut queues = Vec::new();
-    let mut start_sender = |queue_ms: u64, most_clients, threads: &Handle| {
+    let mut start_sender = |queue_ms: u64, most_clients, merges, threads: &Handle| {
         let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
         queues.push(queue);
-        let pool = |directory| ClientPool::new(client, directory, most_clients);
+        let pool = |directory| ClientPool::new(&client.merging(merges), directory, most_clients);
         let sender = Sender {
             signer: signer.clone(),
             pools: plan.directories.iter().map(pool).collect::<Result<_>>()?,
@@ -299,15 +299,15 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
     for (queue_ms, clients) in [ordinary, flooding] {
         for _ in 0..plan.senders() {
             let thread = sender::start(&mut Builder::new_current_thread(), stopped.clone())?;
-            start_sender(queue_ms, clients / pools, &thread)?;
+            start_sender(queue_ms, clients / pools, false, &thread)?;
         }
     }
     if plan.collectors() > 0 {
         // The largest collector may need several cores, and the smallest is not worth a thread.
         let mut threads = Builder::new_multi_thread();
         let threads = sender::start(threads.worker_threads(plan.cores.max(1)), stopped)?;
-        // A collector is a sender whose pool never has a second client.
-        (0..plan.collectors()).try_for_each(|_| start_sender(AHEAD_MS, 1, &threads))?;
+        // A collector is a sender with one client, which merges its submitters' requests.
+        (0..plan.collectors()).try_for_each(|_| start_sender(AHEAD_MS, 1, true, &threads))?;
     }
     drop(to_recorder);
 

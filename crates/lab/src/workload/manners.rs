@@ -12,9 +12,9 @@ const COLLECTOR_SIZES: [u32; 4] = [48, 24, 16, 12];
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 pub struct Manners {
     // Off by default, so that a workload's name alone keeps its meaning. Turn it on to measure
-    // operators that run many keys. journal/waves.md has `wave` with it and without.
+    // operators that run many keys. See journal/waves.md.
     /// This share of the submitters send through collectors of very unequal sizes. A collector is
-    /// one client, and the library chooses whom it asks. The library does not merge requests yet.
+    /// one client, which merges their requests, and the library chooses whom it asks.
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share, help_heading = CLIENTS)]
     pub fleets: f64,
     // Off by default, because clients that all prefer a few validators are the harder case. Turn it
