@@ -32,6 +32,7 @@ use self::lanes::Place;
 pub use self::lanes::{SharedList, ShortLanes};
 pub use self::table::MOST_EXPANSION;
 use self::table::Table;
+pub use crate::message::SUBMISSION;
 use crate::{Message, SignedPosition};
 
 /// The bytes in a frame's header: the length and the kind.
@@ -45,8 +46,6 @@ pub const PACKED: u8 = 2;
 
 /// The usual limit on a message's size. It has room for the longest answer to a pull.
 pub const MAX_PACKET: usize = 8 << 20;
-/// The size of a submission in the usual encoding.
-pub const SUBMISSION: usize = 112;
 
 /// How many of the sender's lanes have a table at once. A slow peer is still sent the end of one
 /// lane when the next begins.
