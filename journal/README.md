@@ -56,6 +56,9 @@ won, and our wrong guesses.
 | [parcel-encoding.md](parcel-encoding.md) | encoding a parcel once for all peers |
 | [link-threads.md](link-threads.md) | spare threads for the links, only during a surge |
 | [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |
+| [waves.md](waves.md) | waves and fleets in the benchmark |
+| [merging.md](merging.md) | joining many callers' requests |
+| [spreading.md](spreading.md) | clients that spread and wait, and why they are not adopted yet |
 | [python-binding.md](python-binding.md) | Python on the Rust client |
 | [typescript.md](typescript.md) | a client with few rules, for browsers |
 | [relay.md](relay.md) | posting batches to a chain |

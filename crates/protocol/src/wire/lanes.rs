@@ -9,9 +9,12 @@ use std::sync::{Arc, Weak};
 
 use tidemark_types::{Epoch, Height, Parcel};
 
-use super::LANE_TABLES;
 use super::table::Table;
 use crate::Message;
+
+/// How many of the sender's lanes have a table at once. A slow peer is still sent the end of one
+/// lane when the next begins.
+pub(super) const LANE_TABLES: usize = 2;
 
 /// The short lists of the parcels that we have pushed in our last two epochs.
 #[derive(Default)]

@@ -28,6 +28,7 @@ mod tests;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::decode;
 
+use self::lanes::LANE_TABLES;
 use self::lanes::Place;
 pub use self::lanes::{SharedList, ShortLanes};
 pub use self::table::MOST_EXPANSION;
@@ -47,9 +48,6 @@ pub const PACKED: u8 = 2;
 /// The usual limit on a message's size. It has room for the longest answer to a pull.
 pub const MAX_PACKET: usize = 8 << 20;
 
-/// How many of the sender's lanes have a table at once. A slow peer is still sent the end of one
-/// lane when the next begins.
-const LANE_TABLES: usize = 2;
 /// The number of the table for what is sent to one peer alone.
 const OWN_TABLE: u8 = LANE_TABLES as u8;
 
