@@ -20,16 +20,17 @@
 //! usual encoding exactly, and checks nothing that the message's own decoder will check.
 //! journal/parcel-encoding.md has the alternatives.
 
+mod fields;
 mod lanes;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::decode;
 
-use self::lanes::LANE_TABLES;
-use self::lanes::Place;
+pub use self::fields::{MAX_PACKET, Malformed};
+use self::fields::{put, put_number, take, take_number};
+use self::lanes::{LANE_TABLES, Place};
 pub use self::lanes::{SharedList, ShortLanes};
 pub use self::table::MOST_EXPANSION;
 use self::table::Table;
@@ -44,9 +45,6 @@ pub const POSITION: u8 = 0;
 pub const PLAIN: u8 = 1;
 /// The kind of frame that holds a message with parcels.
 pub const PACKED: u8 = 2;
-
-/// The usual limit on a message's size. It has room for the longest answer to a pull.
-pub const MAX_PACKET: usize = 8 << 20;
 
 /// The number of the table for what is sent to one peer alone.
 const OWN_TABLE: u8 = LANE_TABLES as u8;
@@ -115,17 +113,6 @@ impl Encoder {
     }
 }
 
-/// The error for a frame that no [`Encoder`] would have written.
-#[derive(Debug, PartialEq, thiserror::Error)]
-#[error("it sent a malformed frame")]
-pub struct Malformed;
-
-impl From<Malformed> for std::io::Error {
-    fn from(error: Malformed) -> Self {
-        Self::other(error)
-    }
-}
-
 /// The receiving end of one channel, for one connection.
 #[derive(Default)]
 pub struct Decoder {
@@ -179,21 +166,4 @@ fn frame(kind: u8, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
 fn move_stretch(usual: &mut Vec<u8>, out: &mut Vec<u8>) {
     put_number(usual.len() as u64, out);
     out.append(usual);
-}
-
-fn put(value: &impl BorshSerialize, out: &mut Vec<u8>) {
-    value.serialize(out).expect("writing to memory cannot fail");
-}
-
-fn put_number(number: u64, out: &mut Vec<u8>) {
-    leb128::write::unsigned(out, number).expect("writing to memory cannot fail");
-}
-
-fn take<T: BorshDeserialize>(body: &mut &[u8]) -> Result<T, Malformed> {
-    T::deserialize(body).map_err(|_| Malformed)
-}
-
-fn take_number<T: TryFrom<u64>>(body: &mut &[u8]) -> Result<T, Malformed> {
-    let number = leb128::read::unsigned(body).map_err(|_| Malformed)?;
-    number.try_into().map_err(|_| Malformed)
 }

@@ -15,7 +15,8 @@ use tidemark_types::{
     Claim, Epoch, Hash, MAX_BUNDLE, ProjectId, Signature, Submission, SubmitterId, bundles,
 };
 
-use super::{MAX_PACKET, Malformed, SUBMISSION, put, put_number, take, take_number};
+use super::fields::{MAX_PACKET, Malformed, put, put_number, take, take_number};
+use crate::message::SUBMISSION;
 
 /// How many times longer than its short form a list can be. Each submission takes a byte at least,
 /// and each bundle a signature.
