@@ -20,7 +20,7 @@ pub struct Submitter {
 }
 
 impl Client {
-    /// Looks up the submitter with this key. It prefers a validator that is chosen at random.
+    /// Looks up the submitter with this key. It asks one of the nearest validators first.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
     }
@@ -64,9 +64,8 @@ impl Submitter {
 
     /// The validator of this committee that the submitter tries first.
     pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
-        let drawn = self.suspects.drawn(roster.committee());
-        self.preferred
-            .map_or(drawn, |founder| roster.successor(founder))
+        let preferred = self.preferred.map(|founder| roster.successor(founder));
+        preferred.unwrap_or_else(|| self.client.choice(roster, &self.suspects))
     }
 
     /// Signs a snapshot's hash for an epoch, which should be [its block's](Client::epoch_at).

@@ -41,7 +41,7 @@ class BaseClient:
 
     @classmethod
     def open(cls, path: str | Path) -> Self:
-        """Reads a `mesh.json`, and prefers a random validator to spread the load."""
+        """Reads a `mesh.json`. Its submitters spread over the nearest validators."""
         return cls._around(_native.Client.open(path))
 
     @property

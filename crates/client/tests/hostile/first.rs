@@ -6,13 +6,11 @@ use tidemark_client::{Answers, First, Suspects};
 use tidemark_types::{Hash, ProjectId, ValidatorId};
 
 use crate::mesh::{Mesh, NOW, Network, Reply};
+use crate::submitting::sound;
 
 /// Four validators, which give receipts unless they are dead.
 fn mesh(dead: &[usize]) -> Mesh {
-    Mesh::start(Network::new(4, 300_000), dead, |network, asked| {
-        let receipts = network.receipts(&asked.submit.submissions, NOW);
-        Reply::answers(receipts.into_iter().map(Ok))
-    })
+    Mesh::start(Network::new(4, 300_000), dead, sound)
 }
 
 async fn submit(mesh: &Mesh, first: First, suspects: &Suspects) -> Answers {
@@ -63,4 +61,30 @@ async fn the_library_chooses_differently_for_different_submitters() {
     }
     let asked = BTreeSet::from_iter(mesh.log().iter().map(|it| it.server));
     assert!(chosen.len() > 1 && chosen.is_subset(&asked));
+}
+
+#[tokio::test]
+async fn a_slow_validator_that_answers_livez_is_the_only_one_asked() {
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], |network, asked| {
+        Reply::After(800, sound(network, asked).into())
+    });
+    let ended = submit(&mesh, First::Any, &Suspects::default()).await;
+    assert_eq!((ended.asks, mesh.probes()), (1, 1));
+}
+
+#[tokio::test]
+async fn after_a_survey_submitters_begin_at_nine_of_the_validators_that_answered_it() {
+    let dead = Vec::from_iter(0..8);
+    let mesh = Mesh::start(Network::new(25, 300_000), &dead, sound);
+    mesh.client.survey().await;
+    assert_eq!(mesh.probes(), 17);
+    let mut chosen = BTreeSet::new();
+    for _ in 0..200 {
+        let ended = submit(&mesh, First::Any, &Suspects::default()).await;
+        chosen.insert(ended.preferred.unwrap().index());
+    }
+    assert!(
+        chosen.len() == 9 && chosen.iter().all(|it| !dead.contains(it)),
+        "{chosen:?}"
+    );
 }

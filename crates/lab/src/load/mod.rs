@@ -40,7 +40,7 @@ use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, Genesis, SubmitterId};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use self::pool::ClientPool;
 use self::reader::{LoadReader, Seen};
@@ -274,14 +274,27 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
 
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
+    // The clients of a region share one survey, as if each had made its own before the run.
+    let regions = plan.directories.iter().map(|it| client.sibling(it));
+    let regions = regions.collect::<Result<Vec<_>, _>>()?;
+    let _surveys = JoinSet::from_iter(
+        regions
+            .iter()
+            .cloned()
+            .map(|it| async move { it.survey().await }),
+    );
     let mut queues = Vec::new();
     let mut start_sender = |queue_ms: u64, most_clients, threads: &Handle| {
         let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
         queues.push(queue);
-        let pool = |directory| ClientPool::new(client, directory, most_clients);
+        let pool = |(client, directory)| ClientPool::new(client, directory, most_clients);
         let sender = Sender {
             signer: signer.clone(),
-            pools: plan.directories.iter().map(pool).collect::<Result<_>>()?,
+            pools: regions
+                .iter()
+                .zip(&plan.directories)
+                .map(pool)
+                .collect::<Result<_>>()?,
             manners: plan.manners,
             await_outcomes: plan.trace.spec.await_outcomes,
             recorder: to_recorder.clone(),

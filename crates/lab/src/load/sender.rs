@@ -37,7 +37,7 @@ struct Prepared {
     request: PlannedRequest,
     submissions: Vec<Submission>,
     signer: Arc<Signer>,
-    /// What its submitter, and nobody else, has learned of the validators.
+    /// What its submitter or its collector, and nobody else, has learned of the validators.
     suspects: Arc<Suspects>,
 }
 
@@ -58,6 +58,8 @@ async fn prepare(
     prepared: mpsc::Sender<Vec<Prepared>>,
 ) {
     let mut suspects = HashMap::<SubmitterId, Arc<Suspects>>::default();
+    // Each collector has a sender to itself.
+    let collectors = Arc::<Suspects>::default();
     while let Some(mut slice) = slices.recv().await {
         let mut signed = if singles {
             signer.sign(slice.iter().flat_map(|it| it.claims.chunks(1)))
@@ -72,7 +74,10 @@ async fn prepare(
         let prepare = |request: PlannedRequest| Prepared {
             submissions: signed.by_ref().take(request.claims.len()).collect(),
             signer: signer.clone(),
-            suspects: suspects.entry(request.submitter).or_default().clone(),
+            suspects: match request.collector {
+                Some(_) => collectors.clone(),
+                None => suspects.entry(request.submitter).or_default().clone(),
+            },
             request,
         };
         let slice = slice.into_iter().map(prepare).collect();

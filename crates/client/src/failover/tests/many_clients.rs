@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::mesh::{EPOCH, Figures, Mesh, Response, VALIDATORS, Visit, ms};
-use crate::experience::PROMPT;
+use crate::failover::timers::PROMPT;
 
 const SUBMITTERS: u64 = 4_000;
 /// The receipt p99 of the model when nothing is wrong is just under this.
@@ -76,7 +76,8 @@ async fn with_the_eight_busiest_frozen_every_receipt_comes_within_two_seconds() 
         (0, _) => visit.receipt(0, ms(0)),
         (_, 0..8) => Response::Hang,
         _ => visit.receipt(8, ms(0)),
-    });
+    })
+    .mute(|validator, epoch| validator.0 < 8 && epoch > 0);
     let epochs = Figures::by_epoch(&mesh.load(SUBMITTERS, 30).await);
     assert!(epochs.iter().all(|figures| figures.worst <= ms(2_000)));
     assert!(epochs[2..].iter().all(|figures| figures.packed < 1.25));
@@ -95,7 +96,8 @@ async fn a_silent_validator_keeps_its_clients_waiting_once_and_has_them_back_whe
             },
             ms(0),
         ),
-    });
+    })
+    .mute(|validator, epoch| validator.0 < 8 && SILENT.contains(&epoch));
     let records = mesh.load(SUBMITTERS, 50).await;
     let epochs = Figures::by_epoch(&records);
     assert!(
@@ -114,7 +116,8 @@ async fn a_silent_validator_keeps_its_clients_waiting_once_and_has_them_back_whe
 async fn when_every_link_is_slow_copies_stop_and_afterwards_all_is_normal_within_two_epochs() {
     const SLOW: Range<usize> = 2..27;
     // From receipts that are just overdue to those of links that each take 2.9 s longer.
-    for extra_ms in [600, 1_000, 2_500, 5_800] {
+    let extras_ms = [600, 1_000, 2_500, 5_800].into_iter();
+    for (extra_ms, gives_signs) in extras_ms.flat_map(|it| [(it, false), (it, true)]) {
         let mesh = Mesh::new(move |visit| {
             let extra = visit.rng.random_range(extra_ms..extra_ms * 6 / 5);
             visit.receipt(
@@ -126,8 +129,13 @@ async fn when_every_link_is_slow_copies_stop_and_afterwards_all_is_normal_within
                 }),
             )
         });
-        let epochs = Figures::by_epoch(&mesh.load(SUBMITTERS, 32).await);
-        for figures in &epochs[SLOW.start + 7..SLOW.end] {
+        // A patient submitter may meet only one validator in each epoch, and must meet f + 1.
+        let (mesh, submitters, learning) = match gives_signs {
+            true => (mesh, SUBMITTERS / 4, 9),
+            false => (mesh.mute(|_, epoch| SLOW.contains(&epoch)), SUBMITTERS, 7),
+        };
+        let epochs = Figures::by_epoch(&mesh.load(submitters, 32).await);
+        for figures in &epochs[SLOW.start + learning..SLOW.end] {
             assert!(
                 figures.receipted == 1.0 && figures.packed < 1.02,
                 "{figures:?}"

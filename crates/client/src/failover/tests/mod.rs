@@ -3,4 +3,6 @@
 mod liars;
 mod many_clients;
 mod mesh;
+mod patience;
 mod recovery;
+mod spreading;

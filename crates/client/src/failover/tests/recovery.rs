@@ -2,7 +2,7 @@
 
 use super::liars::{HOME, newcomer, requests};
 use super::mesh::{Mesh, Record, Response, committee, ms, round_trip};
-use crate::experience::PROMPT;
+use crate::failover::timers::PROMPT;
 
 fn sound() -> Mesh {
     Mesh::new(|_| Response::Receipt(ms(300)))
@@ -44,7 +44,8 @@ async fn a_silent_home_keeps_its_client_waiting_once_and_has_it_back_when_it_wak
         })
     };
     let experience = newcomer(0);
-    let records = requests(&mesh(Response::Hang), &experience, 30).await;
+    let frozen = mesh(Response::Hang).mute(|validator, _| validator == HOME);
+    let records = requests(&frozen, &experience, 30).await;
     assert!(records[1..].iter().all(|it| it.wait.unwrap() < PROMPT));
     let a_little_slower = mesh(Response::Receipt(ms(600)));
     let records = requests(&a_little_slower, &experience, 20).await;
@@ -53,11 +54,23 @@ async fn a_silent_home_keeps_its_client_waiting_once_and_has_it_back_when_it_wak
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_mesh_gets_copies_only_once_and_is_soon_forgotten() {
-    let slow = Mesh::new(|_| Response::Receipt(ms(6_500)));
+    let slow = Mesh::new(|_| Response::Receipt(ms(6_500))).mute(|_, _| true);
     for seed in 0..30 {
         let experience = newcomer(seed);
         let records = requests(&slow, &experience, 5).await;
         assert_eq!(counts(&records), [9, 1, 1, 1, 1]);
+        assert_eq!(requests(&sound(), &experience, 5).await[1].asked, [HOME]);
+        assert_eq!(experience.lock().hedge(committee()), PROMPT);
+    }
+}
+
+/// Its first vote has time to be patient, and its second has to reach f + 1 before the cutoff.
+#[tokio::test(start_paused = true)]
+async fn a_slow_mesh_that_gives_signs_of_life_gets_copies_only_until_f_plus_one_have_been_slow() {
+    for seed in 0..30 {
+        let (slow, experience) = (Mesh::new(|_| Response::Receipt(ms(6_500))), newcomer(seed));
+        let records = requests(&slow, &experience, 5).await;
+        assert_eq!(counts(&records), [4, 9, 1, 1, 1]);
         assert_eq!(requests(&sound(), &experience, 5).await[1].asked, [HOME]);
         assert_eq!(experience.lock().hedge(committee()), PROMPT);
     }
