@@ -106,6 +106,26 @@ async fn a_gateway_without_the_key_learns_which_claims_are_wanted_alone() {
 }
 
 #[tokio::test]
+async fn a_retry_keeps_a_bundle_apart_from_a_forgery_that_copies_its_signature() {
+    let mesh = mesh(|answers| {
+        for place in [0, 1, 3] {
+            answers[place] = Err(RefusalCode::Busy.retry_after(1));
+        }
+    });
+    let submitter = mesh.submitter();
+    let mut submissions = [signed(&submitter, 0..2), signed(&submitter, [2])].concat();
+    let mut forgery = submissions[0];
+    forgery.claim.project = ProjectId(3);
+    submissions.push(forgery);
+    let (first, suspects) = (ValidatorSet::of(ValidatorId(0)), Suspects::default());
+    let answers = mesh.client.submit(&submissions, first, &suspects).await;
+    assert_eq!(
+        refusals(answers),
+        [None, None, None, Some(RefusalCode::BadSignature)]
+    );
+}
+
+#[tokio::test]
 async fn a_forged_bundle_is_not_made_genuine_by_signing_its_claims_alone() {
     let submitter = mesh(|answers| answers.fill(Err(RefusalCode::Unbundle.into()))).submitter();
     let mut submissions = signed(&submitter, 0..2);
