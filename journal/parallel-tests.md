@@ -22,7 +22,10 @@ No limit or workload of a test changed.
 - A session for each part. Linux shares the cores out among sessions before it looks at priorities.
 - Building the program apart from its tests. The tests turn on more features of our dependencies, so every crate of ours was compiled twice.
 - Sharing the machine. With 24 meshes at a time and other large meshes running beside the tests, the load passed 500 and over fifty tests missed
-  their deadlines. A starved mesh does more work, so it did not recover. We now run 18 at a time.
+  their deadlines. A starved mesh does more work, so it did not recover.
 - Filling the spare cores at idle priority. With the simulator and several compilers beside them, five of 883 tests of real processes missed a deadline,
   and one that only checks signatures took 11 s in place of 4. Three of the five failed while that one filled every core. So the simulator now waits
   for the meshes, and the two tests that fill every core run by themselves. We did not separate the two causes.
+- Counting tests in place of threads. Eight of the subset's tests at a time, beside 18 meshes, took the load to 260 on an otherwise idle machine. The stall
+  scenario's own load ran 5 s late, and it failed. So did the flood of one-byte connections from many addresses, which evicts a client whose receipt is slow.
+  The subset's tests now wait with the simulator, that flood runs by itself, and 15 meshes run at a time.
