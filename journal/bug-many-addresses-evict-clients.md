@@ -11,7 +11,11 @@ stalest lost, which is whoever waits for a batch.
 **Fix.** Small addresses rank equally. Among those, a connection that has had no request open for 500 ms goes before any
 that has one.
 
-**Cost.** A flood from a thousand addresses that each keep a request open looks like so many readers. It can still make
+**It came back** when validators began to fetch attestations from each other's APIs: 3 to 5 of 20 honest clients were evicted, even on an idle machine.
+We first blamed starvation. By reading, those connections shared the clients' address, which then held more than the 64 KiB that counted as modest. That is now 512 KiB,
+and the unchanged test passed three times in three.
+
+**Cost.** A flood from 128 addresses that each keep a request open looks like so many readers. It can still make
 a real reader reconnect, which loses nothing.
 
 **Test.** All of `crates/tidemark/tests/strangers/crowds.rs`, and

@@ -27,5 +27,5 @@ No limit or workload of a test changed.
   and one that only checks signatures took 11 s in place of 4. Three of the five failed while that one filled every core. So the simulator now waits
   for the meshes, and the two tests that fill every core run by themselves. We did not separate the two causes.
 - Counting tests in place of threads. Eight of the subset's tests at a time, beside 18 meshes, took the load to 260 on an otherwise idle machine. The stall
-  scenario's own load ran 5 s late, and it failed. So did the flood of one-byte connections from many addresses, which evicts a client whose receipt is slow.
-  The subset's tests now wait with the simulator, that flood runs by itself, and 15 meshes run at a time.
+  scenario's own load ran 5 s late, and it failed.
+  The subset's tests now wait with the simulator, the largest flood of connections runs by itself, and 15 meshes run at a time.
