@@ -145,6 +145,7 @@ impl Mesh {
             submissions,
             sole: false,
             crowd: ValidatorSet::EMPTY,
+            wait_ms: None,
         };
         self.give(to, Input::Submit(request));
     }

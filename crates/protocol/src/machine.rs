@@ -138,6 +138,9 @@ pub struct Request {
     pub sole: bool,
     /// The validators to which the client says that it has sent these at once. It may name none.
     pub crowd: ValidatorSet,
+    /// The longest queue that the client will join, if it says. The round trip to a quorum comes on
+    /// top of that.
+    pub wait_ms: Option<u64>,
 }
 
 /// The answer to a request.

@@ -98,6 +98,7 @@ impl Orphans {
             submissions,
             sole: false,
             crowd: ValidatorSet::EMPTY,
+            wait_ms: None,
         })
     }
 

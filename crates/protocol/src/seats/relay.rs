@@ -94,6 +94,7 @@ mod tests {
             submissions: [network.bundle(&[claim(1, 0, 1)]), bundle.clone()].concat(),
             sole: true,
             crowd: ValidatorSet::EMPTY,
+            wait_ms: None,
         });
         let reply = |codes: &[RefusalCode]| Reply {
             ticket,

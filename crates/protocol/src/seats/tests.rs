@@ -202,6 +202,7 @@ fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
             submissions: vec![submission],
             sole: false,
             crowd: ValidatorSet::EMPTY,
+            wait_ms: None,
         };
         seats.submit(now, request);
         let refusal = seats.replies.pop().unwrap().answers.remove(0).unwrap_err();

@@ -40,6 +40,10 @@ pub const JAM_HEADER: &str = "tidemark-jam";
 /// as in `0,3,7`. It is not a query parameter, because older validators refuse unknown ones.
 pub const CROWD_HEADER: &str = "tidemark-crowd";
 
+/// The header in which a request for receipts says how many milliseconds it will queue. It is refused
+/// as `busy` at once if the validator's queue is longer.
+pub const WAIT_HEADER: &str = "tidemark-wait";
+
 /// The content type of a request in the binary encoding. The reply to it is binary too.
 pub const BINARY: &str = "application/x-borsh";
 
