@@ -36,6 +36,6 @@ the p99 is shown. The starved runs vary too much to say anything, and one pair o
 
 The likely reason, which was not checked, is that requests are still small. A quarter of the submitters are alone, and
 even the largest collector here sends one validator only about five calls in 20 ms. In today's benchmark each of a
-collector's keys draws its own validator, as each Python submitter does, so with 25 validators they share still less.
-The full-size mesh, the tenfold wave, and the
+collector's keys draws its own validator, as each Python submitter does, so with 25 validators they share still less. A
+[fleet](fleet.md) keeps to five, and sends a whole block's votes at once. The full-size mesh, the tenfold wave, and the
 ration's preference for small requests on a cold connection were not measured.

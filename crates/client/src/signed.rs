@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
+use crate::Client;
+
 /// How many claims are remembered, in about 6 MB. Those near the present are kept even if there
 /// are more, so a fleet's memory is bounded by what it signs in a few epochs.
 const REMEMBERED_CLAIMS: usize = 1 << 16;
@@ -38,9 +40,16 @@ pub(crate) struct Signed {
     forgotten: Option<Epoch>,
 }
 
-impl Signed {
+impl Client {
     /// Records a claim that is about to be signed, unless it may contradict an earlier one.
-    pub fn record(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
+    pub(crate) fn record(&self, claim: &Claim) -> Result<(), SignError> {
+        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
+        self.signed.lock().record(claim, now, late_window)
+    }
+}
+
+impl Signed {
+    fn record(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
         let (project, epoch) = (claim.project, claim.epoch);
         let vote = (epoch, claim.submitter, project);
         match self.hashes.get(&vote) {

@@ -101,7 +101,7 @@ impl Submitter {
         let claims = hashes
             .iter()
             .map(|&(project, hash)| self.claim(project, epoch, hash));
-        let claims = Vec::from_iter(claims.map(|it| self.record(&it).and(Ok(it))));
+        let claims = Vec::from_iter(claims.map(|it| self.client.record(&it).and(Ok(it))));
         let allowed = Vec::from_iter(claims.iter().flatten().copied());
         let mut signed = sign_bundles(&allowed, self.client.genesis(), &self.key).into_iter();
         let mut next = |_| signed.next().expect("each is signed");
@@ -114,7 +114,7 @@ impl Submitter {
             .iter()
             .map(|&(project, hash)| self.claim(project, epoch, hash));
         // The caller has overruled any objection, but a first hash must still be remembered.
-        let claims = Vec::from_iter(claims.inspect(|it| _ = self.record(it)));
+        let claims = Vec::from_iter(claims.inspect(|it| _ = self.client.record(it)));
         sign_bundles(&claims, self.client.genesis(), &self.key)
     }
 
@@ -127,26 +127,26 @@ impl Submitter {
         }
     }
 
-    fn record(&self, claim: &Claim) -> Result<(), SignError> {
-        let client = &self.client;
-        let (now, late_window) = (
-            client.current_epoch(),
-            client.genesis().limits().late_window,
-        );
-        client.signed.lock().record(claim, now, late_window)
-    }
-
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
     /// If a validator cannot take a bundle whole, its claims are signed alone and sent on.
     ///
     /// A rescue can undo the amendment that gave the key its number. What was signed with that number
     /// is then refused, and this looks the key up again. If [`id`](Self::id) has changed, sign afresh.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
+        self.submit_knowing(submissions, &self.suspects).await
+    }
+
+    /// The same, by what several submitters have learned together.
+    pub(crate) async fn submit_knowing(
+        &self,
+        submissions: &[Submission],
+        suspects: &Suspects,
+    ) -> Vec<Result<Receipt, Failure>> {
         use RefusalCode::{BadSignature, NotAssigned, Revoked, UnknownSubmitter};
         let first = self.preferred.map_or(First::Any, First::One);
         let answers = self
             .client
-            .submit_to(self, submissions, first, &self.suspects)
+            .submit_to(self, submissions, first, suspects)
             .await
             .answers;
         let doubts_number = |answer: &Result<_, _>| {

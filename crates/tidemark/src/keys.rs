@@ -1,11 +1,15 @@
 //! `tidemark keygen`, and the rule for the public keys that people hand to other commands.
 
+use std::collections::BTreeMap;
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use serde_json::json;
-use tidemark_types::files::{HandedKey, UnmarkedKeys, read_key, read_text, write_key};
+use tidemark_types::files::{
+    HandedKey, UnmarkedKeys, is_written, read_key, read_text, sync_folder_of, write_key,
+};
 use tidemark_types::{PublicKey, SecretKey};
 
 use crate::output::OutputArgs;
@@ -18,19 +22,57 @@ pub struct Keygen {
     /// Make no key: print the public key of the one that is in the file.
     #[arg(long)]
     show: bool,
+    /// Take FILE as a folder, fill it up to this many keys, named 0.key, 1.key and so on, and print
+    /// all their public keys. `tidemark submit --keys` votes with such a folder.
+    #[arg(long, value_name = "N", conflicts_with = "show", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    count: Option<u32>,
     #[command(flatten)]
     output: OutputArgs,
 }
 
 impl Keygen {
     pub fn run(self) -> Result<()> {
-        if !self.show {
-            write_key(&self.file, &SecretKey::generate(&mut rand::rng()))?;
+        let Some(count) = self.count else {
+            return self.one(&self.file, !self.show);
+        };
+        fs::create_dir_all(&self.file)
+            .and_then(|()| sync_folder_of(&self.file))
+            .with_context(|| format!("cannot make the folder {}", self.file.display()))?;
+        (0..count).try_for_each(|name| {
+            let file = self.file.join(format!("{name}.key"));
+            self.one(&file, !is_written(&file))
+        })
+    }
+
+    fn one(&self, file: &Path, is_new: bool) -> Result<()> {
+        if is_new {
+            write_key(file, &SecretKey::generate(&mut rand::rng()))?;
         }
-        let key = read_key(&self.file)?.public();
+        let key = read_key(file)?.public();
         self.output
             .show(&json!({ "key": key.marked(), "hex": key }), key.marked())
     }
+}
+
+/// The keys in a folder's `.key` files, by their names without that ending.
+pub fn read_folder(folder: &Path) -> Result<BTreeMap<String, SecretKey>> {
+    let unreadable = || format!("cannot read the folder {}", folder.display());
+    let mut keys = BTreeMap::new();
+    for entry in fs::read_dir(folder).with_context(unreadable)? {
+        let entry = entry.with_context(unreadable)?;
+        // Some systems put a hidden file beside each that they copy.
+        if let Some(name) = entry.file_name().to_string_lossy().strip_suffix(".key")
+            && !name.starts_with('.')
+        {
+            keys.insert(name.into(), read_key(&entry.path())?);
+        }
+    }
+    ensure!(
+        !keys.is_empty(),
+        "{} has no .key files: `tidemark keygen --count` makes some",
+        folder.display()
+    );
+    Ok(keys)
 }
 
 /// The option of every command that publishes keys.

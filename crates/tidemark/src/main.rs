@@ -83,7 +83,7 @@ impl Command {
         match self {
             #[cfg(feature = "lab")]
             Self::Devnet(args) => args.run(),
-            Self::Submit(args) => mesh::block_on(args.run()),
+            Self::Submit(args) => args.run(),
             Self::Verify(args) => mesh::block_on(args.run()),
             Self::Batch(args) => mesh::block_on(args.run()),
             Self::Status(args) => mesh::block_on(args.run()),

@@ -1,5 +1,6 @@
 //! One client that sends for many keys, against real HTTP servers.
 
+mod fleet;
 mod merging;
 #[expect(dead_code, reason = "these tests need only a few kinds of server")]
 #[path = "../hostile/mesh.rs"]

@@ -11,6 +11,7 @@ mod crashes;
 mod devnet;
 mod disks;
 mod faulty;
+mod fleet;
 mod harness;
 mod hostile;
 mod network;

@@ -50,7 +50,7 @@ async fn start_with(name: &str, epochs: u64, newcomers: Vec<usize>) -> (Mesh, Tr
     (mesh.unwrap(), trace)
 }
 
-async fn run(mesh: &Mesh, line: &str) -> Output {
+pub async fn run(mesh: &Mesh, line: &str) -> Output {
     let mut command = std::process::Command::new(PROGRAM);
     command
         .args(line.split(' '))
@@ -61,7 +61,7 @@ async fn run(mesh: &Mesh, line: &str) -> Output {
 }
 
 /// Has the orders carried out, and gives the epoch from which each amendment is in force.
-async fn apply(mesh: &Mesh, orders: &str) -> Vec<Epoch> {
+pub async fn apply(mesh: &Mesh, orders: &str) -> Vec<Epoch> {
     fs::write(mesh.network.folder.join("orders"), orders).unwrap();
     let output = run(mesh, "registry apply orders --key registrar.key --json").await;
     assert!(output.status.success(), "{output:?}");
@@ -72,7 +72,7 @@ async fn apply(mesh: &Mesh, orders: &str) -> Vec<Epoch> {
         .collect()
 }
 
-async fn until_begun(client: &Client, epoch: Epoch) {
+pub async fn until_begun(client: &Client, epoch: Epoch) {
     sleep(Duration::from_millis(
         client.genesis().start_ms(epoch).saturating_sub(unix_ms()),
     ))

@@ -1,0 +1,274 @@
+//! [`Fleet`]: votes with many keys, and loses no vote to a crash.
+//!
+//! A vote is on the disk before it is signed, and a receipt is before it is reported. So after a
+//! crash the fleet knows all that it may have signed, and which of that to send again.
+
+mod numbers;
+mod sending;
+mod store;
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use tidemark_types::{
+    Claim, Epoch, Fate, Hash, ProjectId, PublicKey, Receipt, SecretKey, SubmitterId,
+};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinSet;
+
+use self::store::Store;
+pub use self::store::{SavedVote, StoreError};
+use crate::{Client, Error, Failure, SignError, Suspects};
+
+/// A fleet's keys form this many groups, each of which draws a validator to ask first. More groups
+/// would spread its load further, and make its requests smaller.
+const GROUPS: usize = 5;
+
+/// One key's hash for one project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vote {
+    /// One of the fleet's keys.
+    pub key: PublicKey,
+    /// The project. [`Client::projects`] finds the numbers of many names at once.
+    pub project: ProjectId,
+    /// The snapshot's hash.
+    pub hash: Hash,
+}
+
+/// How a vote ended.
+#[derive(Debug)]
+pub struct Voted {
+    /// The vote.
+    pub vote: Vote,
+    /// The epoch that it is for.
+    pub epoch: Epoch,
+    /// Its receipt, verified and saved, or the reason why not.
+    pub receipt: Result<Receipt, VoteError>,
+}
+
+/// Why a fleet has no receipt for a vote.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum VoteError {
+    #[error("that key is not one of the fleet's")]
+    NotOurKey,
+    #[error("epoch {0} is more than one ahead of this machine's clock: check the block's time")]
+    Early(Epoch),
+    #[error(transparent)]
+    LookUp(#[from] Arc<Error>),
+    #[error(transparent)]
+    Unsigned(#[from] SignError),
+    #[error(transparent)]
+    NoReceipt(#[from] Failure),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Votes that are on their way. They go on if this is dropped.
+pub struct Voting(UnboundedReceiver<Voted>);
+
+impl Voting {
+    /// The next vote to end. There is none once all have ended, or the fleet has been dropped.
+    pub async fn next(&mut self) -> Option<Voted> {
+        self.0.recv().await
+    }
+
+    /// Waits for all the votes, and returns them in the order in which they ended.
+    pub async fn all(mut self) -> Vec<Voted> {
+        let mut all = Vec::new();
+        while self.0.recv_many(&mut all, usize::MAX).await > 0 {}
+        all
+    }
+}
+
+/// Signs and submits for many keys, and keeps its votes and their receipts in one file.
+///
+/// It never signs two hashes for one key, project and epoch, as long as it has that file, and no
+/// other fleet has the keys. Dropping it stops its sending, which the next [`open`](Self::open)
+/// resumes.
+///
+/// ```no_run
+/// # use tidemark_client::{Client, Fleet, Vote};
+/// # async fn run(client: Client, keys: Vec<tidemark_types::SecretKey>, votes: Vec<Vote>)
+/// # -> Result<(), tidemark_client::Error> {
+/// # let block_time = std::time::SystemTime::now();
+/// let (fleet, _resumed) = Fleet::open(&client, "fleet.redb".as_ref(), keys).await?;
+/// for voted in fleet.vote(block_time, &votes).await?.all().await {
+///     if let Err(why) = voted.receipt {
+///         eprintln!("{:?}: {why}", voted.vote);
+///     }
+/// }
+/// for (vote, fate) in fleet.outcomes(client.epoch_at(block_time)?).await? {
+///     println!("{:?}: {fate:?}", vote.claim);
+/// }
+/// # Ok(()) }
+/// ```
+pub struct Fleet {
+    shared: Arc<Shared>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+/// What a fleet's tasks need.
+struct Shared {
+    client: Client,
+    store: Store,
+    keys: HashMap<PublicKey, SecretKey>,
+    /// The numbers of the keys that have been found in the registry.
+    numbers: Mutex<HashMap<PublicKey, SubmitterId>>,
+    /// What each group of keys has learned of the validators.
+    suspects: [Suspects; GROUPS],
+}
+
+impl Fleet {
+    /// Opens or creates the file `store`, and waits for no server. Saved votes that lack a receipt,
+    /// and can still get one, are sent again, and are returned beside the fleet.
+    pub async fn open(
+        client: &Client,
+        store: &Path,
+        keys: impl IntoIterator<Item = SecretKey>,
+    ) -> Result<(Self, Voting), Error> {
+        let genesis = client.genesis();
+        let keys: HashMap<_, _> = keys.into_iter().map(|it| (it.public(), it)).collect();
+        let shared = Shared {
+            client: client.clone(),
+            store: Store::open(store, genesis.hash()).await?,
+            numbers: Mutex::default(),
+            suspects: Default::default(),
+            keys,
+        };
+        shared.learn_numbers(genesis.registry());
+        let oldest = client.current_epoch().minus(genesis.limits().late_window);
+        let mut saved = shared.store.votes(oldest..=Epoch(u64::MAX)).await?;
+        saved.retain(|it| it.receipt.is_none());
+
+        let (shared, tasks) = (Arc::new(shared), Mutex::default());
+        let (fleet, (ended, voting)) = (Self { shared, tasks }, unbounded_channel());
+        fleet.spawn(fleet.shared.clone().deliver(saved, ended));
+        Ok((fleet, Voting(voting)))
+    }
+
+    /// Votes in the epoch of a block with this time. See [`vote_in`](Self::vote_in).
+    pub async fn vote(&self, block_time: SystemTime, votes: &[Vote]) -> Result<Voting, Error> {
+        let epoch = self.shared.client.epoch_at(block_time)?;
+        self.vote_in(epoch, votes).await
+    }
+
+    /// Saves votes, and returns once they are on the disk. Each is then sent until it has a receipt,
+    /// is refused for good, or has missed its cutoff. Each fails alone, and repeating one is safe.
+    pub async fn vote_in(&self, epoch: Epoch, votes: &[Vote]) -> Result<Voting, Error> {
+        let (shared, (ended, voting)) = (&self.shared, unbounded_channel());
+        // A key that must be looked up keeps no other waiting.
+        let (unknown, known): (Vec<_>, _) =
+            votes.iter().partition(|it| shared.lacks_number(&it.key));
+        self.start(epoch, known, |_| VoteError::NotOurKey, &ended)
+            .await?;
+        if !unknown.is_empty() {
+            let why_unknown = shared.look_up_numbers().await;
+            self.start(epoch, unknown, why_unknown, &ended).await?;
+        }
+        Ok(Voting(voting))
+    }
+
+    /// Saves votes and sets them on their way.
+    async fn start(
+        &self,
+        epoch: Epoch,
+        votes: Vec<Vote>,
+        why_unknown: impl Fn(PublicKey) -> VoteError,
+        ended: &UnboundedSender<Voted>,
+    ) -> Result<(), StoreError> {
+        let (shared, ended) = (self.shared.clone(), ended.clone());
+        let is_early = epoch > shared.client.current_epoch().next();
+        let mut numbered = Vec::new();
+        for vote in votes {
+            match shared.numbers.lock().get(&vote.key) {
+                _ if is_early => vote.end(epoch, Err(VoteError::Early(epoch)), &ended),
+                Some(&submitter) => numbered.push((vote.key, vote.claim(epoch, submitter))),
+                None => vote.end(epoch, Err(why_unknown(vote.key)), &ended),
+            }
+        }
+        if numbered.is_empty() {
+            return Ok(());
+        }
+        // In a task, what has been saved is sent even if the caller stops waiting.
+        let (is_saved, saving) = tokio::sync::oneshot::channel();
+        self.spawn(async move {
+            let saved = shared.save(numbered, &ended).await;
+            _ = is_saved.send(saved.as_ref().map(drop).map_err(Clone::clone));
+            shared.deliver(saved.unwrap_or_default(), ended).await;
+        });
+        saving
+            .await
+            .expect("a fleet's tasks last as long as it does")
+    }
+
+    /// The votes that are saved for an epoch, with their receipts.
+    pub async fn saved(&self, epoch: Epoch) -> Result<Vec<SavedVote>, Error> {
+        Ok(self.shared.store.votes(epoch..=epoch).await?)
+    }
+
+    /// Waits for the proved fate of each vote that is saved for an epoch. See [`Client::outcomes`].
+    pub async fn outcomes(&self, epoch: Epoch) -> Result<Vec<(SavedVote, Fate)>, Error> {
+        let saved = self.saved(epoch).await?;
+        let claims = Vec::from_iter(saved.iter().map(|it| it.claim));
+        Ok(saved.into_iter().zip(self.fates(&claims).await?).collect())
+    }
+
+    /// The same for any claims.
+    pub async fn fates(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
+        let (client, roster) = (&self.shared.client, self.shared.client.roster());
+        let first = roster.server(self.shared.suspects[0].drawn(roster.committee()));
+        client.outcomes_from(claims, first).await
+    }
+
+    /// Deletes the votes and receipts before an epoch, so that their space is used again, and signs
+    /// nothing more for those epochs. Votes that a batch may still list are kept.
+    pub async fn forget_before(&self, epoch: Epoch) -> Result<(), Error> {
+        let client = &self.shared.client;
+        let late_window = client.genesis().limits().late_window;
+        let epoch = epoch.min(client.current_epoch().minus(late_window));
+        Ok(self.shared.store.forget_before(epoch).await?)
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let mut tasks = self.tasks.lock();
+        while let Some(ended) = tasks.try_join_next() {
+            ended.expect("a fleet's tasks do not panic");
+        }
+        tasks.spawn(task);
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.tasks.get_mut().abort_all();
+        self.shared.store.close();
+    }
+}
+
+impl Vote {
+    fn of(key: PublicKey, Claim { project, hash, .. }: Claim) -> Self {
+        Self { key, project, hash }
+    }
+
+    fn claim(self, epoch: Epoch, submitter: SubmitterId) -> Claim {
+        Claim {
+            project: self.project,
+            epoch,
+            submitter,
+            hash: self.hash,
+        }
+    }
+
+    fn end(self, epoch: Epoch, receipt: Result<Receipt, VoteError>, to: &UnboundedSender<Voted>) {
+        // The caller need not listen.
+        _ = to.send(Voted {
+            vote: self,
+            epoch,
+            receipt,
+        });
+    }
+}

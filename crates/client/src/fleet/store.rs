@@ -1,0 +1,300 @@
+//! A fleet's file: every vote that it may have signed, and their receipts.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use redb::{
+    Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
+};
+use tidemark_types::files::sync_folder_of;
+use tidemark_types::{
+    Claim, Epoch, Hash, ProjectId, PublicKey, Receipt, Signature, Submission, SubmitterId, decode,
+    encode,
+};
+
+use crate::SignError;
+
+/// A vote's epoch, submitter and project.
+type Place = (u64, u32, u32);
+/// The epoch of a vote, and the hash of its parcel.
+type ParcelPlace = (u64, [u8; 32]);
+/// An acked receipt's signature, index and path, and the hash of its parcel.
+type Inclusion = (Signature, u32, Vec<Hash>, Hash);
+type Fallible<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// The one row has the format's name, and the hash of the genesis.
+const NETWORK: TableDefinition<&str, [u8; 32]> = TableDefinition::new("network");
+const FORMAT: &str = "fleet 1";
+/// The first epoch that has not been forgotten.
+const FLOOR: TableDefinition<(), u64> = TableDefinition::new("floor");
+/// Each vote's hash, and the public key that signs it.
+const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
+/// Each is an [`Inclusion`] if the flag is set, and otherwise a whole receipt.
+const RECEIPTS: TableDefinition<Place, (bool, &[u8])> = TableDefinition::new("receipts");
+/// Most of a receipt is its parcel's acks, which many receipts share.
+const PARCELS: TableDefinition<ParcelPlace, &[u8]> = TableDefinition::new("parcels");
+const CACHE_BYTES: usize = 32 << 20;
+
+/// A fleet's file cannot be read or written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot use {} as the fleet's store: {reason}", path.display())]
+pub struct StoreError {
+    path: PathBuf,
+    reason: String,
+}
+
+/// A vote that a fleet has saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedVote {
+    /// The key that signs it.
+    pub key: PublicKey,
+    /// What is signed.
+    pub claim: Claim,
+    /// Its receipt, once it has one.
+    pub receipt: Option<Receipt>,
+}
+
+#[derive(Clone)]
+pub(super) struct Store {
+    path: Arc<Path>,
+    database: Arc<RwLock<Option<Database>>>,
+}
+
+impl Store {
+    /// Opens or creates the store of one network. No other process can open it meanwhile.
+    pub async fn open(path: &Path, network: Hash) -> Result<Self, StoreError> {
+        let (path, database) = (path.into(), Arc::default());
+        let store = Self { path, database };
+        let open = |store: &Self| {
+            *store.database.write() = Some(open_file(&store.path)?);
+            Ok(())
+        };
+        store.blocking(open).await?;
+        store.write(move |it| prepare(it, network)).await?;
+        Ok(store)
+    }
+
+    /// Lets go of the file, as soon as no transaction is under way.
+    pub fn close(&self) {
+        self.database.write().take();
+    }
+
+    /// Saves the votes that contradict no saved one, and that `also_allows`. Each comes back with
+    /// any receipt that it has already.
+    pub async fn save_votes(
+        &self,
+        votes: Vec<(PublicKey, Claim)>,
+        also_allows: impl Fn(&Claim) -> Result<(), SignError> + Send + 'static,
+    ) -> Result<Vec<Result<SavedVote, SignError>>, StoreError> {
+        self.write(move |transaction| {
+            let floor = floor(transaction)?;
+            let mut saved = transaction.open_table(VOTES)?;
+            let receipts = transaction.open_table(RECEIPTS)?;
+            let parcels = transaction.open_table(PARCELS)?;
+            let save = |(key, claim): (PublicKey, Claim)| {
+                let Claim { project, epoch, .. } = claim;
+                let verdict = match saved.get(place(&claim))?.map(|it| Hash(it.value().0)) {
+                    Some(signed) if signed != claim.hash => Err(SignError::SecondHash {
+                        project,
+                        epoch,
+                        signed,
+                    }),
+                    None if epoch < floor => Err(SignError::Forgotten(epoch)),
+                    None => also_allows(&claim),
+                    Some(_) => Ok(()),
+                };
+                if verdict.is_ok() {
+                    saved.insert(place(&claim), (claim.hash.0, key.0))?;
+                }
+                let receipt = receipt(&receipts, &parcels, claim)?;
+                Ok(verdict.map(|()| SavedVote {
+                    key,
+                    claim,
+                    receipt,
+                }))
+            };
+            votes.into_iter().map(save).collect()
+        })
+        .await
+    }
+
+    /// Saves receipts, except where a vote has one with as early a deadline.
+    pub async fn save_receipts(&self, new: Vec<Receipt>) -> Result<(), StoreError> {
+        if new.is_empty() {
+            return Ok(());
+        }
+        self.write(move |transaction| {
+            let mut receipts = transaction.open_table(RECEIPTS)?;
+            let mut parcels = transaction.open_table(PARCELS)?;
+            for new in new {
+                let claim = *new.claim();
+                let old = receipt(&receipts, &parcels, claim)?;
+                if old.is_some_and(|old| old.deadline() <= new.deadline()) {
+                    continue;
+                }
+                let (is_acked, bytes) = match new {
+                    Receipt::Acked {
+                        submission,
+                        index,
+                        path,
+                        parcel,
+                    } => {
+                        let hash = parcel.header.hash();
+                        if parcels.get((claim.epoch.0, hash.0))?.is_none() {
+                            parcels.insert((claim.epoch.0, hash.0), &encode(&parcel)[..])?;
+                        }
+                        let inclusion: Inclusion = (submission.signature, index, path, hash);
+                        (true, encode(&inclusion))
+                    }
+                    listed => (false, encode(&listed)),
+                };
+                receipts.insert(place(&claim), (is_acked, &bytes[..]))?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// The votes of some epochs, in order of epoch, submitter and project.
+    pub async fn votes(&self, epochs: RangeInclusive<Epoch>) -> Result<Vec<SavedVote>, StoreError> {
+        self.with_database(move |database| {
+            let transaction = database.begin_read()?;
+            let saved = transaction.open_table(VOTES)?;
+            let receipts = transaction.open_table(RECEIPTS)?;
+            let parcels = transaction.open_table(PARCELS)?;
+            let places = (epochs.start().0, 0, 0)..=(epochs.end().0, u32::MAX, u32::MAX);
+            let mut votes = Vec::new();
+            for row in saved.range(places)? {
+                let (place, value) = row?;
+                let ((epoch, submitter, project), (hash, key)) = (place.value(), value.value());
+                let claim = Claim {
+                    project: ProjectId(project),
+                    epoch: Epoch(epoch),
+                    submitter: SubmitterId(submitter),
+                    hash: Hash(hash),
+                };
+                votes.push(SavedVote {
+                    key: PublicKey(key),
+                    claim,
+                    receipt: receipt(&receipts, &parcels, claim)?,
+                });
+            }
+            Ok(votes)
+        })
+        .await
+    }
+
+    pub async fn forget_before(&self, epoch: Epoch) -> Result<(), StoreError> {
+        self.write(move |transaction| {
+            let Epoch(floor) = floor(transaction)?.max(epoch);
+            transaction.open_table(FLOOR)?.insert((), floor)?;
+            (transaction.open_table(VOTES)?).retain_in(..(floor, 0, 0), |_, _| false)?;
+            (transaction.open_table(RECEIPTS)?).retain_in(..(floor, 0, 0), |_, _| false)?;
+            (transaction.open_table(PARCELS)?).retain_in(..(floor, [0; 32]), |_, _| false)?;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Makes a change, which is on the disk when this returns.
+    async fn write<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&WriteTransaction) -> Fallible<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        self.with_database(|database| {
+            let mut transaction = database.begin_write()?;
+            // Otherwise a start after a crash would read the whole file.
+            transaction.set_quick_repair(true);
+            let result = change(&transaction)?;
+            transaction.commit()?;
+            Ok(result)
+        })
+        .await
+    }
+
+    async fn with_database<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Database) -> Fallible<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        self.blocking(|store| work(store.database.read().as_ref().ok_or("it is closed")?))
+            .await
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> Fallible<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let store = self.clone();
+        let done = tokio::task::spawn_blocking(move || work(&store)).await;
+        let done = done.unwrap_or_else(|why| Err(why.into()));
+        done.map_err(|why| StoreError {
+            path: self.path.to_path_buf(),
+            reason: why.to_string(),
+        })
+    }
+}
+
+fn open_file(path: &Path) -> Fallible<Database> {
+    // A file that a kill left half made could never be opened, so it gets its name once it is whole.
+    // Unlike a rename, a link does not replace a store that another process has just made.
+    if !path.try_exists()? {
+        let unfinished =
+            path.with_added_extension(format!("{:x}.unfinished", rand::random::<u64>()));
+        Database::create(&unfinished)?.close()?;
+        let linked = std::fs::hard_link(&unfinished, path);
+        std::fs::remove_file(unfinished)?;
+        linked?;
+        sync_folder_of(path)?;
+    }
+    match Database::builder().set_cache_size(CACHE_BYTES).create(path) {
+        Err(DatabaseError::DatabaseAlreadyOpen) => Err("another fleet has it open".into()),
+        database => Ok(database?),
+    }
+}
+
+/// Makes a new store's tables, and checks that an old one is ours.
+fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<()> {
+    if transaction.list_tables()?.next().is_none() {
+        transaction.open_table(NETWORK)?.insert(FORMAT, network.0)?;
+        transaction.open_table(VOTES)?;
+        transaction.open_table(RECEIPTS)?;
+        transaction.open_table(PARCELS)?;
+    }
+    match transaction.open_table(NETWORK)?.get(FORMAT)? {
+        Some(saved) if saved.value() == network.0 => Ok(()),
+        Some(_) => Err("it belongs to another network".into()),
+        None => Err("another program, or a later release, has made it".into()),
+    }
+}
+
+fn floor(transaction: &WriteTransaction) -> Fallible<Epoch> {
+    let floor = transaction.open_table(FLOOR)?;
+    Ok(Epoch(floor.get(())?.map_or(0, |it| it.value())))
+}
+
+fn place(claim: &Claim) -> Place {
+    (claim.epoch.0, claim.submitter.0, claim.project.0)
+}
+
+fn receipt(
+    receipts: &impl ReadableTable<Place, (bool, &'static [u8])>,
+    parcels: &impl ReadableTable<ParcelPlace, &'static [u8]>,
+    claim: Claim,
+) -> Fallible<Option<Receipt>> {
+    let Some(row) = receipts.get(place(&claim))? else {
+        return Ok(None);
+    };
+    let (signature, index, path, hash): Inclusion = match row.value() {
+        (true, inclusion) => decode(inclusion)?,
+        (false, whole) => return Ok(Some(decode(whole)?)),
+    };
+    let parcel = parcels.get((claim.epoch.0, hash.0))?;
+    Ok(Some(Receipt::Acked {
+        submission: Submission { claim, signature },
+        index,
+        path,
+        parcel: decode(parcel.ok_or("a receipt's parcel is missing")?.value())?,
+    }))
+}

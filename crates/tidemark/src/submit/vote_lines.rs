@@ -1,0 +1,75 @@
+//! Reads votes from standard input, one on each line: `TIME KEY PROJECT HASH`.
+
+use std::io::{BufRead, Read};
+use std::time::SystemTime;
+
+use anyhow::{Context, Error, Result, bail, ensure};
+use tidemark_types::Hash;
+use tidemark_types::files::with_plain_lines;
+use tokio::sync::mpsc;
+
+use super::block_time;
+
+const LONGEST_LINE: usize = 1024;
+
+pub struct Line {
+    pub time: SystemTime,
+    pub key: String,
+    pub project: String,
+    pub hash: Hash,
+}
+
+/// Each line that is not blank, with its number. A thread reads up to `ahead` of them in advance.
+pub fn from_stdin(ahead: usize) -> mpsc::Receiver<(u64, Result<Line>)> {
+    let (sender, lines) = mpsc::channel(ahead);
+    std::thread::spawn(move || {
+        let mut input = std::io::stdin().lock();
+        for number in 1.. {
+            match next_line(&mut input) {
+                Ok(bytes) if bytes.is_empty() => break,
+                Ok(bytes) => {
+                    if let Some(line) = parse(&bytes).transpose() {
+                        sender.blocking_send((number, line))?;
+                    }
+                }
+                Err(why) => return sender.blocking_send((number, Err(why.into()))),
+            }
+        }
+        Ok(())
+    });
+    lines
+}
+
+/// The next line, of which no more is kept than shows that it is too long.
+fn next_line(input: &mut impl BufRead) -> std::io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    (input.take(LONGEST_LINE as u64 + 1)).read_until(b'\n', &mut bytes)?;
+    if bytes.len() > LONGEST_LINE && !bytes.ends_with(b"\n") {
+        input.skip_until(b'\n')?;
+    }
+    Ok(bytes)
+}
+
+fn parse(bytes: &[u8]) -> Result<Option<Line>> {
+    ensure!(
+        bytes.len() <= LONGEST_LINE,
+        "it has over {LONGEST_LINE} bytes and no line feed"
+    );
+    let text = str::from_utf8(bytes).ok().filter(|it| !it.contains('\0'));
+    let text = with_plain_lines(text.context("it is not text in UTF-8")?);
+    ensure!(
+        !text.trim().contains('\n'),
+        "each line must end in a line feed"
+    );
+    let fields = text.split(|it: char| it == ',' || it.is_whitespace());
+    match Vec::from_iter(fields.filter(|it| !it.is_empty()))[..] {
+        [] => Ok(None),
+        [time, key, project, hash] => Ok(Some(Line {
+            time: block_time(time).map_err(Error::msg)?,
+            key: key.into(),
+            project: project.into(),
+            hash: hash.parse().context("cannot read the hash")?,
+        })),
+        _ => bail!("expected four fields: TIME KEY PROJECT HASH"),
+    }
+}

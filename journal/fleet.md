@@ -1,0 +1,42 @@
+# One object for thousands of keys
+
+**The problem.** A Python program with 2,000 keys took 26 to 128 s to start, and lost 66,000 votes to one restart. It
+looked each key and name up by itself, at 537 ms each while the anchor log was paused, and remembered nothing.
+
+**The design** (`client/src/fleet`, and `tidemark submit --keys`):
+
+- **A vote is saved before it is signed,** a block's votes in one transaction. The store holds claims and no signatures
+  of its own, so a restart signs again, in whatever bundles then suit. Saving signed bundles would need a second write
+  whenever a validator asks for one to be taken apart.
+- **A vote's row is its epoch, its submitter's number and its project,** as in a batch. So a replaced key cannot cancel
+  its predecessor's vote. The row holds the public key too, and so resuming needs no look-up.
+- **One reading of the proved registry numbers all keys,** and another all names. A key that is unknown is looked up
+  only after the others' votes are on their way.
+- **Each key's votes are one call** of the ordinary client, and [merging](merging.md) joins them. So the fleet has no
+  rules of its own for failing over or verifying. It adds one: it calls again until the cutoff, at most 2 s apart. That
+  is more than the retry budget allows a lone submitter, and its effect on an overloaded mesh was not measured.
+- **Receipts share their parcel's acks** on disk, which with 25 validators are over 1,000 bytes.
+- **The store is redb,** which is pure Rust and locks its file. Nothing else was tried. Each commit saves the
+  allocator's state, or a start after a crash would read the whole file.
+- **Nothing is deleted by default.** `--keep` raises a floor below which nothing is signed, so a clock that is set back
+  cannot bring a second hash.
+
+**Measured** once each, with the optimised debug build, on a 32-core machine whose load average was near 200. The devnet
+had 4 validators, 6 s epochs and no delays. An amendment had added 2,000 keys and 500 named projects, and each run of
+the command was given 6,000 lines. Times are from the start of the process. The client was the trial one of
+[that page](merging.md).
+
+| run | first receipt | last receipt | result |
+|---|---|---|---|
+| a new store | 0.27 s | 0.37 s | 6,000 backed |
+| no input, after a run that was killed as it printed `saved`, with no receipt yet | 0.25 s | 0.44 s | 6,000 backed |
+| the anchor log paused, three runs | 0.89, 1.50, 0.76 s | 1.00, 1.72, 1.06 s | 6,000 receipted each |
+
+The file grew by about 5 MB for each 6,000 votes. That would be 36 GB a day with 12 s epochs, so such a fleet wants
+`--keep`. The rows themselves are under half of that.
+
+**Not done:** each key's score over a range of epochs, and a `Fleet` in Python, which can use the command.
+
+**Open.** The test that kills a fleet in mid-send failed in one of its first runs. With no quorum and the anchor log
+paused, lines that named their project were refused before they were saved, because the client could no longer rule out
+a rescue. That rule applies after two epochs without news, so a look-up probably waited 8 s for a paused server.
