@@ -10,8 +10,11 @@ looked each key and name up by itself, at 537 ms each while the anchor log was p
   whenever a validator asks for one to be taken apart.
 - **A vote's row is its epoch, its submitter's number and its project,** as in a batch. So a replaced key cannot cancel
   its predecessor's vote. The row holds the public key too, and so resuming needs no look-up.
-- **One reading of the proved registry numbers all keys,** and another all names. A key that is unknown is looked up
-  only after the others' votes are on their way.
+- **Saving waits for no server.** A vote whose key or name has no known number is saved as it was given, in a table of
+  its own. One task reads the proved registry for all such votes, again and again until their cutoff.
+- **Any client reads the whole registry after 16 look-ups,** at most once in an epoch, and remembers it until a rescue.
+  So a program that makes 2,000 submitters, in turn or together, needs no new call. Reading it at the first look-up
+  would make every lone snapshotter download every amendment.
 - **Each key's votes are one call** of the ordinary client, and [merging](merging.md) joins them. So the fleet has no
   rules of its own for failing over or verifying. It adds one: it calls again until the cutoff, at most 2 s apart. That
   is more than the retry budget allows a lone submitter, and its effect on an overloaded mesh was not measured.
@@ -37,6 +40,9 @@ The file grew by about 5 MB for each 6,000 votes. That would be 36 GB a day with
 
 **Not done:** each key's score over a range of epochs, and a `Fleet` in Python, which can use the command.
 
-**Open.** The test that kills a fleet in mid-send failed in one of its first runs. With no quorum and the anchor log
-paused, lines that named their project were refused before they were saved, because the client could no longer rule out
-a rescue. That rule applies after two epochs without news, so a look-up probably waited 8 s for a paused server.
+**The first design looked names up before it saved.** Its fault test failed: with no quorum and the anchor log paused,
+lines that named their project were refused. By reading, the search for the newest header waited 8 s for the paused
+servers, since the others could not vouch for theirs. After 8 s without news the client no longer ruled out a rescue,
+and so doubted the name that it had just learned. A shorter wait would have passed the test, but any longer outage would
+still have refused votes whose cutoff was to come, and held up the input meanwhile. So saving moved ahead of the
+look-up, and the wait is unchanged. A fleet that is out of touch reads the registry afresh, as a new client would.

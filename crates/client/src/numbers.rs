@@ -8,54 +8,136 @@ use std::collections::HashMap;
 use futures_util::StreamExt;
 use futures_util::future::{Either, ready};
 use futures_util::stream::FuturesUnordered;
+use parking_lot::MutexGuard;
+use tidemark_types::{Membership, PublicKey, Registry};
 
 use crate::{Client, Error, unix_ms};
 
+/// After this many look-ups, each of which asks every validator, a client reads the whole registry.
+const SINGLE_LOOK_UPS: usize = 16;
+
+/// Something that the registry gives a number.
+#[derive(Clone, Copy)]
+pub(crate) enum Subject<'a> {
+    Project(&'a str),
+    Key(&'a PublicKey),
+}
+
+impl Subject<'_> {
+    pub fn route(self) -> String {
+        match self {
+            Self::Project(name) => format!("projects/{name}"),
+            Self::Key(key) => format!("submitters/{key}"),
+        }
+    }
+
+    pub fn number_in(self, registry: &Registry) -> Option<u32> {
+        match self {
+            Self::Project(name) => registry.find_project(name).map(|it| it.project.0),
+            Self::Key(key) => registry.submitter_with(key).map(|it| it.submitter.0),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Numbers {
-    /// Each number, by the route that gives it.
+    /// Each number that was looked up alone, by the route that gives it.
     by_route: HashMap<String, u32>,
+    /// The last that was read whole.
+    membership: Option<Membership>,
+    look_ups: usize,
     /// The era of the last rescue that was known when they were looked up.
     rescue: Option<u64>,
     /// When we last knew that there had been no further rescue.
     pub in_touch_ms: u64,
 }
 
+impl Numbers {
+    fn get(&self, subject: Subject) -> Option<u32> {
+        let whole = self.membership.as_ref().map(Membership::registry);
+        (whole.and_then(|it| subject.number_in(it)))
+            .or_else(|| self.by_route.get(&subject.route()).copied())
+    }
+}
+
 impl Client {
-    /// The number that a route gave before, if it still holds, or else the one that `look_up` finds.
+    /// The number that was found before, if it still holds, or else the one that `look_up` finds.
     pub(crate) async fn remembered(
         &self,
-        route: &str,
+        subject: Subject<'_>,
         look_up: impl Future<Output = Result<Option<u32>, Error>>,
     ) -> Result<Option<u32>, Error> {
-        if self.may_be_outdated(route) {
+        if self.is_out_of_touch() && self.numbers.lock().get(subject).is_some() {
             Box::pin(self.get_in_touch()).await?;
         }
-        let rescue = self.eras().last_restart().map(|it| it.era);
-        {
-            let mut numbers = self.numbers.lock();
-            if numbers.rescue < rescue {
-                (numbers.by_route, numbers.rescue) = (HashMap::new(), rescue);
-            }
-            if let Some(&number) = numbers.by_route.get(route) {
-                return Ok(Some(number));
-            }
-            if numbers.by_route.is_empty() {
-                numbers.in_touch_ms = unix_ms();
-            }
+        if self.numbers_since_rescue().get(subject).is_none() {
+            Box::pin(self.read_registry_if_it_pays()).await;
         }
+        if let Some(number) = self.numbers_since_rescue().get(subject) {
+            return Ok(Some(number));
+        }
+        let rescue = self.begin_look_up();
         let number = Box::pin(look_up).await?;
         let mut numbers = self.numbers.lock();
         if let Some(number) = number.filter(|_| numbers.rescue == rescue) {
-            numbers.by_route.insert(route.into(), number);
+            numbers.by_route.insert(subject.route(), number);
         }
         Ok(number)
     }
 
-    fn may_be_outdated(&self, route: &str) -> bool {
-        let (charter, numbers) = (self.genesis().charter(), self.numbers.lock());
+    /// A number that can be used without asking anyone.
+    pub(crate) fn known_number(&self, subject: Subject) -> Option<u32> {
+        let number = self.numbers_since_rescue().get(subject);
+        number.filter(|_| !self.is_out_of_touch())
+    }
+
+    /// Like [`newest_membership`](Self::newest_membership), and remembers all its numbers.
+    pub(crate) async fn read_registry(&self) -> Result<(Membership, bool), Error> {
+        let rescue = self.begin_look_up();
+        let (membership, is_current) = self.newest_membership().await?;
+        let mut numbers = self.numbers.lock();
+        if numbers.rescue == rescue {
+            numbers.membership = Some(membership.clone());
+        }
+        Ok((membership, is_current))
+    }
+
+    /// Counts a look-up. If there have been many, reads the registry, at most once in an epoch.
+    async fn read_registry_if_it_pays(&self) {
+        self.numbers.lock().look_ups += 1;
+        if self.numbers.lock().look_ups <= SINGLE_LOOK_UPS {
+            return;
+        }
+        let mut read_in = self.registry_read_in.lock().await;
+        if *read_in != Some(self.current_epoch()) {
+            // If this fails, the single look-up succeeds or tells why.
+            _ = self.read_registry().await;
+            *read_in = Some(self.current_epoch());
+        }
+    }
+
+    /// Returns the last known rescue. The answer may be remembered only if that stays the same.
+    fn begin_look_up(&self) -> Option<u64> {
+        let mut numbers = self.numbers_since_rescue();
+        if numbers.by_route.is_empty() && numbers.membership.is_none() {
+            numbers.in_touch_ms = unix_ms();
+        }
+        numbers.rescue
+    }
+
+    fn numbers_since_rescue(&self) -> MutexGuard<'_, Numbers> {
+        let rescue = self.eras().last_restart().map(|it| it.era);
+        let mut numbers = self.numbers.lock();
+        if numbers.rescue < rescue {
+            (numbers.by_route, numbers.membership, numbers.rescue) = (HashMap::new(), None, rescue);
+        }
+        numbers
+    }
+
+    fn is_out_of_touch(&self) -> bool {
+        let charter = self.genesis().charter();
         let quiet_ms = u64::from(charter.limits.window - 1) * u64::from(charter.epoch_ms);
-        unix_ms() > numbers.in_touch_ms + quiet_ms && numbers.by_route.contains_key(route)
+        unix_ms() > self.numbers.lock().in_touch_ms + quiet_ms
     }
 
     /// Learns of any rescue, from the log or from a current header, whichever comes first.

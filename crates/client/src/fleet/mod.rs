@@ -1,11 +1,12 @@
 //! [`Fleet`]: votes with many keys, and loses no vote to a crash.
 //!
 //! A vote is on the disk before it is signed, and a receipt is before it is reported. So after a
-//! crash the fleet knows all that it may have signed, and which of that to send again.
+//! crash the fleet knows all that it may have signed, and which of that to send again. Saving waits for
+//! no server: a vote whose key or project has yet to be looked up is saved as it was given.
 
-mod numbers;
 mod sending;
 mod store;
+mod waiting;
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -14,12 +15,12 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use tidemark_types::{
-    Claim, Epoch, Fate, Hash, ProjectId, PublicKey, Receipt, SecretKey, SubmitterId,
+    Claim, Epoch, Fate, Hash, Project, ProjectId, PublicKey, Receipt, SecretKey, SubmitterId,
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
-use self::store::Store;
+use self::store::{Change, Row, Store};
 pub use self::store::{SavedVote, StoreError};
 use crate::{Client, Error, Failure, SignError, Suspects};
 
@@ -28,12 +29,12 @@ use crate::{Client, Error, Failure, SignError, Suspects};
 const GROUPS: usize = 5;
 
 /// One key's hash for one project.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Vote {
     /// One of the fleet's keys.
     pub key: PublicKey,
-    /// The project. [`Client::projects`] finds the numbers of many names at once.
-    pub project: ProjectId,
+    /// The project's name or number. A vote that is resumed may have the number in place of the name.
+    pub project: String,
     /// The snapshot's hash.
     pub hash: Hash,
 }
@@ -109,6 +110,15 @@ impl Voting {
 pub struct Fleet {
     shared: Arc<Shared>,
     tasks: Mutex<JoinSet<()>>,
+    /// Takes the saved votes whose numbers must be looked up.
+    waiting: UnboundedSender<(Row, Given)>,
+}
+
+/// A vote that has yet to end, and where to report how it does.
+struct Given {
+    vote: Vote,
+    epoch: Epoch,
+    ended: UnboundedSender<Voted>,
 }
 
 /// What a fleet's tasks need.
@@ -141,12 +151,26 @@ impl Fleet {
         };
         shared.learn_numbers(genesis.registry());
         let oldest = client.current_epoch().minus(genesis.limits().late_window);
-        let mut saved = shared.store.votes(oldest..=Epoch(u64::MAX)).await?;
-        saved.retain(|it| it.receipt.is_none());
+        let saved = shared.store.unreceipted_from(oldest).await?;
+        let unnumbered = shared.store.waiting().await?;
 
-        let (shared, tasks) = (Arc::new(shared), Mutex::default());
-        let (fleet, (ended, voting)) = (Self { shared, tasks }, unbounded_channel());
-        fleet.spawn(fleet.shared.clone().deliver(saved, ended));
+        let ((ended, voting), (waiting, arriving)) = (unbounded_channel(), unbounded_channel());
+        let resume = |vote, epoch| shared.take(vote, epoch, &ended);
+        let saved = saved.into_iter().filter_map(|it| {
+            let (key, project, hash) = (it.key, it.claim.project.to_string(), it.claim.hash);
+            Some((resume(Vote { key, project, hash }, it.claim.epoch)?, it))
+        });
+        let saved = Vec::from_iter(saved);
+        for (row, epoch, vote) in unnumbered {
+            _ = resume(vote, epoch).map(|given| waiting.send((row, given)));
+        }
+        let fleet = Self {
+            shared: Arc::new(shared),
+            tasks: Mutex::default(),
+            waiting,
+        };
+        fleet.spawn(fleet.shared.clone().deliver(saved));
+        fleet.spawn(fleet.shared.clone().keep_looking_up(arriving));
         Ok((fleet, Voting(voting)))
     }
 
@@ -159,50 +183,33 @@ impl Fleet {
     /// Saves votes, and returns once they are on the disk. Each is then sent until it has a receipt,
     /// is refused for good, or has missed its cutoff. Each fails alone, and repeating one is safe.
     pub async fn vote_in(&self, epoch: Epoch, votes: &[Vote]) -> Result<Voting, Error> {
-        let (shared, (ended, voting)) = (&self.shared, unbounded_channel());
-        // A key that must be looked up keeps no other waiting.
-        let (unknown, known): (Vec<_>, _) =
-            votes.iter().partition(|it| shared.lacks_number(&it.key));
-        self.start(epoch, known, |_| VoteError::NotOurKey, &ended)
-            .await?;
-        if !unknown.is_empty() {
-            let why_unknown = shared.look_up_numbers().await;
-            self.start(epoch, unknown, why_unknown, &ended).await?;
-        }
-        Ok(Voting(voting))
-    }
-
-    /// Saves votes and sets them on their way.
-    async fn start(
-        &self,
-        epoch: Epoch,
-        votes: Vec<Vote>,
-        why_unknown: impl Fn(PublicKey) -> VoteError,
-        ended: &UnboundedSender<Voted>,
-    ) -> Result<(), StoreError> {
-        let (shared, ended) = (self.shared.clone(), ended.clone());
+        let (shared, (ended, voting)) = (self.shared.clone(), unbounded_channel());
         let is_early = epoch > shared.client.current_epoch().next();
-        let mut numbered = Vec::new();
-        for vote in votes {
-            match shared.numbers.lock().get(&vote.key) {
-                _ if is_early => vote.end(epoch, Err(VoteError::Early(epoch)), &ended),
-                Some(&submitter) => numbered.push((vote.key, vote.claim(epoch, submitter))),
-                None => vote.end(epoch, Err(why_unknown(vote.key)), &ended),
+        let (mut change, mut numbered, mut unnumbered) = (Change::default(), vec![], vec![]);
+        for given in (votes.iter()).filter_map(|it| shared.take(it.clone(), epoch, &ended)) {
+            match shared.claim(&given, shared.client.genesis().registry()) {
+                _ if is_early => given.end(Err(VoteError::Early(epoch))),
+                Some(claim) => {
+                    change.numbered.push((given.vote.key, claim));
+                    numbered.push(given);
+                }
+                None => {
+                    change.waiting.push((epoch, given.vote.clone()));
+                    unnumbered.push(given);
+                }
             }
         }
-        if numbered.is_empty() {
-            return Ok(());
-        }
         // In a task, what has been saved is sent even if the caller stops waiting.
-        let (is_saved, saving) = tokio::sync::oneshot::channel();
+        let ((is_saved, saving), waiting) = (tokio::sync::oneshot::channel(), self.waiting.clone());
         self.spawn(async move {
-            let saved = shared.save(numbered, &ended).await;
+            let saved = shared.save(change, numbered).await;
             _ = is_saved.send(saved.as_ref().map(drop).map_err(Clone::clone));
-            shared.deliver(saved.unwrap_or_default(), ended).await;
+            let (saved, rows) = saved.unwrap_or_default();
+            (rows.into_iter().zip(unnumbered)).for_each(|it| _ = waiting.send(it));
+            shared.deliver(saved).await;
         });
-        saving
-            .await
-            .expect("a fleet's tasks last as long as it does")
+        (saving.await).expect("a fleet's tasks last as long as it does")?;
+        Ok(Voting(voting))
     }
 
     /// The votes that are saved for an epoch, with their receipts.
@@ -235,9 +242,7 @@ impl Fleet {
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let mut tasks = self.tasks.lock();
-        while let Some(ended) = tasks.try_join_next() {
-            ended.expect("a fleet's tasks do not panic");
-        }
+        reap(&mut tasks);
         tasks.spawn(task);
     }
 }
@@ -249,26 +254,36 @@ impl Drop for Fleet {
     }
 }
 
-impl Vote {
-    fn of(key: PublicKey, Claim { project, hash, .. }: Claim) -> Self {
-        Self { key, project, hash }
+impl Shared {
+    /// Takes charge of a vote, or ends it at once if no look-up could help it.
+    fn take(&self, vote: Vote, epoch: Epoch, ended: &UnboundedSender<Voted>) -> Option<Given> {
+        let (name, ended) = (&vote.project, ended.clone());
+        let mistake = if !self.keys.contains_key(&vote.key) {
+            VoteError::NotOurKey
+        } else if !Project::is_name(name) && name.parse::<ProjectId>().is_err() {
+            Arc::new(Error::UnknownProject(name.clone())).into()
+        } else {
+            return Some(Given { vote, epoch, ended });
+        };
+        Given { vote, epoch, ended }.end(Err(mistake));
+        None
     }
+}
 
-    fn claim(self, epoch: Epoch, submitter: SubmitterId) -> Claim {
-        Claim {
-            project: self.project,
-            epoch,
-            submitter,
-            hash: self.hash,
-        }
-    }
-
-    fn end(self, epoch: Epoch, receipt: Result<Receipt, VoteError>, to: &UnboundedSender<Voted>) {
+impl Given {
+    fn end(self, receipt: Result<Receipt, VoteError>) {
         // The caller need not listen.
-        _ = to.send(Voted {
-            vote: self,
-            epoch,
+        _ = self.ended.send(Voted {
+            vote: self.vote,
+            epoch: self.epoch,
             receipt,
         });
+    }
+}
+
+/// Frees the tasks that have ended.
+fn reap(tasks: &mut JoinSet<()>) {
+    while let Some(ended) = tasks.try_join_next() {
+        ended.expect("a fleet's tasks do not panic");
     }
 }

@@ -4,81 +4,83 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_types::{Claim, PublicKey, Receipt, sign_bundles};
+use tidemark_types::{Claim, Receipt, sign_bundles};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{SavedVote, Shared, StoreError, Vote, VoteError, Voted};
+use super::store::{Change, Row};
+use super::{Given, SavedVote, Shared, StoreError};
 use crate::{Failure, unix_ms};
 
 /// The pause after failover has given up on a vote. It doubles each time, up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// How one key's claim ended.
-type Answer = (PublicKey, Claim, Result<Receipt, VoteError>);
+/// What the mesh said to a vote.
+type Answer = (Given, Result<Receipt, Failure>);
 
 impl Shared {
-    /// Saves votes, reports those that may not be signed, and returns the rest.
+    /// Makes a change whose numbered votes are these. Reports those that may not be signed, and
+    /// returns the rest, with the rows of the votes that have begun to wait.
     pub(super) async fn save(
         &self,
-        votes: Vec<(PublicKey, Claim)>,
-        ended: &UnboundedSender<Voted>,
-    ) -> Result<Vec<SavedVote>, StoreError> {
+        change: Change,
+        numbered: Vec<Given>,
+    ) -> Result<(Vec<(Given, SavedVote)>, Vec<Row>), StoreError> {
         // The client may have signed with the same key outside the fleet.
         let client = self.client.clone();
-        let saving = (self.store).save_votes(votes.clone(), move |it| client.record(it));
-        let verdicts = saving.await?;
+        let saving = self.store.save_votes(change, move |it| client.record(it));
+        let (verdicts, rows) = match saving.await {
+            Ok(saved) => saved,
+            Err(why) => {
+                (numbered.into_iter()).for_each(|it| it.end(Err(why.clone().into())));
+                return Err(why);
+            }
+        };
         let mut saved = Vec::new();
-        for ((key, claim), verdict) in votes.into_iter().zip(verdicts) {
+        for (given, verdict) in numbered.into_iter().zip(verdicts) {
             match verdict {
-                Ok(vote) => saved.push(vote),
-                Err(why) => Vote::of(key, claim).end(claim.epoch, Err(why.into()), ended),
+                Ok(vote) => saved.push((given, vote)),
+                Err(why) => given.end(Err(why.into())),
             }
         }
-        Ok(saved)
+        Ok((saved, rows))
     }
 
     /// Gets receipts for the votes that have none, saves those, and reports every vote.
-    pub(super) async fn deliver(
-        self: Arc<Self>,
-        votes: Vec<SavedVote>,
-        ended: UnboundedSender<Voted>,
-    ) {
-        let end =
-            |(key, claim, answer): Answer| Vote::of(key, claim).end(claim.epoch, answer, &ended);
+    pub(super) async fn deliver(self: Arc<Self>, votes: Vec<(Given, SavedVote)>) {
         let mut by_signer = BTreeMap::<_, Vec<_>>::new();
-        for SavedVote {
-            key,
-            claim,
-            receipt,
-        } in votes
+        for (
+            given,
+            SavedVote {
+                key,
+                claim,
+                receipt,
+            },
+        ) in votes
         {
             let signer = (claim.epoch, claim.submitter, key);
             match receipt {
-                Some(receipt) => end((key, claim, Ok(receipt))),
-                None if self.keys.contains_key(&key) => {
-                    by_signer.entry(signer).or_default().push(claim)
-                }
-                None => end((key, claim, Err(VoteError::NotOurKey))),
+                Some(receipt) => given.end(Ok(receipt)),
+                None => by_signer.entry(signer).or_default().push((given, claim)),
             }
         }
         let ((answers, mut arriving), mut senders) = (unbounded_channel(), JoinSet::new());
         // The latest epoch goes first, since its votes can still be counted.
-        for ((.., key), claims) in by_signer.into_iter().rev() {
-            senders.spawn(self.clone().insist(key, claims, answers.clone()));
+        for votes in by_signer.into_values().rev() {
+            senders.spawn(self.clone().insist(votes, answers.clone()));
         }
         drop(answers);
 
         // All that arrives during one write shares the next.
         let mut arrived = Vec::<Answer>::new();
         while arriving.recv_many(&mut arrived, usize::MAX).await > 0 {
-            let receipts = arrived.iter().filter_map(|it| it.2.clone().ok());
+            let receipts = arrived.iter().filter_map(|it| it.1.clone().ok());
             let saved = self.store.save_receipts(receipts.collect()).await;
-            for (key, claim, answer) in arrived.drain(..) {
+            for (given, answer) in arrived.drain(..) {
                 let if_saved = |receipt| Ok(saved.clone().map(|()| receipt)?);
-                end((key, claim, answer.and_then(if_saved)));
+                given.end(answer.map_err(Into::into).and_then(if_saved));
             }
         }
         senders.join_all().await;
@@ -87,29 +89,30 @@ impl Shared {
     /// Signs one key's claims for one epoch, and sends them again and again until their cutoff.
     async fn insist(
         self: Arc<Self>,
-        key: PublicKey,
-        mut claims: Vec<Claim>,
+        mut votes: Vec<(Given, Claim)>,
         answers: UnboundedSender<Answer>,
     ) {
+        let (key, first) = (votes[0].0.vote.key, votes[0].1);
         let (genesis, secret) = (self.client.genesis(), &self.keys[&key]);
-        let (number, cutoff_ms) = (claims[0].submitter, genesis.cutoff_ms(claims[0].epoch));
+        let (number, cutoff_ms) = (first.submitter, genesis.cutoff_ms(first.epoch));
         let submitter = self.client.numbered_submitter(number, secret.clone());
         let suspects = &self.suspects[number.0 as usize % self.suspects.len()];
         let mut pause = FIRST_PAUSE;
         loop {
+            let claims = Vec::from_iter(votes.iter().map(|it| it.1));
             let signed = sign_bundles(&claims, genesis, secret);
             let said = submitter.submit_knowing(&signed, suspects).await;
             if submitter.id() != number {
                 self.numbers.lock().insert(key, submitter.id());
             }
             let left = Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()));
-            for (claim, answer) in std::mem::take(&mut claims).into_iter().zip(said) {
+            for (vote, answer) in std::mem::take(&mut votes).into_iter().zip(said) {
                 match answer {
-                    Err(why) if may_pass(why) && !left.is_zero() => claims.push(claim),
-                    answer => _ = answers.send((key, claim, answer.map_err(Into::into))),
+                    Err(why) if may_pass(why) && !left.is_zero() => votes.push(vote),
+                    answer => _ = answers.send((vote.0, answer)),
                 }
             }
-            if claims.is_empty() {
+            if votes.is_empty() {
                 return;
             }
             let in_time = pause.min(left / 2).max(FIRST_PAUSE);

@@ -14,8 +14,13 @@ use tidemark_types::{
     encode,
 };
 
+use super::Vote;
 use crate::SignError;
 
+/// A waiting vote's place in the order of arrival.
+pub(super) type Row = u64;
+/// Its epoch, key, project and hash.
+type Waiting<'a> = (u64, [u8; 32], &'a str, [u8; 32]);
 /// A vote's epoch, submitter and project.
 type Place = (u64, u32, u32);
 /// The epoch of a vote, and the hash of its parcel.
@@ -31,6 +36,8 @@ const FORMAT: &str = "fleet 1";
 const FLOOR: TableDefinition<(), u64> = TableDefinition::new("floor");
 /// Each vote's hash, and the public key that signs it.
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
+/// The votes whose key or project has yet to be looked up. None of them has been signed.
+const WAITING: TableDefinition<Row, Waiting> = TableDefinition::new("waiting");
 /// Each is an [`Inclusion`] if the flag is set, and otherwise a whole receipt.
 const RECEIPTS: TableDefinition<Place, (bool, &[u8])> = TableDefinition::new("receipts");
 /// Most of a receipt is its parcel's acks, which many receipts share.
@@ -54,6 +61,14 @@ pub struct SavedVote {
     pub claim: Claim,
     /// Its receipt, once it has one.
     pub receipt: Option<Receipt>,
+}
+
+/// What one transaction does to the votes.
+#[derive(Default)]
+pub(super) struct Change {
+    pub numbered: Vec<(PublicKey, Claim)>,
+    pub waiting: Vec<(Epoch, Vote)>,
+    pub done_waiting: Vec<Row>,
 }
 
 #[derive(Clone)]
@@ -81,14 +96,24 @@ impl Store {
         self.database.write().take();
     }
 
-    /// Saves the votes that contradict no saved one, and that `also_allows`. Each comes back with
-    /// any receipt that it has already.
+    /// Saves the numbered votes that contradict no saved one, and that `also_allows`. Each comes back
+    /// with any receipt that it has already. The waiting ones come back as their rows.
     pub async fn save_votes(
         &self,
-        votes: Vec<(PublicKey, Claim)>,
+        change: Change,
         also_allows: impl Fn(&Claim) -> Result<(), SignError> + Send + 'static,
-    ) -> Result<Vec<Result<SavedVote, SignError>>, StoreError> {
+    ) -> Result<(Vec<Result<SavedVote, SignError>>, Vec<Row>), StoreError> {
         self.write(move |transaction| {
+            let mut waiting = transaction.open_table(WAITING)?;
+            let first = waiting.last()?.map_or(0, |it| it.0.value() + 1);
+            let rows = Vec::from_iter((first..).take(change.waiting.len()));
+            for (row, (epoch, vote)) in rows.iter().zip(&change.waiting) {
+                waiting.insert(row, (epoch.0, vote.key.0, &*vote.project, vote.hash.0))?;
+            }
+            for row in change.done_waiting {
+                waiting.remove(row)?;
+            }
+
             let floor = floor(transaction)?;
             let mut saved = transaction.open_table(VOTES)?;
             let receipts = transaction.open_table(RECEIPTS)?;
@@ -115,7 +140,8 @@ impl Store {
                     receipt,
                 }))
             };
-            votes.into_iter().map(save).collect()
+            let verdicts = change.numbered.into_iter().map(save);
+            Ok((verdicts.collect::<Fallible<_>>()?, rows))
         })
         .await
     }
@@ -159,6 +185,34 @@ impl Store {
 
     /// The votes of some epochs, in order of epoch, submitter and project.
     pub async fn votes(&self, epochs: RangeInclusive<Epoch>) -> Result<Vec<SavedVote>, StoreError> {
+        self.read_votes(epochs, true).await
+    }
+
+    /// The same from an epoch on, for those that have no receipt.
+    pub async fn unreceipted_from(&self, epoch: Epoch) -> Result<Vec<SavedVote>, StoreError> {
+        self.read_votes(epoch..=Epoch(u64::MAX), false).await
+    }
+
+    /// The votes that wait for a look-up, in the order in which they were given.
+    pub async fn waiting(&self) -> Result<Vec<(Row, Epoch, Vote)>, StoreError> {
+        self.with_database(|database| {
+            let (table, mut votes) = (database.begin_read()?.open_table(WAITING)?, Vec::new());
+            for row in table.iter()? {
+                let (row, value) = row?;
+                let (epoch, key, project, hash) = value.value();
+                let (key, project, hash) = (PublicKey(key), project.into(), Hash(hash));
+                votes.push((row.value(), Epoch(epoch), Vote { key, project, hash }));
+            }
+            Ok(votes)
+        })
+        .await
+    }
+
+    async fn read_votes(
+        &self,
+        epochs: RangeInclusive<Epoch>,
+        receipted_too: bool,
+    ) -> Result<Vec<SavedVote>, StoreError> {
         self.with_database(move |database| {
             let transaction = database.begin_read()?;
             let saved = transaction.open_table(VOTES)?;
@@ -168,6 +222,9 @@ impl Store {
             let mut votes = Vec::new();
             for row in saved.range(places)? {
                 let (place, value) = row?;
+                if !receipted_too && receipts.get(place.value())?.is_some() {
+                    continue;
+                }
                 let ((epoch, submitter, project), (hash, key)) = (place.value(), value.value());
                 let claim = Claim {
                     project: ProjectId(project),
@@ -258,6 +315,7 @@ fn open_file(path: &Path) -> Fallible<Database> {
 fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<()> {
     if transaction.list_tables()?.next().is_none() {
         transaction.open_table(NETWORK)?.insert(FORMAT, network.0)?;
+        transaction.open_table(WAITING)?;
         transaction.open_table(VOTES)?;
         transaction.open_table(RECEIPTS)?;
         transaction.open_table(PARCELS)?;

@@ -10,13 +10,16 @@ use tidemark_types::*;
 
 use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
 
-fn honest(network: &Network, asked: &Asked) -> Reply {
+pub fn honest(network: &Network, asked: &Asked) -> Reply {
     let receipts = network.receipts(&asked.submit.submissions, NOW);
     Reply::answers(receipts.into_iter().map(Ok))
 }
 
 /// A fleet whose client remembers nothing, as after a restart.
-async fn open(mesh: &Mesh, folder: &TempDir) -> Result<(Fleet, Voting), tidemark_client::Error> {
+pub async fn open(
+    mesh: &Mesh,
+    folder: &TempDir,
+) -> Result<(Fleet, Voting), tidemark_client::Error> {
     let roster = mesh.client.roster();
     let directory = tidemark_client::Directory {
         genesis: "unused".into(),
@@ -31,7 +34,7 @@ async fn open(mesh: &Mesh, folder: &TempDir) -> Result<(Fleet, Voting), tidemark
 fn vote(project: u32, hash: u8) -> Vote {
     Vote {
         key: submitter_key().public(),
-        project: ProjectId(project),
+        project: project.to_string(),
         hash: Hash([hash; 32]),
     }
 }
@@ -62,7 +65,7 @@ async fn the_next_run_sends_what_had_no_receipt_and_signs_no_second_hash() {
     is_hung.store(false, SeqCst);
     let (fleet, resumed) = open(&mesh, &folder).await.unwrap();
     let resumed = resumed.all().await;
-    let resumed = Vec::from_iter(resumed.iter().map(|it| (it.vote, it.receipt.is_ok())));
+    let resumed = Vec::from_iter(resumed.into_iter().map(|it| (it.vote, it.receipt.is_ok())));
     assert_eq!(resumed, [(vote(1, 1), true), (vote(2, 1), true)]);
     for saved in fleet.saved(NOW).await.unwrap() {
         saved

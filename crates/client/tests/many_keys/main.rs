@@ -1,6 +1,7 @@
 //! One client that sends for many keys, against real HTTP servers.
 
 mod fleet;
+mod look_ups;
 mod merging;
 #[expect(dead_code, reason = "these tests need only a few kinds of server")]
 #[path = "../hostile/mesh.rs"]

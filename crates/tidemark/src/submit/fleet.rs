@@ -10,7 +10,7 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde_json::{Value, json};
-use tidemark_client::{Client, Error, Fleet, Vote, Voted, Voting, printable};
+use tidemark_client::{Client, Fleet, Vote, Voted, Voting, printable};
 use tidemark_types::files::without_secrets;
 use tidemark_types::{Epoch, Fate, PublicKey};
 use tokio::sync::mpsc;
@@ -32,6 +32,7 @@ struct FleetRun<'a> {
     names: HashMap<PublicKey, String>,
     settings: Settings<'a>,
     has_failed: Cell<bool>,
+    kept_from: Cell<Epoch>,
 }
 
 pub struct Settings<'a> {
@@ -59,6 +60,7 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         names,
         settings,
         has_failed: Cell::new(false),
+        kept_from: Cell::default(),
     };
 
     let room = tokio::sync::Semaphore::new(MOST_UNANSWERED);
@@ -93,21 +95,11 @@ impl FleetRun<'_> {
     /// Reports the lines that cannot be used, and hands the rest to the fleet.
     async fn vote(&self, lines: Vec<(u64, Result<Line>)>) -> Result<Vec<Voting>> {
         let (client, last) = (&self.client, lines.last().map_or(0, |it| it.0));
-        let names = lines
-            .iter()
-            .map(|(_, line)| line.as_ref().map_or("", |it| &it.project));
-        let names = Vec::from_iter(names);
-        let projects = client.keep_trying(|| client.projects(&names)).await;
-
         let mut by_epoch = BTreeMap::<Epoch, Vec<Vote>>::new();
-        for (place, (number, line)) in lines.into_iter().enumerate() {
+        for (number, line) in lines {
             let vote = line.and_then(|line| {
-                let project = match (line.project.parse(), &projects) {
-                    (Ok(project), _) => project,
-                    (_, Ok(found)) => found[place].ok_or(Error::UnknownProject(line.project))?,
-                    (_, Err(why)) => anyhow::bail!("cannot look up the project's name: {why}"),
-                };
-                let (Some(&key), hash) = (self.keys.get(&line.key), line.hash) else {
+                let (project, hash) = (line.project, line.hash);
+                let Some(&key) = self.keys.get(&line.key) else {
                     anyhow::bail!("{} has no such key", self.settings.keys.display());
                 };
                 Ok((client.epoch_at(line.time)?, Vote { key, project, hash }))
@@ -129,7 +121,9 @@ impl FleetRun<'_> {
             .show(&json!({ "saved": last }), words)?;
         if let Some(keep) = self.settings.keep {
             let oldest = client.current_epoch().minus(keep);
-            self.fleet.forget_before(oldest).await?;
+            if self.kept_from.replace(oldest) < oldest {
+                self.fleet.forget_before(oldest).await?;
+            }
         }
         Ok(votings)
     }
@@ -143,7 +137,7 @@ impl FleetRun<'_> {
             receipt,
         }) = voting.next().await
         {
-            let subject = self.subject(vote, epoch);
+            let subject = self.subject(&vote, epoch);
             match receipt {
                 Ok(receipt) => {
                     let words = match receipt.deadline() > epoch {
@@ -160,7 +154,7 @@ impl FleetRun<'_> {
         if self.settings.wait {
             let fates = self.fleet.fates(&claims).await;
             for (place, (vote, epoch)) in votes.into_iter().enumerate() {
-                let subject = self.subject(vote, epoch);
+                let subject = self.subject(&vote, epoch);
                 match fates.as_ref().map(|fates| fates[place]) {
                     Ok(Fate::Absent) => {
                         self.fail(
@@ -185,9 +179,10 @@ impl FleetRun<'_> {
     }
 
     /// Names a vote, in JSON and in words.
-    fn subject(&self, Vote { key, project, hash }: Vote, epoch: Epoch) -> (Value, String) {
-        let name = self.names.get(&key).cloned();
+    fn subject(&self, Vote { key, project, hash }: &Vote, epoch: Epoch) -> (Value, String) {
+        let name = self.names.get(key).cloned();
         let name = name.unwrap_or_else(|| key.marked());
+        let project = printable(&without_secrets(project));
         let words = format!("epoch {epoch}, key {}, project {project}", printable(&name));
         (
             json!({ "epoch": epoch, "key": name, "project": project, "hash": hash }),

@@ -1,0 +1,91 @@
+//! Looks up the keys and names of the votes that were saved before their numbers were known.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_types::{Claim, ProjectId, Registry};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::store::{Change, Row};
+use super::{Given, Shared, VoteError};
+use crate::numbers::Subject;
+use crate::{Error, unix_ms};
+
+/// The pause between two readings of the registry.
+const PAUSE: Duration = Duration::from_millis(250);
+
+impl Shared {
+    /// A key's number is kept until validators refuse it. A wrong one does no harm, since the
+    /// signature then fails.
+    pub(super) fn learn_numbers(&self, registry: &Registry) {
+        let number = |&key| Some((key, registry.submitter_with(&key)?.submitter));
+        let numbers = self.keys.keys().filter_map(number);
+        self.numbers.lock().extend(numbers);
+    }
+
+    /// What to sign for a vote, if its numbers are known.
+    pub(super) fn claim(&self, given: &Given, registry: &Registry) -> Option<Claim> {
+        let name = Subject::Project(&given.vote.project);
+        let known = || (name.number_in(registry)).or_else(|| self.client.known_number(name));
+        Some(Claim {
+            project: (given.vote.project.parse().ok()).or_else(|| known().map(ProjectId))?,
+            epoch: given.epoch,
+            submitter: *self.numbers.lock().get(&given.vote.key)?,
+            hash: given.vote.hash,
+        })
+    }
+
+    /// Reads the registry for all the votes that wait, again and again until each is on its way, is
+    /// shown to be a mistake, or has missed its cutoff.
+    pub(super) async fn keep_looking_up(
+        self: Arc<Self>,
+        mut arriving: UnboundedReceiver<(Row, Given)>,
+    ) {
+        let (mut waiting, mut sending) = (Vec::new(), JoinSet::new());
+        while !waiting.is_empty() || arriving.recv_many(&mut waiting, usize::MAX).await > 0 {
+            let read = Box::pin(self.client.read_registry()).await;
+            let read = read.map_err(Arc::new);
+            let founding = self.client.genesis().registry();
+            let registry = read.as_ref().map_or(founding, |it| it.0.registry());
+            self.learn_numbers(registry);
+            waiting.extend(std::iter::from_fn(|| arriving.try_recv().ok()));
+
+            let (mut change, mut numbered, mut failed) = (Change::default(), vec![], vec![]);
+            for (row, given) in std::mem::take(&mut waiting) {
+                match (self.claim(&given, registry), &read) {
+                    (Some(claim), _) => {
+                        change.numbered.push((given.vote.key, claim));
+                        numbered.push(given);
+                    }
+                    (None, Ok((_, true))) => failed.push((self.mistake_in(&given).into(), given)),
+                    _ if unix_ms() < self.client.genesis().cutoff_ms(given.epoch) => {
+                        waiting.push((row, given));
+                        continue;
+                    }
+                    (None, Ok(_)) => failed.push((Error::Stale.into(), given)),
+                    (None, Err(why)) => failed.push((why.clone(), given)),
+                }
+                change.done_waiting.push(row);
+            }
+            if !change.done_waiting.is_empty()
+                && let Ok((saved, _)) = self.save(change, numbered).await
+            {
+                sending.spawn(self.clone().deliver(saved));
+            }
+            for (why, given) in failed {
+                given.end(Err(VoteError::LookUp(why)));
+            }
+            super::reap(&mut sending);
+            sleep(PAUSE).await;
+        }
+    }
+
+    fn mistake_in(&self, Given { vote, .. }: &Given) -> Error {
+        match self.numbers.lock().contains_key(&vote.key) {
+            true => Error::UnknownProject(vote.project.clone()),
+            false => Error::Unregistered(vote.key),
+        }
+    }
+}

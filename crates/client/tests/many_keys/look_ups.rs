@@ -1,0 +1,135 @@
+//! Finding the numbers of many keys and names that an amendment has added.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use futures_util::future::try_join_all;
+use tempfile::tempdir;
+use tidemark_client::{Error, Vote};
+use tidemark_types::api::{BatchReply, Problem};
+use tidemark_types::*;
+
+use crate::fleet::{honest, open};
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+
+const ADDED: u32 = 200;
+
+fn key(index: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of(&index.to_le_bytes()).0)
+}
+
+/// A mesh whose projects from 1000 on are `p0`, `p1` and so on, and whose submitters from 1 on have
+/// `key(0)`, `key(1)` and so on. Its servers are all busy while the flag is set.
+fn amended_mesh() -> (Mesh, Arc<AtomicBool>) {
+    let network = Network::new(4, 300_000);
+    let project = |index| Project {
+        project: ProjectId(1000 + index),
+        name: Some(format!("p{index}")),
+        access: Access::Open,
+    };
+    let submitter = |index| Registration {
+        submitter: SubmitterId(1 + index),
+        key: Some(key(index).public()),
+        projects: [].into(),
+    };
+    let change = Change::Registry(RegistryChange {
+        projects: (0..ADDED).map(project).collect(),
+        submitters: (0..ADDED).map(submitter).collect(),
+    });
+    let amendment = network.genesis.draft(change, NOW);
+    let membership = Membership::apply(&network.genesis, &amendment).unwrap();
+    let amendments = [amendment.sign(&network.genesis, [])];
+    let mut header = network.chain(&[&[]])[0].header().clone();
+    header.epoch = NOW.minus(1);
+    (
+        header.schedule.open[2].epoch,
+        header.schedule.open[2].editions,
+    ) = (NOW, membership.editions());
+    let latest = BatchReply {
+        epoch: header.epoch,
+        hash: header.hash(),
+        batch: network.sign(header),
+        results: None,
+    };
+    let is_busy = Arc::new(AtomicBool::new(false));
+    let flag = is_busy.clone();
+    let script = move |network: &Network, asked: &Asked| {
+        let (route, name) = asked.route.split_once(['/', '?']).unwrap_or_default();
+        let refusal = |it: Refusal| Reply::problem(&Problem::from(it));
+        match route {
+            _ if is_busy.load(SeqCst) => refusal(RefusalCode::Busy.retry_after(100)),
+            "handovers" => Reply::Body(200, "[]".into()),
+            "batches" => Reply::json(&latest),
+            "amendments" => Reply::json(&amendments),
+            "projects" => (membership.registry().find_project(name))
+                .map_or(refusal(RefusalCode::UnknownProject.into()), Reply::json),
+            "submitters" => Reply::json(&membership.registry().find_submitter(name)),
+            _ => honest(network, asked),
+        }
+    };
+    (Mesh::start(network, &[], script), flag)
+}
+
+#[tokio::test]
+async fn many_look_ups_take_few_requests_whether_made_in_turn_or_together() {
+    for at_once in [1, ADDED] {
+        let (mesh, _) = amended_mesh();
+        let look_up = async |index| {
+            let submitter = mesh.client.submitter(key(index)).await?.id();
+            let project = mesh.client.project(&format!("p{index}")).await?;
+            assert_eq!((submitter.0, project.0), (1 + index, 1000 + index));
+            Ok::<_, Error>(())
+        };
+        for first in (0..ADDED).step_by(at_once as usize) {
+            try_join_all((first..first + at_once).map(look_up))
+                .await
+                .unwrap();
+        }
+        assert!(mesh.log().len() < ADDED as usize, "{}", mesh.log().len());
+        let unknown = mesh.client.project("other").await;
+        assert!(matches!(unknown, Err(Error::UnknownProject(_))));
+    }
+}
+
+#[tokio::test]
+async fn votes_that_cannot_be_looked_up_yet_outlast_a_crash_and_keep_their_order() {
+    let ((mesh, is_busy), folder) = (amended_mesh(), tempdir().unwrap());
+    let vote = |project: &str, hash| Vote {
+        key: crate::mesh::submitter_key().public(),
+        project: project.into(),
+        hash: Hash([hash; 32]),
+    };
+    let votes = [vote("p7", 2), vote("p7", 1), vote("other", 1)];
+    is_busy.store(true, SeqCst);
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    fleet.vote_in(NOW, &votes).await.unwrap();
+    drop(fleet);
+
+    let (fleet, resumed) = open(&mesh, &folder).await.unwrap();
+    // Its first reading of the registry asks five servers, in vain.
+    let asked = mesh.log().len();
+    while mesh.log().len() < asked + 5 {
+        tokio::task::yield_now().await;
+    }
+    is_busy.store(false, SeqCst);
+    let ended = resumed.all().await;
+    let [first, second, mistake] = votes.map(|vote| {
+        ended
+            .iter()
+            .find(|it| it.vote == vote)
+            .unwrap()
+            .receipt
+            .clone()
+    });
+    assert_eq!(first.unwrap().claim().project, ProjectId(1007));
+    assert!(second.unwrap_err().to_string().contains("already signed"));
+    assert!(
+        mistake
+            .unwrap_err()
+            .to_string()
+            .contains("no project called")
+    );
+    drop(fleet);
+    let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
+    assert!(resumed.all().await.is_empty());
+}
