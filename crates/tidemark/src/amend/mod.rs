@@ -146,8 +146,13 @@ impl Copies {
                 "one validator named the others, and could hide that some are not ready: give \
                  --mesh a mesh.json, or add --allow-benching"
             );
-            if !allow_benching && let Some(warning) = Bench::of(&client, &signed).await?.warning() {
-                bail!("{warning}: wait until they are ready, or add --allow-benching");
+            if !allow_benching {
+                let bench = Bench::of(&client, &signed).await?;
+                match bench.warning() {
+                    Some(it) if bench.is_harmless => eprintln!("Going on, although {it}."),
+                    Some(it) => bail!("{it}: wait until they are ready, or add --allow-benching"),
+                    None => {}
+                }
             }
             client.amend(&signed).await?
         };

@@ -137,6 +137,10 @@ pub struct Bench {
     benched: Vec<(String, String)>,
     /// How many faults the next committee can bear, these included.
     faults: usize,
+    /// Whether all of them stay, have signed and are merely down, and a quorum is left. They are
+    /// faults already, and vote again when they return, so the handover makes nothing worse.
+    #[serde(skip)]
+    pub is_harmless: bool,
 }
 
 impl Bench {
@@ -164,15 +168,16 @@ impl Bench {
                 Err(_) if signed.is_signed_by(&member.key) => Obstacle::Gone,
                 Err(_) => Obstacle::Silent,
             };
-            Some((member.name.clone(), why.to_string()))
+            let is_a_new_fault = stays.is_none() || !matches!(why, Obstacle::Gone);
+            Some(((member.name.clone(), why.to_string()), is_a_new_fault))
         };
+        let answers = join_all(next.validators.iter().map(ask)).await;
+        let (benched, are_new): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
+        let faults = Committee::new(next.validators.len()).map_or(0, Committee::faults);
         Ok(Self {
-            benched: join_all(next.validators.iter().map(ask))
-                .await
-                .into_iter()
-                .flatten()
-                .collect(),
-            faults: Committee::new(next.validators.len()).map_or(0, Committee::faults),
+            is_harmless: benched.len() <= faults && !are_new.contains(&true),
+            benched,
+            faults,
         })
     }
 
