@@ -1,9 +1,10 @@
 //! Reads votes from standard input, one on each line: `TIME KEY PROJECT HASH`.
 
-use std::io::{BufRead, Read};
+use std::io::{BufRead, BufReader, Read};
 use std::time::SystemTime;
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use encoding_rs_io::DecodeReaderBytes;
 use tidemark_types::Hash;
 use tidemark_types::files::with_plain_lines;
 use tokio::sync::mpsc;
@@ -23,7 +24,7 @@ pub struct Line {
 pub fn from_stdin(ahead: usize) -> mpsc::Receiver<(u64, Result<Line>)> {
     let (sender, lines) = mpsc::channel(ahead);
     std::thread::spawn(move || {
-        let mut input = std::io::stdin().lock();
+        let mut input = BufReader::new(DecodeReaderBytes::new(std::io::stdin().lock()));
         for number in 1.. {
             match next_line(&mut input) {
                 Ok(bytes) if bytes.is_empty() => break,
@@ -61,7 +62,8 @@ fn parse(bytes: &[u8]) -> Result<Option<Line>> {
         !text.trim().contains('\n'),
         "each line must end in a line feed"
     );
-    let fields = text.split(|it: char| it == ',' || it.is_whitespace());
+    // No field can hold any of these, so a spreadsheet's quotes need no more care.
+    let fields = text.split(|it: char| ",;\"".contains(it) || it.is_whitespace());
     match Vec::from_iter(fields.filter(|it| !it.is_empty()))[..] {
         [] => Ok(None),
         [time, key, project, hash] => Ok(Some(Line {
@@ -70,6 +72,29 @@ fn parse(bytes: &[u8]) -> Result<Option<Line>> {
             project: project.into(),
             hash: hash.parse().context("cannot read the hash")?,
         })),
-        _ => bail!("expected four fields: TIME KEY PROJECT HASH"),
+        ref others => bail!(
+            "expected four fields, TIME KEY PROJECT HASH, with no space inside any, but found {}",
+            others.len()
+        ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_that_a_spreadsheet_saved_is_the_same_vote() {
+        let hash = Hash::of(b"snapshot");
+        for line in [
+            format!("60 7 near {hash}"),
+            format!("\u{feff}0x3c;7;near;{hash}\r\n"),
+            format!("\"1970-01-01T00:01:00Z\",\"7\",\"near\",\"{hash}\"\n"),
+        ] {
+            let line = parse(line.as_bytes()).unwrap().unwrap();
+            let since = line.time.duration_since(SystemTime::UNIX_EPOCH).unwrap();
+            let read = (since.as_secs(), &*line.key, &*line.project, line.hash);
+            assert_eq!(read, (60, "7", "near", hash));
+        }
     }
 }
