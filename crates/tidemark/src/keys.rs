@@ -1,10 +1,9 @@
 //! `tidemark keygen`, and the rule for the public keys that people hand to other commands.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use serde_json::json;
 use tidemark_types::files::{
@@ -52,27 +51,6 @@ impl Keygen {
         self.output
             .show(&json!({ "key": key.marked(), "hex": key }), key.marked())
     }
-}
-
-/// The keys in a folder's `.key` files, by their names without that ending.
-pub fn read_folder(folder: &Path) -> Result<BTreeMap<String, SecretKey>> {
-    let unreadable = || format!("cannot read the folder {}", folder.display());
-    let mut keys = BTreeMap::new();
-    for entry in fs::read_dir(folder).with_context(unreadable)? {
-        let entry = entry.with_context(unreadable)?;
-        // Some systems put a hidden file beside each that they copy.
-        if let Some(name) = entry.file_name().to_string_lossy().strip_suffix(".key")
-            && !name.starts_with('.')
-        {
-            keys.insert(name.into(), read_key(&entry.path())?);
-        }
-    }
-    ensure!(
-        !keys.is_empty(),
-        "{} has no .key files: `tidemark keygen --count` makes some",
-        folder.display()
-    );
-    Ok(keys)
 }
 
 /// The option of every command that publishes keys.

@@ -14,6 +14,7 @@ mod registry;
 #[cfg(feature = "relay")]
 mod relay;
 mod rescue;
+mod score;
 mod serve;
 mod status;
 mod stderr;
@@ -46,6 +47,7 @@ enum Command {
 
     Submit(submit::Submit),
     Verify(verify::Verify),
+    Score(score::ScoreCommand),
     Batch(batch::BatchCommand),
     Status(status::StatusCommand),
 
@@ -85,6 +87,7 @@ impl Command {
             Self::Devnet(args) => args.run(),
             Self::Submit(args) => args.run(),
             Self::Verify(args) => mesh::block_on(args.run()),
+            Self::Score(args) => mesh::block_on(args.run()),
             Self::Batch(args) => mesh::block_on(args.run()),
             Self::Status(args) => mesh::block_on(args.run()),
             Self::Registry(command) => mesh::block_on(command.run()),

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchHeader, Claim, Entry, FinalBatch, Genesis, Invalid, Listing, ProjectResult, RangeProof,
-    SignedHeader, data,
+    BatchHeader, Claim, Entry, FinalBatch, Genesis, Hash, Invalid, Listing, ProjectResult,
+    RangeProof, SignedHeader, data,
 };
 
 /// What became of a submission.
@@ -70,15 +70,22 @@ impl Fate {
         let Some(entry) = header.entry(claim, entries)? else {
             return Ok(None);
         };
-        Ok(Some(match entry.listing {
-            Listing::Late => Fate::Late,
-            Listing::Conflict => Fate::Conflict,
-            Listing::Counted => match header.result(claim.project, results)?.hash {
-                Some(hash) if hash == claim.hash => Fate::Backed,
-                Some(_) => Fate::Outvoted,
-                None => Fate::NoConsensus,
-            },
-        }))
+        let result = match entry.listing {
+            Listing::Counted => header.result(claim.project, results)?.hash,
+            _ => None,
+        };
+        Ok(Some(Self::of(&entry, result)))
+    }
+
+    /// The fate of an entry, in a batch that has this result for its project.
+    pub fn of(entry: &Entry, result: Option<Hash>) -> Self {
+        match (entry.listing, result) {
+            (Listing::Late, _) => Self::Late,
+            (Listing::Conflict, _) => Self::Conflict,
+            (Listing::Counted, Some(hash)) if hash == entry.claim.hash => Self::Backed,
+            (Listing::Counted, Some(_)) => Self::Outvoted,
+            (Listing::Counted, None) => Self::NoConsensus,
+        }
     }
 
     /// Verifies proofs from consecutive batches, starting with the claim's own epoch, and returns

@@ -4,11 +4,13 @@
 //! crash the fleet knows all that it may have signed, and which of that to send again. Saving waits for
 //! no server: a vote whose key or project has yet to be looked up is saved as it was given.
 
+mod keys;
 mod sending;
 mod store;
 mod waiting;
 
 use std::collections::HashMap;
+use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -20,6 +22,7 @@ use tidemark_types::{
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
+pub use self::keys::{STORE_NAME, read_keys};
 use self::store::{Change, Row, Store};
 pub use self::store::{SavedVote, StoreError};
 use crate::{Client, Error, Failure, SignError, Suspects};
@@ -161,8 +164,17 @@ impl Fleet {
             Some((resume(Vote { key, project, hash }, it.claim.epoch)?, it))
         });
         let saved = Vec::from_iter(saved);
+        let mut change = Change::default();
         for (row, epoch, vote) in unnumbered {
-            _ = resume(vote, epoch).map(|given| waiting.send((row, given)));
+            match resume(vote, epoch) {
+                Some(given) => _ = waiting.send((row, given)),
+                None if epoch < oldest => change.done_waiting.push(row),
+                // The next run may have its key again.
+                None => {}
+            }
+        }
+        if !change.done_waiting.is_empty() {
+            shared.save(change, Vec::new()).await?;
         }
         let fleet = Self {
             shared: Arc::new(shared),
@@ -208,17 +220,18 @@ impl Fleet {
             (rows.into_iter().zip(unnumbered)).for_each(|it| _ = waiting.send(it));
             shared.deliver(saved).await;
         });
-        (saving.await).expect("a fleet's tasks last as long as it does")?;
+        (saving.await).map_err(|_| self.shared.store.error(store::CLOSED))??;
         Ok(Voting(voting))
     }
 
-    /// The votes that are saved for an epoch, with their receipts.
+    /// An epoch's votes with their receipts, apart from any that have yet to be looked up.
     pub async fn saved(&self, epoch: Epoch) -> Result<Vec<SavedVote>, Error> {
         Ok(self.shared.store.votes(epoch..=epoch).await?)
     }
 
     /// Waits for the proved fate of each vote that is saved for an epoch. See [`Client::outcomes`].
     pub async fn outcomes(&self, epoch: Epoch) -> Result<Vec<(SavedVote, Fate)>, Error> {
+        self.shared.until_looked_up(epoch).await?;
         let saved = self.saved(epoch).await?;
         let claims = Vec::from_iter(saved.iter().map(|it| it.claim));
         Ok(saved.into_iter().zip(self.fates(&claims).await?).collect())
@@ -240,6 +253,18 @@ impl Fleet {
         Ok(self.shared.store.forget_before(epoch).await?)
     }
 
+    /// Does what dropping it does, although others may still refer to it.
+    pub fn close(&self) {
+        self.tasks.lock().abort_all();
+        self.shared.store.close();
+    }
+
+    /// The open store's file descriptor. The child of a `fork()` must close its copy, which would
+    /// keep the store locked after the parent's end.
+    pub fn descriptor(&self) -> RawFd {
+        self.shared.store.descriptor
+    }
+
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let mut tasks = self.tasks.lock();
         reap(&mut tasks);
@@ -249,8 +274,7 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        self.tasks.get_mut().abort_all();
-        self.shared.store.close();
+        self.close();
     }
 }
 

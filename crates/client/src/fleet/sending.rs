@@ -28,9 +28,10 @@ impl Shared {
         change: Change,
         numbered: Vec<Given>,
     ) -> Result<(Vec<(Given, SavedVote)>, Vec<Row>), StoreError> {
-        // The client may have signed with the same key outside the fleet.
-        let client = self.client.clone();
-        let saving = self.store.save_votes(change, move |it| client.record(it));
+        // The client may have signed with the same key outside the fleet. It is asked here, and not
+        // on the store's thread, where a `fork()` could find its lock held.
+        let objections = Vec::from_iter(change.numbered.iter().map(|it| self.client.record(&it.1)));
+        let saving = self.store.save_votes(change, objections);
         let (verdicts, rows) = match saving.await {
             Ok(saved) => saved,
             Err(why) => {

@@ -1,6 +1,8 @@
 //! A fleet's file: every vote that it may have signed, and their receipts.
 
+use std::fs::File;
 use std::ops::RangeInclusive;
+use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -43,6 +45,7 @@ const RECEIPTS: TableDefinition<Place, (bool, &[u8])> = TableDefinition::new("re
 /// Most of a receipt is its parcel's acks, which many receipts share.
 const PARCELS: TableDefinition<ParcelPlace, &[u8]> = TableDefinition::new("parcels");
 const CACHE_BYTES: usize = 32 << 20;
+pub(super) const CLOSED: &str = "it is closed";
 
 /// A fleet's file cannot be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,18 +78,24 @@ pub(super) struct Change {
 pub(super) struct Store {
     path: Arc<Path>,
     database: Arc<RwLock<Option<Database>>>,
+    pub descriptor: RawFd,
 }
 
 impl Store {
     /// Opens or creates the store of one network. No other process can open it meanwhile.
     pub async fn open(path: &Path, network: Hash) -> Result<Self, StoreError> {
         let (path, database) = (path.into(), Arc::default());
-        let store = Self { path, database };
-        let open = |store: &Self| {
-            *store.database.write() = Some(open_file(&store.path)?);
-            Ok(())
+        let mut store = Self {
+            path,
+            database,
+            descriptor: -1,
         };
-        store.blocking(open).await?;
+        let open = |store: &Self| {
+            let (database, descriptor) = open_file(&store.path)?;
+            *store.database.write() = Some(database);
+            Ok(descriptor)
+        };
+        store.descriptor = store.blocking(open).await?;
         store.write(move |it| prepare(it, network)).await?;
         Ok(store)
     }
@@ -96,12 +105,12 @@ impl Store {
         self.database.write().take();
     }
 
-    /// Saves the numbered votes that contradict no saved one, and that `also_allows`. Each comes back
+    /// Saves the numbered votes that contradict no saved one, and meet no `objections`. Each comes back
     /// with any receipt that it has already. The waiting ones come back as their rows.
     pub async fn save_votes(
         &self,
         change: Change,
-        also_allows: impl Fn(&Claim) -> Result<(), SignError> + Send + 'static,
+        objections: Vec<Result<(), SignError>>,
     ) -> Result<(Vec<Result<SavedVote, SignError>>, Vec<Row>), StoreError> {
         self.write(move |transaction| {
             let mut waiting = transaction.open_table(WAITING)?;
@@ -118,7 +127,7 @@ impl Store {
             let mut saved = transaction.open_table(VOTES)?;
             let receipts = transaction.open_table(RECEIPTS)?;
             let parcels = transaction.open_table(PARCELS)?;
-            let save = |(key, claim): (PublicKey, Claim)| {
+            let save = |((key, claim), objection): ((PublicKey, Claim), _)| {
                 let Claim { project, epoch, .. } = claim;
                 let verdict = match saved.get(place(&claim))?.map(|it| Hash(it.value().0)) {
                     Some(signed) if signed != claim.hash => Err(SignError::SecondHash {
@@ -127,7 +136,7 @@ impl Store {
                         signed,
                     }),
                     None if epoch < floor => Err(SignError::Forgotten(epoch)),
-                    None => also_allows(&claim),
+                    None => objection,
                     Some(_) => Ok(()),
                 };
                 if verdict.is_ok() {
@@ -140,7 +149,7 @@ impl Store {
                     receipt,
                 }))
             };
-            let verdicts = change.numbered.into_iter().map(save);
+            let verdicts = change.numbered.into_iter().zip(objections).map(save);
             Ok((verdicts.collect::<Fallible<_>>()?, rows))
         })
         .await
@@ -275,7 +284,7 @@ impl Store {
         &self,
         work: impl FnOnce(&Database) -> Fallible<T> + Send + 'static,
     ) -> Result<T, StoreError> {
-        self.blocking(|store| work(store.database.read().as_ref().ok_or("it is closed")?))
+        self.blocking(|store| work(store.database.read().as_ref().ok_or(CLOSED)?))
             .await
     }
 
@@ -286,14 +295,18 @@ impl Store {
         let store = self.clone();
         let done = tokio::task::spawn_blocking(move || work(&store)).await;
         let done = done.unwrap_or_else(|why| Err(why.into()));
-        done.map_err(|why| StoreError {
+        done.map_err(|why| self.error(why))
+    }
+
+    pub fn error(&self, why: impl ToString) -> StoreError {
+        StoreError {
             path: self.path.to_path_buf(),
             reason: why.to_string(),
-        })
+        }
     }
 }
 
-fn open_file(path: &Path) -> Fallible<Database> {
+fn open_file(path: &Path) -> Fallible<(Database, RawFd)> {
     // A file that a kill left half made could never be opened, so it gets its name once it is whole.
     // Unlike a rename, a link does not replace a store that another process has just made.
     if !path.try_exists()? {
@@ -305,9 +318,14 @@ fn open_file(path: &Path) -> Fallible<Database> {
         linked?;
         sync_folder_of(path)?;
     }
-    match Database::builder().set_cache_size(CACHE_BYTES).create(path) {
+    let file = File::options().read(true).write(true).open(path)?;
+    let descriptor = file.as_raw_fd();
+    match Database::builder()
+        .set_cache_size(CACHE_BYTES)
+        .create_with_backend(redb::backends::FileBackend::new(file))
+    {
         Err(DatabaseError::DatabaseAlreadyOpen) => Err("another fleet has it open".into()),
-        database => Ok(database?),
+        database => Ok((database?, descriptor)),
     }
 }
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_types::{Claim, ProjectId, Registry};
+use tidemark_types::{Claim, Epoch, ProjectId, Registry};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::store::{Change, Row};
-use super::{Given, Shared, VoteError};
+use super::{Given, Shared, Vote, VoteError};
 use crate::numbers::Subject;
 use crate::{Error, unix_ms};
 
@@ -80,6 +80,15 @@ impl Shared {
             super::reap(&mut sending);
             sleep(PAUSE).await;
         }
+    }
+
+    /// Returns once none of an epoch's votes is being looked up.
+    pub(super) async fn until_looked_up(&self, epoch: Epoch) -> Result<(), Error> {
+        let is_awaited = |it: &(_, _, Vote)| it.1 == epoch && self.keys.contains_key(&it.2.key);
+        while self.store.waiting().await?.iter().any(is_awaited) {
+            sleep(PAUSE).await;
+        }
+        Ok(())
     }
 
     fn mistake_in(&self, Given { vote, .. }: &Given) -> Error {

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tempfile::tempdir;
 use tidemark_client::{Error, Vote};
 use tidemark_types::api::{BatchReply, Problem};
 use tidemark_types::*;
+use tokio::time::timeout;
 
 use crate::fleet::{honest, open};
 use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
@@ -103,6 +105,8 @@ async fn votes_that_cannot_be_looked_up_yet_outlast_a_crash_and_keep_their_order
     is_busy.store(true, SeqCst);
     let (fleet, _) = open(&mesh, &folder).await.unwrap();
     fleet.vote_in(NOW, &votes).await.unwrap();
+    let outcomes = timeout(Duration::from_millis(200), fleet.outcomes(NOW)).await;
+    assert!(outcomes.is_err(), "it left out the votes that wait");
     drop(fleet);
 
     let (fleet, resumed) = open(&mesh, &folder).await.unwrap();

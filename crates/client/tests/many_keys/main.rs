@@ -1,8 +1,10 @@
 //! One client that sends for many keys, against real HTTP servers.
 
 mod fleet;
+mod history;
 mod look_ups;
 mod merging;
 #[expect(dead_code, reason = "these tests need only a few kinds of server")]
 #[path = "../hostile/mesh.rs"]
 mod mesh;
+mod scores;

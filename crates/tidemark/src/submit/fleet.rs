@@ -10,13 +10,12 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde_json::{Value, json};
-use tidemark_client::{Client, Fleet, Vote, Voted, Voting, printable};
+use tidemark_client::{Client, Fleet, Vote, Voted, Voting, printable, read_keys};
 use tidemark_types::files::without_secrets;
 use tidemark_types::{Epoch, Fate, PublicKey};
 use tokio::sync::mpsc;
 
 use super::vote_lines::{self, Line};
-use crate::keys::read_folder;
 use crate::output::OutputArgs;
 
 /// The most lines that are saved together.
@@ -45,7 +44,7 @@ pub struct Settings<'a> {
 
 /// Runs until the input has ended, and every vote has its answer.
 pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
-    let secrets = read_folder(settings.keys)?;
+    let secrets = read_keys(settings.keys)?;
     let (mut keys, mut names) = (HashMap::new(), HashMap::new());
     for (name, secret) in &secrets {
         let key = secret.public();

@@ -1,0 +1,97 @@
+//! Reads thousands of whole batches, from all the validators at once.
+//!
+//! Other reads ask more servers when one is slow. Here the cause is usually our own link, which
+//! copies would only slow further. So each batch is asked of one server at a time.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidemark_types::{Epoch, FinalBatch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::entries::whole;
+use crate::{Client, Error, Server, unix_ms};
+
+/// How many batches are read at once. Each prompt one allows one more, and each slow one, one fewer.
+const AT_ONCE: RangeInclusive<usize> = 2..=32;
+/// A batch that takes longer than this is slow.
+const PROMPT: Duration = Duration::from_secs(2);
+
+/// A server, and how many of its reads are under way, have failed or were slow. The one with the
+/// fewest is asked next.
+type Source = (Server, AtomicU64);
+
+impl Client {
+    /// Gives `take` what `digest` makes of each of these epochs' verified batches, in any order.
+    pub(crate) async fn scan<T: Send + 'static>(
+        &self,
+        mut epochs: RangeInclusive<u64>,
+        digest: impl Fn(&FinalBatch) -> T + Send + Sync + 'static,
+        mut take: impl FnMut(Epoch, T),
+    ) -> Result<(), Error> {
+        let sources = Vec::from_iter(self.keepers().into_iter().map(|it| (it, 0.into())));
+        let (sources, digest) = (&sources, &Arc::new(digest));
+        let read = |epoch| async move {
+            let until_cutoff_ms = self.genesis().cutoff_ms(epoch).saturating_sub(unix_ms());
+            sleep(Duration::from_millis(until_cutoff_ms)).await;
+            let start = Instant::now();
+            let digested = self.digest_from_any(sources, epoch, digest).await;
+            (epoch, digested, start.elapsed())
+        };
+        let (mut reading, mut at_once) = (FuturesUnordered::new(), 2 * AT_ONCE.start());
+        loop {
+            let room = at_once.saturating_sub(reading.len());
+            reading.extend(epochs.by_ref().take(room).map(Epoch).map(read));
+            let Some((epoch, digested, time)) = reading.next().await else {
+                return Ok(());
+            };
+            take(
+                epoch,
+                digested.map_err(|why| Error::Unread(epoch, why.into()))?,
+            );
+            at_once = match time < PROMPT {
+                true => (at_once + 1).min(*AT_ONCE.end()),
+                false => (at_once - 1).max(*AT_ONCE.start()),
+            };
+        }
+    }
+
+    async fn digest_from_any<T: Send + 'static>(
+        &self,
+        sources: &[Source],
+        epoch: Epoch,
+        digest: &Arc<impl Fn(&FinalBatch) -> T + Send + Sync + 'static>,
+    ) -> Result<T, Error> {
+        let mut untried = Vec::from_iter(sources);
+        while let Some(best) = (0..untried.len()).min_by_key(|&at| untried[at].1.load(Relaxed)) {
+            let ((server, burden), start) = (untried.swap_remove(best), Instant::now());
+            burden.fetch_add(1, Relaxed);
+            if let Some(digested) = self.digest_from(server, epoch, digest.clone()).await {
+                burden.fetch_sub((start.elapsed() < PROMPT).into(), Relaxed);
+                return Ok(digested);
+            }
+        }
+        // The ordinary read waits for the batch, follows a new committee, or tells why it cannot.
+        let read = || async { self.whole_batch(epoch).await?.ok_or(Error::NotFinal(epoch)) };
+        Ok(digest(&Box::pin(self.keep_trying(read)).await?))
+    }
+
+    async fn digest_from<T: Send + 'static>(
+        &self,
+        server: &Server,
+        epoch: Epoch,
+        digest: Arc<impl Fn(&FinalBatch) -> T + Send + Sync + 'static>,
+    ) -> Option<T> {
+        let Ok(Ok(Some(signed))) = timeout(PROMPT, self.header_from(server, epoch)).await else {
+            return None;
+        };
+        let bytes = server.bytes_of(&signed).await.ok()?;
+        let verify = move || Some(digest(&whole(&signed, &bytes).ok()?));
+        spawn_blocking(verify).await.ok()?
+    }
+}

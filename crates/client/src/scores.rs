@@ -1,0 +1,173 @@
+//! Counts what became of many keys' votes over a range of epochs.
+//!
+//! Only a whole batch shows that a key has no further vote in it. So every batch is read and
+//! verified whole, and no server can change a count by leaving something out.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tidemark_types::{Epoch, Fate, FinalBatch, PublicKey, Registry, SubmitterId};
+
+use crate::{Client, Error};
+
+/// How many of one submitter's votes had each [`Fate`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Score {
+    /// Its hash is the result.
+    pub backed: u64,
+    /// Another hash is.
+    pub outvoted: u64,
+    /// No hash is.
+    pub no_consensus: u64,
+    /// It signed two hashes or more, each of which counts here.
+    pub conflict: u64,
+    /// A later batch than its own lists it.
+    pub late: u64,
+    /// This counts epochs: those for which no batch lists any vote of the submitter.
+    pub missed: u64,
+}
+
+impl Client {
+    /// The last epoch whose score needs no batch that has yet to reach its cutoff.
+    pub fn last_settled_epoch(&self) -> Epoch {
+        (self.current_epoch()).minus(self.genesis().limits().late_window + 1)
+    }
+
+    /// Each key's verified score for these epochs, or none if it is not registered. A key shares
+    /// its score with any that it has replaced.
+    ///
+    /// Late votes are in later batches, which this waits for if the range goes beyond
+    /// [`last_settled_epoch`](Self::last_settled_epoch). `progress` is told how many batches have
+    /// been read, and of how many. The call fails if no server gives one of them.
+    pub async fn scores(
+        &self,
+        keys: &[PublicKey],
+        epochs: RangeInclusive<Epoch>,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<Vec<Option<Score>>, Error> {
+        if epochs.is_empty() || *epochs.end() > self.current_epoch() {
+            return Err(Error::Range(self.current_epoch()));
+        }
+        let late_window = self.genesis().limits().late_window;
+        let batches = epochs.start().0..=epochs.end().plus(late_window).0;
+        let total = batches.end() - batches.start() + 1;
+        loop {
+            self.find_committee().await;
+            let last_rescue = || self.eras().last_restart().map(|it| it.era);
+            let rescue = last_rescue();
+            let numbers = self.keep_trying(|| self.proved_numbers(keys)).await?;
+            let places = Arc::new(Places::new(&numbers));
+            let (mut tally, mut read) = (Tally::new(keys.len(), &epochs, late_window), 0);
+            let ours = places.clone();
+            let count = |epoch, votes: Vec<_>| {
+                tally.add(epoch, &votes);
+                read += 1;
+                progress(read, total);
+            };
+            self.scan(batches.clone(), move |it| ours.votes_in(it), count)
+                .await?;
+            // Otherwise some of those batches may have been replaced.
+            if last_rescue() == rescue {
+                let score = |number: Option<_>| Some(tally.scores[places.of(number?)?]);
+                return Ok(numbers.into_iter().map(score).collect());
+            }
+        }
+    }
+
+    async fn proved_numbers(&self, keys: &[PublicKey]) -> Result<Vec<Option<SubmitterId>>, Error> {
+        let numbers_in = |registry: &Registry| {
+            Vec::from_iter((keys.iter()).map(|key| Some(registry.submitter_with(key)?.submitter)))
+        };
+        let mut numbers = numbers_in(self.genesis().registry());
+        if numbers.contains(&None) {
+            let (membership, is_current) = self.newest_membership().await?;
+            numbers = numbers_in(membership.registry());
+            if numbers.contains(&None) && !is_current {
+                return Err(Error::Stale);
+            }
+        }
+        Ok(numbers)
+    }
+}
+
+/// A listed vote: its submitter's place among the keys, its epoch, and its fate.
+type Listed = (usize, Epoch, Fate);
+
+/// For each submitter's number, its place among the keys that are being scored.
+struct Places(Vec<Option<u32>>);
+
+impl Places {
+    fn new(numbers: &[Option<SubmitterId>]) -> Self {
+        let highest = numbers.iter().flatten().max();
+        let mut places = vec![None; highest.map_or(0, |it| it.0 as usize + 1)];
+        for (place, number) in (0..).zip(numbers) {
+            if let Some(number) = number {
+                places[number.0 as usize] = Some(place);
+            }
+        }
+        Self(places)
+    }
+
+    fn of(&self, submitter: SubmitterId) -> Option<usize> {
+        Some((*self.0.get(submitter.0 as usize)?)? as usize)
+    }
+
+    fn votes_in(&self, batch: &FinalBatch) -> Vec<Listed> {
+        let listed = batch.entries.iter().filter_map(|entry| {
+            let (claim, place) = (entry.claim, self.of(entry.claim.submitter)?);
+            let result = (batch.results).binary_search_by_key(&claim.project, |it| it.project);
+            let result = result.ok().and_then(|at| batch.results[at].hash);
+            Some((place, claim.epoch, Fate::of(&entry, result)))
+        });
+        listed.collect()
+    }
+}
+
+/// Adds up batches that come in any order.
+struct Tally {
+    scores: Vec<Score>,
+    epochs: RangeInclusive<Epoch>,
+    late_window: u32,
+    /// For each epoch whose votes have partly been seen: in how many batches, and who had any.
+    open: HashMap<Epoch, (u32, Vec<bool>)>,
+}
+
+impl Tally {
+    fn new(keys: usize, epochs: &RangeInclusive<Epoch>, late_window: u32) -> Self {
+        Self {
+            scores: vec![Score::default(); keys],
+            epochs: epochs.clone(),
+            late_window,
+            open: HashMap::new(),
+        }
+    }
+
+    fn add(&mut self, batch: Epoch, votes: &[Listed]) {
+        let may_list = (batch.minus(self.late_window).0..=batch.0).map(Epoch);
+        for epoch in may_list.filter(|it| self.epochs.contains(it)) {
+            let unseen = || (0, vec![false; self.scores.len()]);
+            let (batches, has_voted) = self.open.entry(epoch).or_insert_with(unseen);
+            for &(place, _, fate) in votes.iter().filter(|it| it.1 == epoch) {
+                let score = &mut self.scores[place];
+                has_voted[place] = true;
+                match fate {
+                    Fate::Backed => score.backed += 1,
+                    Fate::Outvoted => score.outvoted += 1,
+                    Fate::NoConsensus => score.no_consensus += 1,
+                    Fate::Conflict => score.conflict += 1,
+                    Fate::Late => score.late += 1,
+                    Fate::Pending | Fate::Absent | Fate::Unknown => unreachable!("it is listed"),
+                }
+            }
+            *batches += 1;
+            if *batches > self.late_window {
+                for (score, has_voted) in self.scores.iter_mut().zip(has_voted) {
+                    score.missed += u64::from(!*has_voted);
+                }
+                self.open.remove(&epoch);
+            }
+        }
+    }
+}
