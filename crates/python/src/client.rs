@@ -78,7 +78,7 @@ impl Client {
         self.running().session.clone()
     }
 
-    fn call<T: Value, F>(&self, work: impl FnOnce(Arc<Session>) -> F) -> PyResult<Call>
+    pub(crate) fn call<T: Value, F>(&self, work: impl FnOnce(Arc<Session>) -> F) -> PyResult<Call>
     where
         F: Future<Output = PyResult<T>> + Send + 'static,
     {

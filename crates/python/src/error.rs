@@ -2,7 +2,7 @@
 
 use pyo3::PyErr;
 use pyo3::exceptions::{PyOSError, PyRuntimeError};
-use tidemark_client::{Error, Failure, SignError};
+use tidemark_client::{Error, Failure, SignError, VoteError};
 use tidemark_types::RefusalCode;
 use tidemark_types::api::Problem;
 use tidemark_types::files::FileError;
@@ -29,14 +29,21 @@ fn refused(problem: impl Into<Problem>) -> PyErr {
 
 /// The exception for a client that could not be made, or a read that failed.
 pub fn raised(error: impl Into<Error>) -> PyErr {
-    match error.into() {
-        Error::Genesis(FileError::Read(path, why)) => {
-            PyOSError::new_err((why.raw_os_error(), why.to_string(), path.into_os_string()))
-        }
+    exception(&error.into())
+}
+
+fn exception(error: &Error) -> PyErr {
+    match error {
+        Error::Genesis(FileError::Read(path, why)) => PyOSError::new_err((
+            why.raw_os_error(),
+            why.to_string(),
+            path.as_os_str().to_owned(),
+        )),
+        Error::Store(why) => PyOSError::new_err(why.to_string()),
         Error::UnknownProject(_) => refused(RefusalCode::UnknownProject),
         Error::Unregistered(_) => refused(RefusalCode::UnknownSubmitter),
         Error::Replaced(epoch) => Replaced::new_err(epoch.0),
-        ref error @ Error::Problem(ref problem) if error.is_for_good() => refused(problem.clone()),
+        Error::Problem(problem) if error.is_for_good() => refused(problem.clone()),
         error @ (Error::File { .. }
         | Error::Genesis(_)
         | Error::ValidatorCount { .. }
@@ -44,6 +51,7 @@ pub fn raised(error: impl Into<Error>) -> PyErr {
         | Error::AmbiguousUrl(_)
         | Error::OtherNetwork(_)
         | Error::BlockTime(_)
+        | Error::Range(_)
         | Error::Invalid(_)
         | Error::Rival(_)) => invalid(error),
         error => Unavailable::new_err(error.to_string()),
@@ -69,4 +77,16 @@ pub fn unsigned(error: SignError) -> PyErr {
         SignError::TooFarAhead(_) => RefusalCode::TooEarly,
     };
     refused(Problem::new(code, error.to_string()))
+}
+
+/// The exception for a fleet's vote that has no receipt.
+pub fn failed_vote(error: VoteError) -> PyErr {
+    match error {
+        VoteError::NotOurKey => invalid(error),
+        VoteError::Early(_) => refused(Problem::new(RefusalCode::TooEarly, error.to_string())),
+        VoteError::LookUp(why) => exception(&why),
+        VoteError::Unsigned(why) => unsigned(why),
+        VoteError::NoReceipt(why) => no_receipt(why),
+        VoteError::Store(why) => raised(why),
+    }
 }

@@ -7,7 +7,9 @@
 mod call;
 mod client;
 mod error;
+mod fleet;
 mod genesis;
+mod scoring;
 mod session;
 mod values;
 mod worker;
@@ -19,7 +21,9 @@ mod _native {
     use crate::{
         call::{Bell, Call},
         client::{Client, Follower},
+        fleet::{Fleet, Voting, read_keys},
         genesis::{Genesis, SecretKey},
+        scoring::Scoring,
         values::parse_hash,
         worker::{after_fork_in_child, after_fork_in_parent, before_fork},
     };

@@ -110,7 +110,7 @@ pub type ClaimRow = (u32, u64, u32, [u8; 32]);
 pub type SubmissionRow = (ClaimRow, [u8; 64]);
 pub type ResultRow = (u32, Option<[u8; 32]>, u32, u32);
 
-fn claim_row(it: Claim) -> ClaimRow {
+pub fn claim_row(it: Claim) -> ClaimRow {
     (it.project.0, it.epoch.0, it.submitter.0, it.hash.0)
 }
 

@@ -9,6 +9,7 @@ from .aio import AsyncClient, AsyncSubmitter
 from .client import Client, Submitter
 from .codec import dump, load
 from .errors import Invalid, Refused, Replaced, SecondHash, Unavailable
+from .fleet import AsyncFleet, AsyncVoting, Fleet, Outcome, Voted, Voting
 from .genesis import Genesis
 from .hashes import parse_hash, to_cid
 from .shapes import (
@@ -21,6 +22,7 @@ from .shapes import (
     Listing,
     ProjectResult,
     Receipt,
+    Score,
     Submission,
     load_receipt,
 )
@@ -28,25 +30,32 @@ from .shapes import (
 __all__ = [
     "AckedReceipt",
     "AsyncClient",
+    "AsyncFleet",
     "AsyncSubmitter",
+    "AsyncVoting",
     "Batch",
     "Claim",
     "Client",
     "Entry",
     "Fate",
+    "Fleet",
     "Genesis",
     "Invalid",
     "ListedReceipt",
     "Listing",
+    "Outcome",
     "ProjectResult",
     "Receipt",
     "Refused",
     "Replaced",
+    "Score",
     "SecondHash",
     "SecretKey",
     "Submission",
     "Submitter",
     "Unavailable",
+    "Voted",
+    "Voting",
     "dump",
     "load",
     "load_receipt",

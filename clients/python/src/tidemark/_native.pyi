@@ -2,22 +2,35 @@
 
 from collections.abc import Sequence
 from os import PathLike
+from pathlib import Path
 from typing import Generic, Self, TypeAlias, TypeVar, final
 
-from ._rows import AnswerRows, BatchRows, EntryRows, ResultRow, SubmissionRow
+from ._rows import (
+    AnswerRows,
+    BatchRows,
+    EntryRows,
+    OutcomeRows,
+    ResultRow,
+    SubmissionRow,
+    VotedRows,
+)
 from .shapes import Claim, Submission
 
 __all__ = [
     "Bell",
     "Call",
     "Client",
+    "Fleet",
     "Follower",
     "Genesis",
+    "Scoring",
     "SecretKey",
+    "Voting",
     "after_fork_in_child",
     "after_fork_in_parent",
     "before_fork",
     "parse_hash",
+    "read_keys",
 ]
 
 _T = TypeVar("_T")
@@ -28,6 +41,7 @@ def before_fork() -> None: ...
 def after_fork_in_parent() -> None: ...
 def after_fork_in_child() -> None: ...
 def parse_hash(text: str) -> bytes: ...
+def read_keys(folder: str | PathLike[str]) -> tuple[dict[str, SecretKey], Path]: ...
 
 @final
 class Bell:
@@ -114,3 +128,30 @@ class Client:
     def entries(self, epoch: int, timeout: float) -> Call[EntryRows]: ...
     def follow(self, epoch: int) -> Follower: ...
     def next_batch(self, follower: Follower) -> Call[BatchRows]: ...
+
+@final
+class Fleet:
+    @staticmethod
+    def open(
+        client: Client, store: str | PathLike[str], keys: Sequence[SecretKey]
+    ) -> Call[tuple[Fleet, Voting]]: ...
+    def fileno(self) -> int: ...
+    def close(self) -> None: ...
+    def vote(
+        self, client: Client, epoch: int, votes: Sequence[tuple[bytes, int | str, bytes | str]]
+    ) -> Call[Voting]: ...
+    def receipts(self, client: Client, epoch: int) -> Call[AnswerRows]: ...
+    def outcomes(self, client: Client, epoch: int) -> Call[OutcomeRows]: ...
+    def forget_before(self, client: Client, epoch: int) -> Call[tuple[()]]: ...
+
+@final
+class Voting:
+    def all(self, client: Client) -> Call[VotedRows]: ...
+
+@final
+class Scoring:
+    @staticmethod
+    def start(
+        client: Client, keys: Sequence[bytes], first: int, last: int
+    ) -> tuple[Call[str], Scoring]: ...
+    def next(self, client: Client) -> Call[tuple[int, int] | None]: ...

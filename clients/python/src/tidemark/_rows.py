@@ -16,6 +16,7 @@ from .shapes import (
     Listing,
     ProjectResult,
     Receipt,
+    Score,
     SignedHeader,
     Submission,
     load_receipt,
@@ -33,6 +34,10 @@ AnswerRows = tuple[
     list[str],
     list[tuple[SubmissionRow | None, int, list[bytes], int] | str | Refused | Unavailable],
 ]
+# Each vote's key, project, hash and epoch, and then their answers.
+VotedRows = tuple[list[tuple[bytes, str, bytes, int]], AnswerRows]
+# Each vote's key and claim, and then their fates.
+OutcomeRows = tuple[list[tuple[bytes, ClaimRow]], str]
 
 
 def claim(row: ClaimRow) -> Claim:
@@ -62,6 +67,10 @@ def fate(text: str) -> Fate:
 
 def fates(text: str) -> list[Fate]:
     return list(map(Fate, json.loads(text)))
+
+
+def scores(text: str) -> list[Score | None]:
+    return [it and Score(**it) for it in json.loads(text)]
 
 
 # Calls that run at the same time mostly get receipts from the same few parcels.

@@ -1,7 +1,7 @@
 """What the blocking client and the asyncio client have in common: all that never waits."""
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Generic, Self, TypeVar
@@ -16,6 +16,8 @@ from .shapes import Submission
 P = TypeVar("P", bound=int | str)
 # Seconds since 1970, as a block's timestamp counts them, or a time with a zone.
 BlockTime = float | datetime
+# It is told how many batches have been read, and of how many.
+Progress = Callable[[int, int], object]
 
 # How many seconds to keep trying for a receipt, for a read, and for a fate to be settled.
 SEND_S, READ_S, WAIT_S = 15, 30, 120
@@ -67,6 +69,13 @@ class BaseClient:
             block_time = block_time.timestamp()
         return self._native.epoch_at(block_time)
 
+    def _epoch(self, epoch: int | None, block_time: BlockTime | None) -> int:
+        if block_time is None:
+            return self.genesis.current_epoch() if epoch is None else epoch
+        if epoch is not None:
+            raise TypeError("give an epoch or a block's time, but not both")
+        return self.epoch_at(block_time)
+
     def _informed(self) -> _native.Client:
         """The Rust client, once it and `genesis` know the same eras."""
         self._native.share_eras(self._genesis._native)
@@ -102,7 +111,7 @@ class Signer(Generic[C]):
         With neither it takes the epoch in progress. It raises `SecondHash` if the client has signed
         another hash for this submitter, project and epoch, since then neither would count.
         """
-        terms = self._epoch(epoch, block_time), allow_second_hash
+        terms = self._client._epoch(epoch, block_time), allow_second_hash
         return _rows.submission(self._client._native.sign(self._key, project, content_hash, terms))
 
     def sign_many(
@@ -114,15 +123,8 @@ class Signer(Generic[C]):
         allow_second_hash: bool = False,
     ) -> list[Submission]:
         """Signs a hash for each of several projects, all for one epoch."""
-        epoch = self._epoch(epoch, block_time)
+        epoch = self._client._epoch(epoch, block_time)
         return [self.sign(*it, epoch, allow_second_hash=allow_second_hash) for it in hashes.items()]
-
-    def _epoch(self, epoch: int | None, block_time: BlockTime | None) -> int:
-        if block_time is None:
-            return self._client.genesis.current_epoch() if epoch is None else epoch
-        if epoch is not None:
-            raise TypeError("give an epoch or a block's time, but not both")
-        return self._client.epoch_at(block_time)
 
     def _submit(
         self,
@@ -131,5 +133,5 @@ class Signer(Generic[C]):
         block_time: BlockTime | None,
         allow_second_hash: bool,
     ) -> "_native.Call[_rows.AnswerRows]":
-        terms = self._epoch(epoch, block_time), allow_second_hash
+        terms = self._client._epoch(epoch, block_time), allow_second_hash
         return self._client._informed().submit(self._key, [*hashes], [*hashes.values()], terms)

@@ -118,6 +118,18 @@ class Entry:
 
 
 @dataclass(frozen=True)
+class Score:
+    """How many of a key's votes had each fate. `missed` counts the epochs with no listed vote."""
+
+    backed: int
+    outvoted: int
+    no_consensus: int
+    conflict: int
+    late: int
+    missed: int
+
+
+@dataclass(frozen=True)
 class ProjectResult:
     """The outcome of one project's vote in one epoch. No hash means no-consensus."""
 

@@ -1,0 +1,118 @@
+"""Fleets and scores against a running mesh, and the guide for snapshotters as it is printed."""
+
+import asyncio
+import os
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from tidemark import (
+    AsyncClient,
+    Client,
+    Fate,
+    Invalid,
+    Refused,
+    Score,
+    SecondHash,
+    SecretKey,
+)
+from tidemark.fleet import Vote
+
+pytest_plugins = ["devnet"]
+
+A, B = b"a" * 32, b"b" * 32
+
+# It saves a vote where no server answers, leaves a child behind until its input ends, and is killed.
+CRASH = """
+import os, signal, socket, sys
+from tidemark import Client, SecretKey
+silent = socket.create_server(("127.0.0.1", 0))
+nowhere = "http://%s:%d" % silent.getsockname()
+client = Client(Client.open("mesh.json").genesis, 4 * [nowhere], nowhere)
+fleet = client.fleet({"0": SecretKey.read("submitter-0.key")}, sys.argv[1])
+fleet.vote([("0", 5, 32 * b"a")], int(sys.argv[2]))
+if os.fork() == 0:
+    print("forked", flush=True)
+    sys.stdin.read()
+    os._exit(0)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+@pytest.fixture
+def keys(devnet: Path) -> dict[str, SecretKey]:
+    return {str(it): SecretKey.read(devnet / f"submitter-{it}.key") for it in range(3)}
+
+
+def test_a_fleet_votes_under_asyncio_and_its_score_agrees_with_its_outcomes(
+    devnet: Path, keys: dict[str, SecretKey], tmp_path: Path
+) -> None:
+    async def run(client: AsyncClient) -> None:
+        epoch, progress = client.genesis.current_epoch() + 1, []
+        votes: list[Vote] = [
+            ("0", 1, A),
+            ("1", 1, A.hex()),
+            ("2", 1, B),
+            ("0", 1, B),
+            ("1", "other", A),
+        ]
+        async with client, await client.fleet(keys, tmp_path / "store") as fleet:
+            ended = await (await fleet.vote(votes, epoch)).wait()
+            errors = {(it.key, it.project, type(it.error)) for it in ended if it.error}
+            assert errors == {("0", 1, SecondHash), ("1", "other", Refused)}
+            receipts = [it.receipt for it in sorted(ended, key=lambda it: it.key) if it.receipt]
+            assert len(receipts) == 3 and await fleet.receipts(epoch) == receipts
+            fates = {it.key: it.fate for it in await fleet.outcomes(epoch)}
+            assert fates == {"0": Fate.BACKED, "1": Fate.BACKED, "2": Fate.OUTVOTED}
+
+            public = [fleet.keys["0"], fleet.keys["2"], SecretKey(A).public]
+            scores = await client.scores(public, epoch, epoch, lambda *it: progress.append(it))
+            assert scores == [Score(1, 0, 0, 0, 0, 0), Score(0, 1, 0, 0, 0, 0), None]
+            assert progress[-1] == (5, 5)
+            with pytest.raises(Invalid, match="range"):
+                await client.scores(public, 1, 0, print)
+
+    asyncio.run(run(AsyncClient.open(devnet / "mesh.json")))
+
+
+def test_the_next_run_resumes_although_a_child_of_the_killed_one_lives_on(
+    client: Client, devnet: Path, keys: dict[str, SecretKey], tmp_path: Path
+) -> None:
+    store, epoch = tmp_path / "store", client.genesis.current_epoch()
+    command = [sys.executable, "-c", CRASH, str(store), str(epoch)]
+    with subprocess.Popen(
+        command, cwd=devnet, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as crashed:
+        assert crashed.stdout and crashed.stdout.readline() == b"forked\n" and crashed.wait() == -9
+        with client.fleet(keys, store) as fleet:
+            [voted] = fleet.resumed.wait()
+            assert (voted.key, voted.project, voted.hash, voted.error) == ("0", 5, A, None)
+            assert isinstance(fleet.vote([("0", 5, B)], epoch).wait()[0].error, SecondHash)
+            with pytest.raises(Invalid, match="no key called"):
+                fleet.vote([("3", 5, A)])
+            with pytest.raises(OSError, match="another fleet"):
+                client.fleet(keys, store)
+            fleet.forget_before(epoch + 100)
+            assert fleet.receipts(epoch) == [voted.receipt]
+    with pytest.raises(RuntimeError, match="closed"):
+        fleet.resumed.wait()
+
+
+def test_the_guide_for_snapshotters_runs_as_printed(client: Client, devnet: Path) -> None:
+    guide = (Path(__file__).parents[3] / "docs/snapshotters.md").read_text()
+    path = f"{Path(os.environ['TIDEMARK']).parent}:{os.environ['PATH']}"
+    shells, printed = {"sh": ["sh", "-ec"], "python": [sys.executable, "-c"]}, []
+    for language, block in re.findall(r"```(\w+)\n(.*?)```", guide, re.DOTALL):
+        command, environment = [*shells[language], block], {**os.environ, "PATH": path}
+        printed.append(subprocess.check_output(command, cwd=devnet, env=environment, text=True))
+        if named := re.search(r"in force from epoch (\d+)", printed[-1]):
+            # `date` rounds down to a second.
+            time.sleep(max(0, client.genesis.cutoff(int(named[1]) - 1) + 1 - time.time()))
+    *_, lines, python, scores = printed
+    assert re.search(r'"saved".*"receipt".*"fate"', lines, re.DOTALL)
+    assert python.count("has a receipt") == len(re.findall("backed|late", python)) == 20
+    assert len(re.findall(r"^\d+: \d+ backed.*missed \d+", scores, re.MULTILINE)) == 20
