@@ -6,9 +6,12 @@ use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::api::{Addresses, Url};
-use tidemark_types::{Genesis, Member, files};
+use tidemark_types::{Committee, Genesis, Member, files};
 
 use crate::Error;
+
+/// The URL of a founder that `mesh.json` leaves out. A name with an empty label is sent to no resolver.
+const NOT_LISTED: &str = "http://not-in-mesh-json..invalid";
 
 /// Where to find a mesh: the content of `mesh.json`. Only the genesis has to be trusted.
 #[derive(Clone, PartialEq, Eq, Serialize)]
@@ -42,7 +45,7 @@ enum Urls {
 
 impl Directory {
     /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the
-    /// genesis.
+    /// genesis. By name, it may leave out the founders that have left.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let json = files::read_text(path)?;
         let MeshFile {
@@ -57,7 +60,9 @@ impl Directory {
                 let url = |Member { name, .. }: &Member| {
                     let missing =
                         || unusable(path, format!("it has no URL for the validator {name}"));
-                    urls.get(name).cloned().ok_or_else(missing)
+                    // A file with enough names for a committee may list a later one.
+                    let has_left = Committee::new(urls.len()).map(|_| NOT_LISTED.into());
+                    urls.get(name).cloned().or(has_left).ok_or_else(missing)
                 };
                 files::read_genesis(&genesis)?
                     .charter()

@@ -38,6 +38,13 @@ pub struct Config {
     /// Whether to do without the entries of a batch from before a rescue, if no server has them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub without_entries: bool,
+    // Off by default, because it writes a copy of the program, which is of no use unless the program's
+    // file gets replaced. Turn it on where that happens before `tidemark upgrade` is run, as the
+    // systemd unit does. A restart in between then changes nothing. See journal/scheduled-upgrades.md.
+    /// Whether to keep a copy of the program from its first start on, and not only once an upgrade is
+    /// asked for.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep_program: bool,
     /// The UDP address on which to call peers and be called by them.
     pub peer_listen: SocketAddr,
     /// Where to listen for clients.
@@ -69,6 +76,7 @@ impl Default for Config {
             data_dir: "data".into(),
             keep_epochs: None,
             without_entries: false,
+            keep_program: false,
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
             anchor: "http://127.0.0.1:7402".into(),

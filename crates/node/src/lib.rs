@@ -39,20 +39,24 @@ mod peers;
 mod process;
 mod queries;
 mod reclaiming;
+mod release;
 mod report;
 mod rescue;
 mod run;
 mod salvage;
 mod survivors;
+mod upgrade;
 mod upkeep;
+mod urls;
 
 pub use config::Config;
 pub use copies::anchor_copies;
-pub use disk::FORMAT;
 pub use handle::Handle;
 pub use observer::{ObserverConfig, observe, recall_network};
 pub use peers::Port as PeerPort;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;
+pub use release::{FORMAT, PEER_FORMAT};
 pub use rescue::{RescueFile, draft_rescue, sign_rescue};
 pub use run::{init, run, run_machine, terminated};
+pub use upgrade::request::{ask as ask_to_upgrade, cancel as cancel_upgrade, check};

@@ -11,17 +11,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::seq::IteratorRandom;
-use tidemark_client::Server;
+use tidemark_client::{Server, printable};
 use tidemark_http::TlsSettings;
 use tidemark_protocol::{HistorySetup, ProcessSetup, Tuning, VERSION};
-use tidemark_types::api::Addresses;
-use tidemark_types::{Epoch, Era, Evidence, Genesis, Hash, Member, files};
+use tidemark_types::api::{Addresses, State};
+use tidemark_types::{Epoch, Era, Evidence, Genesis, Hash, files};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::process::{Process, Runtimes};
 use crate::report::Report;
-use crate::{Handle, anchoring, disk, terminated};
+use crate::urls::named_urls;
+use crate::{Handle, anchoring, disk, release, terminated};
 
 /// The files in which an observer that began with one server's URL keeps what that server told it.
 const GENESIS_FILE: &str = "genesis.json";
@@ -104,6 +105,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         make: Box::new(|_, _, _| unreachable!("a process with no key has no seat")),
         outbox: None,
         key_folder: None,
+        upgrader: None,
         log,
         api_ports,
         published: Some(addresses),
@@ -138,6 +140,7 @@ async fn survey(handle: Handle, log: Server, founders: Vec<String>) {
         loop {
             if let Some(witness) = any_validator(&handle.history.genesis(), &founders) {
                 collect_evidence(&handle, &witness).await;
+                compare_formats(&handle, &witness).await;
             }
             sleep(epoch).await;
         }
@@ -158,19 +161,22 @@ pub(crate) fn validator_urls(genesis: &Genesis, founders: &[String]) -> Vec<Stri
 
 /// The same for any era.
 pub(crate) fn urls_of(genesis: &Genesis, era: &Era, founders: &[String]) -> Vec<String> {
-    let council = era.membership.council();
-    let url = |member: &Member| {
-        let founder = || {
-            genesis
-                .charter()
-                .validators
-                .iter()
-                .position(|it| it == member)
-        };
-        let amended = council.contact(&member.name).map(|it| &it.api);
-        amended.or_else(|| founders.get(founder()?))
-    };
-    council.validators.iter().filter_map(url).cloned().collect()
+    named_urls(genesis, era, founders)
+        .map(|(_, url)| url.clone())
+        .collect()
+}
+
+/// Says so, if we are behind and a validator runs a release with other formats.
+async fn compare_formats(handle: &Handle, validator: &Server) {
+    let ours = release::formats();
+    if handle.state() == State::Behind
+        && let Ok(status) = validator.status().await
+        && status.formats != ours
+    {
+        let (url, theirs) = (validator.url(), printable(&status.formats));
+        let version = printable(&status.version);
+        warn!(%url, version, theirs, ours, "a validator has other formats: if this observer stays behind, install the validators' release");
+    }
 }
 
 async fn collect_evidence(handle: &Handle, witness: &Server) {

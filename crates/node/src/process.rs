@@ -2,12 +2,9 @@
 //! queries and the upkeep of the data folder.
 
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, io, thread};
+use std::{future, io, thread};
 
 use anyhow::{Result, anyhow};
 use rustix::process::{getpriority_process, setpriority_process};
@@ -29,6 +26,7 @@ use crate::offering::offer_history;
 use crate::outbox::{Outbox, nap};
 use crate::queries::Queries;
 use crate::reclaiming::reclaim_entries;
+use crate::upgrade::upgrader::{Upgrader, exec, own_file};
 use crate::{Handle, api, upkeep};
 
 /// How many runs of old batches may wait for the disk.
@@ -90,6 +88,7 @@ pub struct Process {
     /// The links to peers. An observer has none.
     pub outbox: Option<Outbox>,
     pub key_folder: Option<Arc<KeyFolder>>,
+    pub upgrader: Option<Upgrader>,
     pub log: Server,
     pub api_ports: Ports,
     /// The URLs that the API publishes.
@@ -97,7 +96,8 @@ pub struct Process {
 }
 
 impl Process {
-    /// Runs until `stop` resolves or the disk fails. After a rescue it starts the program afresh.
+    /// Runs until `stop` resolves or the disk fails. After a rescue, or for an upgrade, it starts the
+    /// program afresh.
     pub fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
         let (Runtimes { network, clients }, handle) = (self.runtimes, &self.handle);
         let (setup, make, folder) = (self.setup, self.make, &self.folder);
@@ -141,8 +141,17 @@ impl Process {
             })?;
             let kept_up = network.block_on(async {
                 let upkeep = upkeep::keep_up(handle.clone(), folder.path().into(), fetched);
+                let switch = async {
+                    match self.upgrader {
+                        Some(upgrader) => upgrader.watch(&handle.report, folder).await,
+                        None => future::pending().await,
+                    }
+                };
                 let driver_ended = async {
-                    let ending = driver_ended.await?;
+                    let ending = tokio::select! {
+                        ending = driver_ended => ending?,
+                        () = switch => Ending::MustRestart,
+                    };
                     // While the program is being replaced, writing to a client that has gone would
                     // raise SIGPIPE and end the process. So the API's threads stop first.
                     if let Some(api) = clients.take_if(|_| matches!(ending, Ending::MustRestart)) {
@@ -203,19 +212,16 @@ async fn until_ended(
 /// Replaces this process with a new run of the same command, and returns only if that fails. To the
 /// disk and to the peers, that is the same as a crash and a restart.
 fn start_afresh() -> anyhow::Error {
-    info!("starting afresh, to go on from the rescue");
-    // A program whose file has been replaced or deleted has only this name left.
-    let program = env::current_exe().ok().filter(|it| it.exists());
-    let error = exec(program.unwrap_or_else(|| "/proc/self/exe".into()));
-    anyhow!("cannot start afresh after the rescue ({error}): start it again by hand")
-}
-
-fn exec(program: PathBuf) -> io::Error {
-    Command::new(program).args(env::args_os().skip(1)).exec()
+    info!("starting afresh");
+    let error = exec(own_file());
+    anyhow!("cannot start afresh ({error}): start it again by hand")
 }
 
 #[cfg(test)]
 mod tests {
+    use std::env;
+    use std::process::Command;
+
     use super::*;
 
     #[test]

@@ -4,6 +4,7 @@
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::error::{Error, Result, failed};
 use crate::file::{self, File};
@@ -26,6 +27,9 @@ pub struct Label {
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
+    label: Label,
+    /// Whether the label on disk is still that of an earlier format.
+    is_earlier: AtomicBool,
     _lock: fs::File,
 }
 
@@ -40,6 +44,14 @@ impl Folder {
     /// must all be valid in the new one. Its label is raised before anything else is written, so
     /// that an earlier program refuses the folder and does not misread it.
     pub fn upgrade(path: &Path, label: Label, earlier: &[&'static str]) -> Result<Self> {
+        let folder = Self::open_unraised(path, label, earlier)?;
+        folder.raise_label()?;
+        Ok(folder)
+    }
+
+    /// The same, but an earlier label stays until [`Self::raise_label`] is called. Until then, write
+    /// only what the earlier program can read.
+    pub fn open_unraised(path: &Path, label: Label, earlier: &[&'static str]) -> Result<Self> {
         file::create_dir(path)?;
         // The directory itself is locked, so that a refusal leaves no lock file behind.
         let lock = fs::File::open(path).map_err(failed("open", path))?;
@@ -47,40 +59,43 @@ impl Folder {
             TryLockError::WouldBlock => Error::InUse(path.to_owned()),
             TryLockError::Error(cause) => failed("lock", path)(cause),
         })?;
+        let found = read_label(path)?;
+        let is_earlier = found.as_ref().map(|it| label.check(path, it, earlier));
         let folder = Self {
             path: path.to_owned(),
+            label,
+            is_earlier: (is_earlier.transpose()? == Some(true)).into(),
             _lock: lock,
         };
-        match fs::read(path.join(LABEL)) {
-            Ok(found) => {
-                let found = String::from_utf8_lossy(&found);
-                let mut earlier = earlier.iter().map(|format| Label { format, ..label });
-                let earlier = earlier.find(|it| found.starts_with(&it.lines()[0]));
-                folder.check(&found, earlier.unwrap_or(label))?;
-                if earlier.is_some() {
-                    folder.write_label(label)?;
-                }
-            }
-            Err(cause) if cause.kind() == ErrorKind::NotFound => folder.claim(label)?,
-            Err(cause) => return Err(failed("read", &path.join(LABEL))(cause)),
+        if found.is_none() {
+            folder.claim(label)?;
         }
         Ok(folder)
+    }
+
+    /// Checks that a folder has a label that [`Self::upgrade`] takes. It may be in use.
+    pub fn check(path: &Path, label: Label, earlier: &[&'static str]) -> Result<()> {
+        let found = read_label(path)?.ok_or_else(|| Error::UnknownFormat(path.to_owned()))?;
+        label.check(path, &found, earlier).map(drop)
+    }
+
+    /// Whether some process has the folder open.
+    pub fn is_in_use(path: &Path) -> bool {
+        fs::File::open(path).is_ok_and(|it| it.try_lock().is_err())
+    }
+
+    /// Replaces the label of an earlier format, if the folder still has one.
+    pub fn raise_label(&self) -> Result<()> {
+        if self.is_earlier.load(Relaxed) {
+            self.write_label(self.label)?;
+            self.is_earlier.store(false, Relaxed);
+        }
+        Ok(())
     }
 
     /// Where the folder is.
     pub fn path(&self) -> &Path {
         &self.path
-    }
-
-    fn check(&self, found: &str, label: Label) -> Result<()> {
-        let mut found = found.split_inclusive('\n');
-        let errors = [Error::UnknownFormat, Error::WrongGenesis, Error::WrongKey];
-        for (line, error) in label.lines().iter().zip(errors) {
-            if found.next() != Some(line) {
-                return Err(error(self.path.clone()));
-            }
-        }
-        Ok(())
     }
 
     fn claim(&self, label: Label) -> Result<()> {
@@ -99,7 +114,29 @@ impl Folder {
     }
 }
 
+fn read_label(folder: &Path) -> Result<Option<String>> {
+    match fs::read(folder.join(LABEL)) {
+        Ok(found) => Ok(Some(String::from_utf8_lossy(&found).into())),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(failed("read", &folder.join(LABEL))(cause)),
+    }
+}
+
 impl Label {
+    /// Checks the label that was `found` in a folder, and returns whether its format is an earlier one.
+    fn check(self, folder: &Path, found: &str, earlier: &[&'static str]) -> Result<bool> {
+        let mut earlier = earlier.iter().map(|format| Self { format, ..self });
+        let earlier = earlier.find(|it| found.starts_with(&it.lines()[0]));
+        let mut found = found.split_inclusive('\n');
+        let errors = [Error::UnknownFormat, Error::WrongGenesis, Error::WrongKey];
+        for (line, error) in earlier.unwrap_or(self).lines().iter().zip(errors) {
+            if found.next() != Some(line) {
+                return Err(error(folder.to_owned()));
+            }
+        }
+        Ok(earlier.is_some())
+    }
+
     fn lines(&self) -> [String; 3] {
         [
             format!("tidemark {}\n", self.format),

@@ -19,6 +19,7 @@ mod serve;
 mod status;
 mod stderr;
 mod submit;
+mod upgrade;
 mod verify;
 
 use std::io::{ErrorKind, Write};
@@ -60,6 +61,7 @@ enum Command {
     Genesis(found::ShowGenesis),
     Init(serve::Init),
     Validator(serve::ValidatorCommand),
+    Upgrade(upgrade::Upgrade),
     Observer(serve::ObserverCommand),
     Anchor(serve::Anchor),
     #[cfg(feature = "relay")]
@@ -96,6 +98,7 @@ impl Command {
             Self::Genesis(args) => args.run().map(success),
             Self::Init(args) => args.run().map(success),
             Self::Validator(args) => args.run().map(success),
+            Self::Upgrade(args) => args.run().map(success),
             Self::Observer(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
             #[cfg(feature = "relay")]

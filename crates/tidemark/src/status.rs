@@ -110,6 +110,14 @@ impl StatusCommand {
         if let StatusOrError::Given(log) = &anchor {
             lines.extend(anchor_warning(log, &validators));
         }
+        let plans = members
+            .iter()
+            .zip(&validators)
+            .map(|(member, answer)| match answer {
+                StatusOrError::Given(status) => (&*member.name, status.upgrade.as_ref()),
+                StatusOrError::Failed { .. } => (&*member.name, None),
+            });
+        lines.extend(crate::upgrade::summary(&Vec::from_iter(plans), quorum));
         let (era, known) = (roster.era.number(), client.eras());
         if era > 0 {
             lines.push(format!(

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
 use super::address::Address;
+use super::formats::warn_if_other;
 use super::leash::Leashed;
 use super::quic::{Port, Session, look_up};
 use super::{HANDSHAKE, RETRY};
@@ -106,8 +107,20 @@ impl Dialer {
 
     /// Shows the peer where we are. It hangs up once it has seen our key.
     pub async fn knock(&self, attempt: usize) {
-        if let Ok(connection) = self.call(attempt, KNOCKING).await {
-            let _ = timeout(KNOCKING, connection.closed()).await;
+        match self.call(attempt, KNOCKING).await {
+            Ok(connection) => {
+                self.warned.store(false, Ordering::Relaxed);
+                let _ = timeout(KNOCKING, connection.closed()).await;
+            }
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData
+                    && !self.warned.swap(true, Ordering::Relaxed) =>
+            {
+                let (port, peer) = (self.port.clone(), self.peer);
+                let address = self.addresses[self.place(attempt)].name.clone();
+                tokio::spawn(async move { warn_if_other(&port, peer, &address).await });
+            }
+            Err(_) => {}
         }
     }
 
@@ -129,29 +142,40 @@ impl Dialer {
     }
 
     async fn persist(&self, patience: Duration) -> Leashed {
-        let (address, peer) = (self.names(), self.peer);
         let mut attempt = 0;
         loop {
             let next = Instant::now() + RETRY;
             match self.call(attempt, patience).await {
                 Ok(connection) => return connection,
-                Err(error)
-                    if error.kind() == io::ErrorKind::InvalidData
-                        && attempt >= TOLERATED
-                        && !self.warned.swap(true, Ordering::Relaxed) =>
-                {
-                    warn!(%peer, address, %error, "a peer's address is wrong, or what answers there has another key, genesis or version, or has yet to take its seat");
-                }
-                Err(error) => debug!(%peer, address, %error, "a call to a peer failed"),
+                Err(error) => self.note_failure(attempt, error),
             }
             sleep_until(next).await;
             attempt += 1;
         }
     }
 
+    /// Logs why a call failed. If calls keep being turned away, it asks for the cause, and warns once.
+    fn note_failure(&self, attempt: usize, error: io::Error) {
+        let (port, peer) = (self.port.clone(), self.peer);
+        let is_refused = error.kind() == io::ErrorKind::InvalidData && attempt >= TOLERATED;
+        if !is_refused || self.warned.swap(true, Ordering::Relaxed) {
+            return debug!(%peer, address = self.names(), %error, "a call to a peer failed");
+        }
+        let address = self.addresses[self.place(attempt)].name.clone();
+        tokio::spawn(async move {
+            if !warn_if_other(&port, peer, &address).await {
+                warn!(%peer, address, %error, "a peer's address is wrong, or what answers there has another key, genesis or version, or has yet to take its seat");
+            }
+        });
+    }
+
+    /// The place in `addresses` that this attempt calls.
+    fn place(&self, attempt: usize) -> usize {
+        (self.answered_at.load(Ordering::Relaxed) + attempt) % self.addresses.len().max(1)
+    }
+
     async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Leashed> {
-        let count = self.addresses.len().max(1);
-        let place = (self.answered_at.load(Ordering::Relaxed) + attempt) % count;
+        let (count, place) = (self.addresses.len(), self.place(attempt));
         let given = self.addresses.get(place).ok_or(io::ErrorKind::NotFound)?;
         let (endpoint, name) = (self.port.endpoint.clone(), given.name.clone());
         let lookup = async move { look_up(&endpoint, &name, attempt / count).await };

@@ -50,6 +50,7 @@ pub struct Port {
     pub(super) endpoint: Endpoint,
     genesis: Genesis,
     client: ClientConfig,
+    pub(super) format_asker: ClientConfig,
 }
 
 /// A connection on which both sides have proved their keys, and which the caller has chosen to use.
@@ -143,6 +144,7 @@ impl Port {
             endpoint,
             genesis: genesis.clone(),
             client: client(tls, tls::links_in(genesis)),
+            format_asker: client(tls, tls::WHICH_FORMAT.into()),
         }
     }
 

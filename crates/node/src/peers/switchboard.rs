@@ -16,7 +16,7 @@ use super::crew::Crew;
 use super::introductions::{Host, Introductions};
 use super::listen::{Caller, Callers, listen};
 use super::quic::{self, Port};
-use super::tls::Tls;
+use super::tls::{Tls, WHICH_FORMAT};
 use super::{Deliver, PeerLinks};
 use crate::metrics::Metrics;
 
@@ -106,7 +106,7 @@ impl Switchboard {
         let mut eras = self.eras.write();
         change(&mut eras);
         let links = eras.values().map(|lines| lines.port.protocol());
-        let protocols = links.chain([self.introductions.protocol.clone()]);
+        let protocols = links.chain([self.introductions.protocol.clone(), WHICH_FORMAT.into()]);
         quic::answer_for(&self.endpoint, &self.tls, protocols.collect());
     }
 }

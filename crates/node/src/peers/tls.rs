@@ -19,8 +19,10 @@ use rustls::{
 };
 use tidemark_types::{Genesis, PublicKey, SecretKey};
 
-/// The version of the framing and of the packets. Raise it with any change to either.
-const FORMAT: u32 = 6;
+use crate::release::PEER_FORMAT;
+
+/// The protocol of a call that only asks for the other side's format.
+pub const WHICH_FORMAT: &[u8] = b"tidemark/which-format";
 
 /// What DER puts before the 32 bytes of an Ed25519 public key, and of a secret one (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -28,12 +30,12 @@ const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\
 
 /// The protocol of the links in the era that `genesis` dereferences to.
 pub fn links_in(genesis: &Genesis) -> Vec<u8> {
-    format!("tidemark/{FORMAT}/{}", genesis.editions().committee.hash).into()
+    format!("{PEER_FORMAT}/{}", genesis.editions().committee.hash).into()
 }
 
 /// The protocol of a network's introductions.
 pub fn introductions_in(genesis: &Genesis) -> Vec<u8> {
-    format!("tidemark/{FORMAT}/news/{}", genesis.hash()).into()
+    format!("{PEER_FORMAT}/news/{}", genesis.hash()).into()
 }
 
 /// The key that the other side of a connection has proved.

@@ -28,6 +28,7 @@ pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use roll_call::{AnchorHeadersReply, Progress, RollCallAnswer};
 pub use status::{
     AnchorState, AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status,
+    UpgradeStage, UpgradeStatus,
 };
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 pub use url::Url;

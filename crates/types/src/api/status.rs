@@ -19,6 +19,11 @@ json! {
         pub era_from: Epoch,
         /// The version of its program.
         pub version: String,
+        /// The formats in which that program speaks to peers and stores its data.
+        #[serde(default)]
+        pub formats: String,
+        /// The upgrade that its operator has scheduled. Null if there is none, or it is complete.
+        pub upgrade: Option<UpgradeStatus>,
         /// The newest version of the protocol that its program speaks.
         pub protocol: u32,
         /// The hash of its genesis.
@@ -78,6 +83,32 @@ json! {
         /// It gives no receipts until the time of the first open epoch has come. Earlier epochs
         /// became final too soon, by clocks that were ahead.
         Early,
+    }
+
+    /// A switch to another program.
+    pub struct UpgradeStatus {
+        /// That program's version.
+        pub version: String,
+        /// Its formats.
+        pub formats: String,
+        /// The epoch in which the validator is to switch.
+        pub epoch: Epoch,
+        /// How far it has got.
+        pub stage: UpgradeStage,
+    }
+
+    /// How far an upgrade has got.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum UpgradeStage {
+        /// The new program can open the validator's data.
+        Ready,
+        /// The new program runs, but has seen no batch made yet, so it may still go back.
+        Trying,
+        /// The new program failed its check, and will not be run.
+        Refused,
+        /// The mesh went on with the old program, so the upgrade is off.
+        WentBack,
     }
 
     /// How much of the history a server holds.

@@ -1,0 +1,20 @@
+//! The formats that a release speaks and stores. Releases that differ in these must take over
+//! together, by an [upgrade](crate::upgrade).
+
+/// The format of the framing and of the packets between peers. Raise the number with any change to
+/// either.
+pub const PEER_FORMAT: &str = "tidemark/6";
+
+/// The format of a validator's or an observer's data folder. Raise the number with any new kind of
+/// record or file, and any change of encoding. `crates/tidemark/tests/stored` notices the encodings.
+///
+/// A validator may go back to the release before, until a batch has been made with this one. So
+/// while its folder has an earlier label, it must write nothing that is new in this format.
+pub const FORMAT: &str = "validator 4";
+/// The formats that hold nothing which [`FORMAT`] does not.
+pub const EARLIER_FORMATS: &[&str] = &["validator 3"];
+
+/// Both formats, as a status names them.
+pub fn formats() -> String {
+    format!("{PEER_FORMAT}, {FORMAT}")
+}

@@ -1,0 +1,117 @@
+//! Keeps copies of a validator's programs, since installing a package replaces the program's file.
+//!
+//! The copies are in the data folder. The file that names them is beside the key, and has their
+//! hashes. So a data folder from a backup can neither undo an upgrade nor bring a program to run.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use tidemark_store::failed;
+use tidemark_types::Hash;
+use tidemark_types::files::{read_text, sync_folder_of, write_whole};
+
+use super::rule::{Program, Programs, Release, Stage};
+use crate::{Config, release};
+
+/// The running program, even if its file has been replaced.
+pub const OWN_FILE: &str = "/proc/self/exe";
+
+pub fn this_release() -> Release {
+    Release {
+        version: tidemark_http::PROGRAM_VERSION.into(),
+        formats: release::formats(),
+    }
+}
+
+/// Whether this program may change the data folder's format, as no other is to be gone back to.
+pub fn is_settled(config: &Config) -> Result<bool> {
+    let current = Shelf::of(config).read()?.current;
+    Ok(current.is_none_or(|it| it.release.formats == release::formats()))
+}
+
+pub struct Shelf {
+    key: PathBuf,
+    record: PathBuf,
+    copies: PathBuf,
+}
+
+impl Shelf {
+    pub fn of(config: &Config) -> Self {
+        Self {
+            key: config.key.clone(),
+            record: config.key.with_extension("programs"),
+            copies: config.data_dir.join("programs"),
+        }
+    }
+
+    pub fn read(&self) -> Result<Programs> {
+        if !self.record.exists() {
+            return Ok(Programs::default());
+        }
+        serde_json::from_str(&read_text(&self.record)?).with_context(|| {
+            let record = self.record.display();
+            format!("{record} is damaged: delete it to run the installed program")
+        })
+    }
+
+    /// Changes the record, and deletes the copies that it no longer names. The validator and its
+    /// operator both do this, so it holds a lock.
+    pub fn change<T>(&self, change: impl FnOnce(&mut Programs) -> Result<T>) -> Result<T> {
+        let lock = File::open(&self.key).map_err(failed("open", &self.key))?;
+        lock.lock().map_err(failed("lock", &self.key))?;
+        let mut programs = self.read()?;
+        let outcome = change(&mut programs).and_then(|outcome| {
+            write_whole(&self.record, &serde_json::to_vec_pretty(&programs)?)?;
+            Ok(outcome)
+        });
+        let Programs { current, next } = self.read()?;
+        // The validator has yet to say which copy is of its own program.
+        if outcome.is_ok() && next.as_ref().is_some_and(|it| it.stage == Stage::Asked) {
+            return outcome;
+        }
+        let named = [current, next.map(|it| it.program)].map(|it| Some(self.path(it?.hash)));
+        for copy in fs::read_dir(&self.copies).into_iter().flatten() {
+            let copy = copy?.path();
+            if !named.iter().flatten().any(|it| *it == copy) {
+                fs::remove_file(&copy).map_err(failed("delete", &copy))?;
+            }
+        }
+        outcome
+    }
+
+    /// Copies the running program, unless a sound copy is there. Call it within a
+    /// [`change`](Self::change) that names it.
+    pub fn keep(&self, release: Release) -> Result<Program> {
+        let bytes = fs::read(OWN_FILE).context("cannot read this program's own file")?;
+        let hash = Hash::of(&bytes);
+        let (program, copy) = (Program { release, hash }, self.path(hash));
+        if self.copy_of(&program).is_err() {
+            let made = fs::create_dir_all(&self.copies).and_then(|()| sync_folder_of(&self.copies));
+            made.map_err(failed("create", &self.copies))?;
+            write_whole(&copy, &bytes)?;
+        }
+        let runnable = fs::set_permissions(&copy, Permissions::from_mode(0o755));
+        let synced = runnable.and_then(|()| File::open(&copy)?.sync_all());
+        synced.map_err(failed("write", &copy))?;
+        Ok(program)
+    }
+
+    /// The copy of a program, if it is sound.
+    pub fn copy_of(&self, program: &Program) -> Result<PathBuf> {
+        let copy = self.path(program.hash);
+        let bytes = fs::read(&copy).with_context(|| format!("cannot read {}", copy.display()))?;
+        ensure!(
+            Hash::of(&bytes) == program.hash,
+            "{} is damaged",
+            copy.display()
+        );
+        Ok(copy)
+    }
+
+    fn path(&self, hash: Hash) -> PathBuf {
+        self.copies
+            .join(format!("tidemark-{}", &hash.to_string()[..16]))
+    }
+}

@@ -1,0 +1,97 @@
+//! The operator's side of an upgrade, which the next program runs beside the validator.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, bail, ensure};
+use tidemark_client::{Directory, Server, unix_ms};
+use tidemark_store::Folder;
+use tidemark_types::Epoch;
+
+use super::programs::{Shelf, this_release};
+use super::rule::{Plan, Stage};
+use super::upgrader::{CLOSE_POLL, LONGEST_CHECK};
+use crate::identity::Identity;
+use crate::{Config, disk};
+
+/// An epoch that is further ahead than this is a typing slip.
+const FURTHEST: Duration = Duration::from_hours(90 * 24);
+
+/// Checks that this program can use a validator's settings, keys and data folder. It changes
+/// nothing, so the validator may be running.
+pub fn check(config: &Config) -> Result<()> {
+    checked(config).map(drop)
+}
+
+fn checked(config: &Config) -> Result<Identity> {
+    config
+        .directory
+        .as_deref()
+        .map(Directory::load)
+        .transpose()?;
+    Server::at(&config.anchor)?;
+    let identity = Identity::read(config)?;
+    disk::check(config, &identity.genesis, identity.key.public())?;
+    Ok(identity)
+}
+
+/// Asks the running validator to switch to this program in an epoch, or else in the next, and waits
+/// until it has agreed. Returns that epoch, and the time of the switch.
+pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)> {
+    let (genesis, shelf, me) = (checked(config)?.genesis, Shelf::of(config), this_release());
+    let now = genesis.epoch_at(unix_ms());
+    let epoch = epoch.unwrap_or(now.next());
+    ensure!(
+        epoch > now,
+        "it is epoch {now} already: name a later one, or give --now if the others have switched"
+    );
+    ensure!(
+        epoch <= genesis.epoch_at(unix_ms() + FURTHEST.as_millis() as u64),
+        "it is epoch {now}, so epoch {epoch} is more than 90 days away"
+    );
+    ensure!(
+        Folder::is_in_use(&config.data_dir),
+        "the validator is not running: start it, so that it can check this program"
+    );
+    let switch_ms = shelf.change(|programs| {
+        ensure!(!programs.is_current(&me), "the validator runs {me} already");
+        let epoch_ms = genesis.charter().epoch_ms;
+        let plan = Plan::new(
+            shelf.keep(me.clone())?,
+            epoch,
+            genesis.start_ms(epoch),
+            epoch_ms,
+        );
+        Ok(programs.next.insert(plan).switch_ms)
+    })?;
+
+    let deadline = Instant::now() + LONGEST_CHECK * 3 / 2;
+    while Instant::now() < deadline {
+        let programs = shelf.read()?;
+        ensure!(!programs.is_current(&me), "the validator runs {me} already");
+        match programs.next.map(|it| it.stage) {
+            Some(Stage::Asked) => sleep(CLOSE_POLL),
+            Some(Stage::Ready) => {
+                return Ok((
+                    epoch,
+                    SystemTime::UNIX_EPOCH + Duration::from_millis(switch_ms),
+                ));
+            }
+            Some(Stage::Refused(why)) => {
+                bail!("the validator cannot switch to this program: {why}")
+            }
+            Some(Stage::WentBack) | None => bail!("the upgrade was called off meanwhile"),
+        }
+    }
+    cancel(config)?;
+    bail!(
+        "the validator did not answer, so nothing is scheduled: see its log. If its release has no \
+         `upgrade` command, restart it at the agreed time"
+    )
+}
+
+/// Withdraws the plan, and returns its epoch if there was one.
+pub fn cancel(config: &Config) -> Result<Option<Epoch>> {
+    Identity::read(config)?;
+    Shelf::of(config).change(|programs| Ok(programs.next.take().map(|it| it.epoch)))
+}

@@ -1,0 +1,24 @@
+//! Works out where the validators' APIs are, from the founders' URLs and the amendments.
+
+use tidemark_types::{Era, Genesis, Member};
+
+/// The name and the URL of each of an era's validators whose URL is known.
+pub fn named_urls<'a>(
+    genesis: &'a Genesis,
+    era: &'a Era,
+    founders: &'a [String],
+) -> impl Iterator<Item = (&'a String, &'a String)> {
+    let council = era.membership.council();
+    let url = move |member: &'a Member| {
+        let founder = || {
+            genesis
+                .charter()
+                .validators
+                .iter()
+                .position(|it| it == member)
+        };
+        let amended = council.contact(&member.name).map(|it| &it.api);
+        Some((&member.name, amended.or_else(|| founders.get(founder()?))?))
+    };
+    council.validators.iter().filter_map(url)
+}

@@ -1,0 +1,50 @@
+# Scheduled upgrades
+
+A release with a new peers' format used to stop the mesh from the ninth operator's restart to the seventeenth's. Now each operator runs
+`tidemark upgrade --at EPOCH`, and all validators switch together. The rule is `decide`, in `crates/node/src/upgrade/rule.rs`.
+
+## Decisions
+
+- **Every start asks which program should run, and hands the process to it.** A switch is only a fresh start. The answer follows from the plan and the
+  clock, so nothing is written at the switch, and a crash needs no rule of its own. A new program that keeps crashing is replaced when its turn ends.
+- **The validator keeps copies of both programs,** since a package replaces the file. They are in the data folder, and their hashes beside the key.
+  A hard link by the package would have served no container. A copy at every first start would write gigabytes in our tests, so only the unit asks for that.
+- **The switch is an eighth into the epoch,** and not at its start, when the last batch is being agreed. It was a quarter at first, which left clients less time to retry.
+- **A validator goes back and forth until it sees a batch made.** Going back just once stops the mesh for good if 9 to 16 see the first new batch and the rest don't.
+- **A batch counts only if its epoch ended during unbroken contact with a quorum.** A validator also fetches batches over HTTP, in any format.
+- **Validators don't count who is ready.** Eight may lie about that, so they must be able to go back anyway. Operators count, in `tidemark status`.
+- **The tests' second release is the real program, with the names of its formats rewritten in its file.** That needs no second build and no switch.
+
+## Trials
+
+Each had 25 validators, epochs of 6 s, 12 submissions a second and a debug build. Other work kept the load average between 100 and 220 on 32 cores, and
+in the one run where that was measured, threads waited for a core up to ten times as long as they ran. So the times are rough.
+
+| who switches | receipts of 144, in each run | longest lag in seconds | |
+|---|---|---|---|
+| 25 | 144, 144, 144, 144 | 2.8, 1.5, 0.1, 0.5 | Every vote that was sent 3 s before its cutoff was counted. |
+| 17, while 8 liars stay | 81, 20, 144, 144, 142 | 8.9, 17.8, 0.6, 0.5, 0.9 | The first two went back. In the fourth, 4 votes of 31 were late. |
+| 16 | 73, 85, 129, 112 | 10.0, 6.6, 4.4, 4.8 | They went back. |
+| 9, lured by 8 liars | 126, 131, 133, 135 | 4.4, 4.3, 3.4, 4.1 | They went back. |
+
+The first two runs of each had two other meshes beside them. Only the last switched at an eighth. An upgrade between two Debian packages, with a
+crash after the installation and another after the switch, was tried by hand, with the unit's user and environment but without its sandbox.
+
+No run broke a promise. The switch of 17 costs about 5 s of processor time in all.
+
+## Wrong guesses
+
+- **That a validator could go back whenever it lacked a quorum after the first epoch.** The 17 had just found each other when one stalled for a moment, and all
+  went back. Now one that has found a quorum waits two epochs for a batch.
+- **That clients would ride out a failed upgrade.** They spend their retries within the epoch that has no quorum, and are refused.
+- **That 17 are enough.** In the second trial one of them was 2.3 s late, three had no quorum in time, and the rest waited their two epochs. So the guide says to wait for all.
+
+## What is left
+
+- **With 8 validators left behind, a few votes are lost although the upgrade succeeds.** The 17 were ready again 2 s before the cutoff. By our reading, a client spends its free
+  tries while all restart, and then doubles its pause each time it meets one of the 8. The test for it, which fails in some runs only, is not among the others.
+- Liars can help 9 to 16 honest validators to one batch, and then leave. Those cannot go back, so the mesh waits until the other operators run `upgrade --now`.
+- A few that see a new batch which the others miss can be left alone in the new format, until the others upgrade again.
+- The check reads the folder's label, and not its records. Only the label is held back by code. A release that adds a kind of record must itself wait for the label.
+- A validator with no seat has no peers, so it keeps the new program whatever the others do.
+- A program that cannot even read the plan cannot hand over. Install the earlier package again.
