@@ -91,10 +91,11 @@ impl Client {
         number.filter(|_| !self.is_out_of_touch())
     }
 
-    /// Like [`newest_membership`](Self::newest_membership), and remembers all its numbers.
+    /// Like [`newest_membership`](Self::newest_membership), and remembers all its numbers. Many votes
+    /// may wait for it, so it begins with a server that has just answered.
     pub(crate) async fn read_registry(&self) -> Result<(Membership, bool), Error> {
         let rescue = self.begin_look_up();
-        let (membership, is_current) = self.newest_membership().await?;
+        let (membership, is_current) = self.newest_membership_from(|it| it.source.clone()).await?;
         let mut numbers = self.numbers.lock();
         if numbers.rescue == rescue {
             numbers.membership = Some(membership.clone());

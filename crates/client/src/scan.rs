@@ -25,6 +25,8 @@ const PROMPT: Duration = Duration::from_secs(2);
 /// A server, and how many of its reads are under way, have failed or were slow. The one with the
 /// fewest is asked next.
 type Source = (Server, AtomicU64);
+/// What is added to that until the server has answered a greeting, so that one that hangs comes last.
+const UNHEARD: u64 = 1 << 32;
 
 impl Client {
     /// Gives `take` what `digest` makes of each of these epochs' verified batches, in any order.
@@ -34,7 +36,7 @@ impl Client {
         digest: impl Fn(&FinalBatch) -> T + Send + Sync + 'static,
         mut take: impl FnMut(Epoch, T),
     ) -> Result<(), Error> {
-        let sources = Vec::from_iter(self.keepers().into_iter().map(|it| (it, 0.into())));
+        let sources = Vec::from_iter(self.keepers().into_iter().map(|it| (it, UNHEARD.into())));
         let (sources, digest) = (&sources, &Arc::new(digest));
         let read = |epoch| async move {
             let until_cutoff_ms = self.genesis().cutoff_ms(epoch).saturating_sub(unix_ms());
@@ -43,11 +45,17 @@ impl Client {
             let digested = self.digest_from_any(sources, epoch, digest).await;
             (epoch, digested, start.elapsed())
         };
+        let mut greetings = FuturesUnordered::from_iter(sources.iter().map(greet));
+        while greetings.next().await == Some(false) {}
         let (mut reading, mut at_once) = (FuturesUnordered::new(), 2 * AT_ONCE.start());
         loop {
             let room = at_once.saturating_sub(reading.len());
             reading.extend(epochs.by_ref().take(room).map(Epoch).map(read));
-            let Some((epoch, digested, time)) = reading.next().await else {
+            let read = tokio::select! {
+                Some(_) = greetings.next() => continue,
+                read = reading.next() => read,
+            };
+            let Some((epoch, digested, time)) = read else {
                 return Ok(());
             };
             take(
@@ -94,4 +102,13 @@ impl Client {
         let verify = move || Some(digest(&whole(&signed, &bytes).ok()?));
         spawn_blocking(verify).await.ok()?
     }
+}
+
+/// Whether a server answers at all.
+async fn greet((server, burden): &Source) -> bool {
+    let is_heard = !matches!(server.latest_header().await, Err(Error::Unreachable { .. }));
+    if is_heard {
+        burden.fetch_sub(UNHEARD, Relaxed);
+    }
+    is_heard
 }

@@ -82,7 +82,7 @@ impl Client {
         };
         let mut numbers = numbers_in(self.genesis().registry());
         if numbers.contains(&None) {
-            let (membership, is_current) = self.newest_membership().await?;
+            let (membership, is_current) = self.read_registry().await?;
             numbers = numbers_in(membership.registry());
             if numbers.contains(&None) && !is_current {
                 return Err(Error::Stale);

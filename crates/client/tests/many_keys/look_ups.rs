@@ -12,7 +12,7 @@ use tidemark_types::*;
 use tokio::time::timeout;
 
 use crate::fleet::{honest, open};
-use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
 
 const ADDED: u32 = 200;
 
@@ -20,9 +20,17 @@ fn key(index: u32) -> SecretKey {
     SecretKey::from_seed(Hash::of(&index.to_le_bytes()).0)
 }
 
+fn vote(project: &str, hash: u8) -> Vote {
+    Vote {
+        key: crate::mesh::submitter_key().public(),
+        project: project.into(),
+        hash: Hash([hash; 32]),
+    }
+}
+
 /// A mesh whose projects from 1000 on are `p0`, `p1` and so on, and whose submitters from 1 on have
-/// `key(0)`, `key(1)` and so on. Its servers are all busy while the flag is set.
-fn amended_mesh() -> (Mesh, Arc<AtomicBool>) {
+/// `key(0)`, `key(1)` and so on. Its servers, unless `hung`, are busy while the flag is set.
+fn amended_mesh(hung: &'static [usize]) -> (Mesh, Arc<AtomicBool>) {
     let network = Network::new(4, 300_000);
     let project = |index| Project {
         project: ProjectId(1000 + index),
@@ -59,6 +67,7 @@ fn amended_mesh() -> (Mesh, Arc<AtomicBool>) {
         let (route, name) = asked.route.split_once(['/', '?']).unwrap_or_default();
         let refusal = |it: Refusal| Reply::problem(&Problem::from(it));
         match route {
+            _ if hung.contains(&asked.server) => Reply::Hang,
             _ if is_busy.load(SeqCst) => refusal(RefusalCode::Busy.retry_after(100)),
             "handovers" => Reply::Body(200, "[]".into()),
             "batches" => Reply::json(&latest),
@@ -75,7 +84,7 @@ fn amended_mesh() -> (Mesh, Arc<AtomicBool>) {
 #[tokio::test]
 async fn many_look_ups_take_few_requests_whether_made_in_turn_or_together() {
     for at_once in [1, ADDED] {
-        let (mesh, _) = amended_mesh();
+        let (mesh, _) = amended_mesh(&[]);
         let look_up = async |index| {
             let submitter = mesh.client.submitter(key(index)).await?.id();
             let project = mesh.client.project(&format!("p{index}")).await?;
@@ -95,12 +104,7 @@ async fn many_look_ups_take_few_requests_whether_made_in_turn_or_together() {
 
 #[tokio::test]
 async fn votes_that_cannot_be_looked_up_yet_outlast_a_crash_and_keep_their_order() {
-    let ((mesh, is_busy), folder) = (amended_mesh(), tempdir().unwrap());
-    let vote = |project: &str, hash| Vote {
-        key: crate::mesh::submitter_key().public(),
-        project: project.into(),
-        hash: Hash([hash; 32]),
-    };
+    let ((mesh, is_busy), folder) = (amended_mesh(&[]), tempdir().unwrap());
     let votes = [vote("p7", 2), vote("p7", 1), vote("other", 1)];
     is_busy.store(true, SeqCst);
     let (fleet, _) = open(&mesh, &folder).await.unwrap();
@@ -136,4 +140,17 @@ async fn votes_that_cannot_be_looked_up_yet_outlast_a_crash_and_keep_their_order
     drop(fleet);
     let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
     assert!(resumed.all().await.is_empty());
+}
+
+#[tokio::test]
+async fn a_fleet_reads_the_registry_from_a_server_that_has_just_answered() {
+    let ((mesh, _), folder) = (amended_mesh(&[ANCHOR, 0]), tempdir().unwrap());
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let voting = fleet.vote_in(NOW, &[vote("p7", 1)]).await.unwrap();
+    assert!(voting.all().await[0].receipt.is_ok());
+    let asked = mesh
+        .log()
+        .into_iter()
+        .filter(|it| it.route.starts_with("amendments"));
+    assert!(matches!(Vec::from_iter(asked.map(|it| it.server))[0], 1..4));
 }

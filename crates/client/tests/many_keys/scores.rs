@@ -110,6 +110,7 @@ async fn a_validator_that_hangs_is_passed_over_and_no_batch_is_fetched_twice() {
         .into_iter()
         .filter(|it| it.route.ends_with("binary"));
     assert_eq!(wholes.count() as u64, AGE + 5);
+    assert!(mesh.log().iter().filter(|it| it.server == 0).count() <= 1);
 }
 
 #[tokio::test]
