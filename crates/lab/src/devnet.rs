@@ -1,6 +1,7 @@
 //! `tidemark devnet`: a whole network on this machine, to watch and to try things on.
 
 use std::fs::{self, File};
+use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -62,16 +63,17 @@ impl Args {
     /// Runs the devnet until it is interrupted.
     pub fn run(self) -> Result<ExitCode> {
         interrupt::run(self.serve())?;
-        println!(
+        writeln!(
+            stdout(),
             "\nStopped. The logs and the data are in {}.",
             self.dir.display()
-        );
+        )?;
         Ok(ExitCode::SUCCESS)
     }
 
     async fn serve(&self) -> Result<()> {
         let _lock = claim(&self.dir)?;
-        let load = f64::from(self.load.unwrap_or_else(bearable_rate)) / QUARRY_RATE;
+        let load = f64::from(self.load.map_or_else(bearable_rate, Ok)?) / QUARRY_RATE;
         let quarry = Workload::Quarry.spec(self.validators, ENDLESS);
         let submitters = quarry
             .clone()
@@ -92,10 +94,11 @@ impl Args {
         // submitters' keys and works against a devnet.
         let seed = workload::DEFAULT_SEED;
 
-        println!(
+        writeln!(
+            stdout(),
             "Starting {} validators and an anchor log...",
             self.validators
-        );
+        )?;
         let trace = Trace::generate(Workload::Quarry, spec.clone(), seed);
         let network = Network::found_for(&self.dir, &trace, seed, || {
             Mesh::genesis_ms(&spec, Epoch(1))
@@ -112,7 +115,7 @@ impl Args {
             None
         };
         let first = mesh.next_whole_epoch();
-        self.suggest(&mesh, first);
+        self.suggest(&mesh, first)?;
 
         let traffic = async {
             if load <= 0.0 {
@@ -130,20 +133,22 @@ impl Args {
     async fn start_chain(&self, mesh: &Mesh) -> Result<Chain> {
         let chain = Chain::start(mesh).await?;
         let (Chain { rpc, contract, .. }, dir) = (&chain, self.dir.display());
-        println!(
+        writeln!(
+            stdout(),
             "
 An Ethereum chain is at {rpc}. A relay posts each batch to the
 contract at {contract}. {dir}/chain.json has both."
-        );
+        )?;
         Ok(chain)
     }
 
-    fn suggest(&self, mesh: &Mesh, first: Epoch) {
+    fn suggest(&self, mesh: &Mesh, first: Epoch) -> Result<()> {
         let program = std::env::args().next().unwrap_or_default();
         let (dir, page) = (self.dir.display(), &mesh.directory.validators[0]);
         let last = Node::Validator(self.validators - 1);
         let process = mesh.process_id(last).unwrap_or_default();
-        println!(
+        writeln!(
+            stdout(),
             "
 Each validator has an API and a status page, such as {page}.
 The anchor log is at {anchor}. In another terminal, try:
@@ -166,19 +171,23 @@ Ctrl-C stops everything. The first batch is due in {wait_s} s.
                 .cutoff_ms(first)
                 .saturating_sub(unix_ms())
                 / 1000,
-        );
+        )?;
+        Ok(())
     }
 
     async fn show_batches(&self, mesh: &Mesh, first: Epoch) -> Result<()> {
         let mut batches = mesh.client()?.follow(first);
         let mut deaths_shown = 0;
-        println!("  epoch  submissions  results  no-consensus   late       lag  hash");
+        writeln!(
+            stdout(),
+            "  epoch  submissions  results  no-consensus   late       lag  hash"
+        )?;
         for _ in 0..self.epochs.unwrap_or(ENDLESS) {
             let header = next_header(&mut batches).await?;
             let lag_ms = unix_ms() as i64 - mesh.network.genesis.cutoff_ms(header.epoch) as i64;
-            println!("{}", line(&header, lag_ms));
+            writeln!(stdout(), "{}", line(&header, lag_ms))?;
             for death in mesh.deaths().iter().skip(deaths_shown) {
-                println!("{death}");
+                writeln!(stdout(), "{death}")?;
                 deaths_shown += 1;
             }
         }
@@ -193,7 +202,9 @@ async fn next_header(batches: &mut Follower) -> Result<BatchHeader> {
         match batches.next().await {
             Ok(reply) => return Ok(reply.batch.header),
             Err(error @ Error::Rival(_)) => return Err(error.into()),
-            Err(error) if !has_told || matches!(error, Error::Replaced(_)) => println!("{error}"),
+            Err(error) if !has_told || matches!(error, Error::Replaced(_)) => {
+                writeln!(stdout(), "{error}")?
+            }
             Err(_) => sleep(Duration::from_secs(1)).await,
         }
         has_told = true;
@@ -215,17 +226,18 @@ fn line(header: &BatchHeader, lag_ms: i64) -> String {
 
 /// The default rate for this machine. It falls with the square of the number of cores, because a
 /// light load makes small parcels, which cost more for each submission.
-fn bearable_rate() -> u32 {
+fn bearable_rate() -> Result<u32> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let share = (cores as f64 / CORES_FOR_QUARRY).powi(2).min(1.0);
     let rate = (QUARRY_RATE * share).round() as u32;
     if share < 1.0 {
-        println!(
+        writeln!(
+            stdout(),
             "This machine has {cores} cores for every validator to share, so the load is lowered to \
              {rate} submissions a second. --load {QUARRY_RATE} sends the full load."
-        );
+        )?;
     }
-    rate
+    Ok(rate)
 }
 
 /// Deletes an earlier devnet's files from the folder, and locks it.

@@ -1,5 +1,6 @@
 //! `tidemark layout`: the files of a network that is to be measured on separate machines.
 
+use std::io::{Write, stdout};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -102,18 +103,20 @@ impl Args {
             .collect();
         network.publish(&apis, &anchor)?;
 
-        println!(
+        writeln!(
+            stdout(),
             "Copy {dir} to every machine. Then, on the anchor log's:
   tidemark anchor --config {dir}/anchor/anchor.toml
 on the host of validator I:
   tidemark init --config {dir}/validator-I/validator.toml
   tidemark validator --config {dir}/validator-I/validator.toml
 and give {dir}/mesh.json to `tidemark load` and `tidemark audit`."
-        );
+        )?;
         if self.listen.is_unspecified() {
-            println!(
+            writeln!(
+                stdout(),
                 "The servers will listen on every network interface. To choose one, use --listen."
-            );
+            )?;
         }
         Ok(ExitCode::SUCCESS)
     }

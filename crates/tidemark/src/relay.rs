@@ -1,5 +1,6 @@
 //! `tidemark relay`, which deploys the contract and posts batches to it.
 
+use std::io::{Write, stdout};
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
@@ -64,7 +65,8 @@ impl RelayCommand {
             max_fee: self.max_fee,
         };
         let Some(contract) = self.contract else {
-            println!("{}", tidemark_relay::deploy(&client, &chain).await?);
+            let contract = tidemark_relay::deploy(&client, &chain).await?;
+            writeln!(stdout(), "{contract}")?;
             return Ok(());
         };
         let choice = Choice {

@@ -1,6 +1,7 @@
 //! The command line of `tidemark audit`.
 
 use std::collections::BTreeSet;
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -69,15 +70,14 @@ impl Args {
             figures: super::figures(&record),
         };
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&report)?);
+            writeln!(stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
         } else if report.violations.is_empty() {
-            println!("{}Every promise was kept.", report.figures);
+            writeln!(stdout(), "{}Every promise was kept.", report.figures)?;
         } else {
-            print!("{}", report.figures);
-            report
-                .violations
-                .iter()
-                .for_each(|violation| println!("{violation}"));
+            write!(stdout(), "{}", report.figures)?;
+            for violation in &report.violations {
+                writeln!(stdout(), "{violation}")?;
+            }
         }
         Ok(if report.violations.is_empty() {
             ExitCode::SUCCESS

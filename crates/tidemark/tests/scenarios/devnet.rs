@@ -72,3 +72,23 @@ fn what_a_devnet_suggests_works_and_killing_it_leaves_no_process() {
     }
     std::fs::remove_dir_all(folder).unwrap();
 }
+
+#[test]
+fn a_devnet_whose_output_is_no_longer_read_stops_without_a_panic() {
+    let folder = fresh_folder("unread-devnet");
+    let mut devnet = Command::new(PROGRAM)
+        .args("devnet --validators 4 --epoch-ms 2000 --load 0".split(' '))
+        .current_dir(&folder)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(devnet.stdout.take().unwrap()).lines();
+    assert!(lines.next().unwrap().unwrap().starts_with("Starting"));
+    drop(lines);
+
+    let ended = devnet.wait_with_output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&ended.stderr), "");
+    assert_eq!(ended.status.code(), Some(1));
+    std::fs::remove_dir_all(folder).unwrap();
+}
