@@ -56,6 +56,29 @@ fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
 }
 
 #[test]
+fn a_file_is_the_same_vote_as_its_raw_identifier_and_not_as_its_qm_one_as_the_help_says() {
+    const QM: &str = "Qmf412jQZiuVUtdgnB36FXFX7xg5V6KEbSJ4dpQuhkLyfD";
+    let network = Network::founded();
+    let (desk, _processes) = (&network.outsider, network.start());
+    desk.write("snapshot", "hello world");
+    let vote = |project: u32, content: &str| {
+        let file = format!("receipt-{project}.json");
+        desk.run(&format!(
+            "submit --key 1.key --project {project} {content} --out {file}"
+        ));
+        let receipt: Value = serde_json::from_str(&desk.read(&file)).unwrap();
+        receipt.pointer("/submission/claim/hash").unwrap().clone()
+    };
+    assert_eq!(vote(1, "--file snapshot"), HEX);
+    assert_eq!(vote(2, &format!("--hash {CID}")), HEX);
+    assert_ne!(vote(3, &format!("--hash {QM}")), HEX);
+
+    let help = desk.run("submit --help");
+    let truth = "the same vote as its raw identifier (bafkrei…), but not as its Qm…";
+    assert!(help.contains(truth), "{help}");
+}
+
+#[test]
 fn a_promise_is_pending_until_the_anchor_log_has_its_batch() {
     let network = Network::founded();
     let (desk, mut processes) = (&network.outsider, network.start());
