@@ -26,6 +26,7 @@
 
 mod card;
 mod fingerprint;
+mod in_memory;
 mod letter;
 mod operator;
 pub mod proposed;
@@ -34,12 +35,12 @@ mod secrets;
 
 pub use card::Card;
 pub use fingerprint::{fingerprint, fingerprint_for};
+pub use in_memory::{CeremonyCoin, in_memory};
 pub use letter::{Acceptance, Closing, Dealing, Letter, LetterBody};
 pub use operator::Operator;
-use rayon::prelude::*;
 pub use roster::Roster;
 pub use secrets::CeremonySecret;
-use tidemark_types::{GenesisError, SecretKey};
+use tidemark_types::GenesisError;
 
 /// Why a step cannot be taken.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,61 +90,4 @@ pub enum FileProblem {
     Repeated,
     #[error("is signed by them, but what it holds is wrong")]
     Wrong,
-}
-
-/// The coin's public key and all of its shares, as [`in_memory`] returns them.
-pub struct CeremonyCoin {
-    /// The public polynomial, for the charter.
-    pub public: Vec<u8>,
-    /// Each validator's secret share, in the order of the genesis.
-    pub shares: Vec<Vec<u8>>,
-}
-
-/// Runs a whole ceremony in this process. It is for test networks, whose keys are all in one place.
-/// Each key serves as its own ceremony secret, so the same keys always give the same shares.
-///
-/// # Panics
-///
-/// Unless there are 4 to 100 distinct keys.
-pub fn in_memory(keys: &[SecretKey]) -> CeremonyCoin {
-    rehearse(keys).expect("a ceremony among enough honest operators succeeds")
-}
-
-fn rehearse(keys: &[SecretKey]) -> Result<CeremonyCoin, Error> {
-    fn post<M: LetterBody>(
-        roster: &Roster,
-        operators: &[Operator],
-        step: impl Fn(&Operator) -> Result<Letter, Error> + Sync + Send,
-    ) -> Result<Vec<M>, Error> {
-        roster.open(
-            &operators
-                .par_iter()
-                .map(|o| step(o).map(Some))
-                .collect::<Result<Vec<_>, _>>()?,
-        )
-    }
-
-    let mut keys = keys.to_vec();
-    keys.sort_by_key(SecretKey::public);
-    let secret = |key: &SecretKey| CeremonySecret(key.seed());
-    let cards = keys
-        .iter()
-        .enumerate()
-        .map(|(index, key)| Card::new(&index.to_string(), key, &secret(key)));
-    let roster = Roster::new(cards.collect::<Result<_, _>>()?)?;
-    let operators = keys
-        .iter()
-        .map(|key| Operator::new(&roster, key, &secret(key)));
-    let operators = operators.collect::<Result<Vec<_>, _>>()?;
-
-    let dealings = post(&roster, &operators, |operator| Ok(operator.deal()))?;
-    let acceptances = post(&roster, &operators, |operator| operator.accept(&dealings))?;
-    let closings = post(&roster, &operators, |operator| operator.close(&acceptances))?;
-    let shares = operators
-        .par_iter()
-        .map(|operator| operator.finish(&dealings, &closings));
-    Ok(CeremonyCoin {
-        public: roster.coin(&closings)?,
-        shares: shares.collect::<Result<_, _>>()?,
-    })
 }

@@ -12,7 +12,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::N3f1;
 use tidemark_types::{Hash, SecretKey};
 
-use crate::roster::blame;
+use crate::roster::{blame, weights};
 use crate::secrets::Secrets;
 use crate::{
     Acceptance, CeremonySecret, Closing, Dealing, Error, FileProblem, Letter, LetterBody, Roster,
@@ -95,12 +95,12 @@ impl<'a> Operator<'a> {
         let mut player = self.player();
         self.receive(&mut player, dealings)?;
         let (_, share) = player
-            .finalize(&mut rand::rng(), self.roster.logs(closings), &Sequential)
+            .finalize(&mut weights(), self.roster.logs(closings), &Sequential)
             .map_err(|error| self.roster.culprits(&error))?;
         Ok(share.encode().to_vec())
     }
 
-    fn dealer(
+    pub(crate) fn dealer(
         &self,
     ) -> (
         Dealer<MinSig, ed25519::PrivateKey>,

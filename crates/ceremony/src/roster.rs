@@ -8,6 +8,8 @@ use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinS
 use commonware_cryptography::ed25519;
 use commonware_parallel::Sequential;
 use commonware_utils::{N3f1, ordered::Set};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use tidemark_types::{Committee, GenesisError, Hash, Member, PublicKey};
 
@@ -120,7 +122,7 @@ impl Roster {
 
     /// The coin's public polynomial. Anyone can compute it, with no secret.
     pub fn coin(&self, closings: &[Closing]) -> Result<Vec<u8>, Error> {
-        let output = dkg::observe(&mut rand::rng(), self.logs(closings), &Sequential)
+        let output = dkg::observe(&mut weights(), self.logs(closings), &Sequential)
             .map_err(|failure| self.culprits(&FinalizeError::Failure(failure)))?;
         Ok(output.public().encode().to_vec())
     }
@@ -154,6 +156,15 @@ impl Roster {
         blame(&self.cards, Closing::FILE, verdicts)
             .expect_err("with every letter at hand, only a dealer's fault can stop the last step")
     }
+}
+
+/// The random weights with which the closings are checked together. A fuzzer's run must repeat.
+pub(crate) fn weights() -> ChaCha20Rng {
+    ChaCha20Rng::from_seed(if cfg!(fuzzing) {
+        [0; 32]
+    } else {
+        rand::random()
+    })
 }
 
 /// Collects one result for each card. If any failed, the error names every operator at fault, so

@@ -7,7 +7,8 @@ use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharing};
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use tidemark_ceremony::{
-    Acceptance, Card, CeremonySecret, Dealing, Error, Operator, Roster, in_memory,
+    Acceptance, Card, CeremonySecret, Dealing, Error, Letter, LetterBody, Operator, Roster,
+    in_memory,
 };
 use tidemark_types::{Committee, SecretKey};
 
@@ -55,6 +56,35 @@ fn each_validator_gets_the_share_at_its_own_index_and_a_quorum_is_the_threshold(
                 share.public::<MinSig>()
             );
         }
+    }
+}
+
+#[test]
+fn the_four_steps_give_the_same_coin_and_shares_as_adding_up_the_dealings() {
+    fn post<M: LetterBody>(
+        roster: &Roster,
+        operators: &[Operator],
+        step: impl Fn(&Operator) -> Result<Letter, Error>,
+    ) -> Vec<M> {
+        let letters = operators.iter().map(|it| Some(step(it).unwrap()));
+        roster.open(&Vec::from_iter(letters)).unwrap()
+    }
+
+    let secret = |key: &SecretKey| CeremonySecret(key.seed());
+    let card =
+        |(index, key): (usize, &_)| Card::new(&index.to_string(), key, &secret(key)).unwrap();
+    for keys in [4, 6, 25].map(keys) {
+        let roster = Roster::new(keys.iter().enumerate().map(card).collect()).unwrap();
+        let operator = |key| Operator::new(&roster, key, &secret(key)).unwrap();
+        let operators = Vec::from_iter(keys.iter().map(operator));
+        let dealings = post(&roster, &operators, |it| Ok(it.deal()));
+        let acceptances = post(&roster, &operators, |it| it.accept(&dealings));
+        let closings = post(&roster, &operators, |it| it.close(&acceptances));
+        let finish = |it: &Operator| it.finish(&dealings, &closings).unwrap();
+
+        let coin = in_memory(&keys);
+        assert_eq!(roster.coin(&closings).unwrap(), coin.public);
+        assert_eq!(Vec::from_iter(operators.iter().map(finish)), coin.shares);
     }
 }
 
