@@ -16,6 +16,10 @@ use crate::peers::Peers;
 use crate::reduce::gap;
 use crate::{Echo, Heartbeat, Phase, Ping};
 
+/// The longest tests spend much of their time on small allocations, at which this is quicker.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 pub const LIMITS: Limits = Limits {
     window: 3,
     late_window: 2,
