@@ -30,6 +30,7 @@ sender can do that. An honest lane holds only genuine bundles, and no signature 
 | A rescue's orphans are filtered claim by claim | They are kept by the bundle, and kept apart from a liar's stored forgery with the same signature |
 | The relay between two seats passed on only the refused claims | Nobody had foreseen this one. It now passes whole bundles |
 | A client's retry dropped the settled item between a bundle and a forgery with its signature | A review found this one. That item is now sent again too |
+| The relay between two seats did the same, with an item that the old seat had answered | An attempt to break that fix found this one. The item is now passed on too, and keeps its first answer |
 
 Two costs remain. An orphan cannot be signed again, so it is lost if the rescued registry disallows a claim beside it. And while a lane's tail is long, a bundle
 that takes its submitter past five claims waits whole, where its first five would have gone at once.

@@ -48,16 +48,23 @@ impl Relay {
         }
         match self.at_old_seat.remove(&ticket) {
             Some(mut request) if answers.iter().any(is_handed_over) => {
-                let (mut answers, mut first) = (answers.into_iter(), Vec::new());
-                for bundle in bundles(&std::mem::take(&mut request.submissions)) {
-                    let is_passed_on = answers.as_slice()[..bundle.len()]
-                        .iter()
-                        .any(is_handed_over);
-                    if is_passed_on {
-                        request.submissions.extend_from_slice(&bundle);
+                let mut first = Vec::from_iter(answers.into_iter().map(|it| (it, false)));
+                let all = std::mem::take(&mut request.submissions);
+                let (mut end, mut passed_to) = (0, 0);
+                for bundle in bundles(&all) {
+                    let mut start = end;
+                    end += bundle.len();
+                    if first[start..end].iter().any(|(it, _)| is_handed_over(it)) {
+                        // Neighbours with one signature would be read as one bundle, and a genuine one
+                        // refused for a forgery. So what stood between them goes too.
+                        let last = request.submissions.last();
+                        if last.is_some_and(|it| it.signature == *bundle.signature()) {
+                            start = passed_to;
+                        }
+                        request.submissions.extend_from_slice(&all[start..end]);
+                        first[start..end].iter_mut().for_each(|it| it.1 = true);
+                        passed_to = end;
                     }
-                    let its_own = answers.by_ref().take(bundle.len());
-                    first.extend(its_own.map(|answer| (answer, is_passed_on)));
                 }
                 self.at_new_seat.insert(ticket, first);
                 Relayed::ToNewSeat(request)
@@ -107,5 +114,26 @@ mod tests {
             reply(&[TooLate, Retired, Busy]),
         );
         assert!(matches!(merged, Relayed::ToClient(it) if it.answers == expected.answers));
+    }
+
+    #[test]
+    fn a_bundle_stays_apart_from_a_forgery_that_copies_its_signature() {
+        let (network, ticket, mut relay) = (Network::new(), Ticket(0), Relay::default());
+        let bundle = network.bundle(&[claim(0, 0, 1), claim(0, 0, 2)]);
+        let (between, mut forgery) = (network.bundle(&[claim(1, 0, 1)]), bundle[0]);
+        forgery.claim = claim(0, 0, 3);
+        relay.remember(&Request {
+            ticket,
+            submissions: [bundle.clone(), between, vec![forgery]].concat(),
+            sole: true,
+            crowd: ValidatorSet::EMPTY,
+            wait_ms: None,
+        });
+        let codes = [HandedOver, HandedOver, TooLate, HandedOver];
+        let answers = codes.map(|code| Err(code.into())).into();
+        let Relayed::ToNewSeat(request) = relay.on_reply(Reply { ticket, answers }) else {
+            panic!("nothing was passed on");
+        };
+        assert!(bundles(&request.submissions).any(|it| *it == bundle));
     }
 }
