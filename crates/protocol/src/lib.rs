@@ -88,3 +88,13 @@ pub use record::{ForkNote, Record};
 pub use reduce::Remains;
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use validator::{Setup, Validator};
+
+// A fuzzer's run must repeat, so there tables with a fixed seed take the place of foldhash's.
+#[cfg(fuzzing)]
+extern crate self as foldhash;
+#[cfg(fuzzing)]
+type HashMap<K, V> = std::collections::HashMap<K, V, FixedSeed>;
+#[cfg(fuzzing)]
+type HashSet<T> = std::collections::HashSet<T, FixedSeed>;
+#[cfg(fuzzing)]
+type FixedSeed = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;

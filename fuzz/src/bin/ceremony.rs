@@ -31,7 +31,14 @@ static LETTERS: LazyLock<[Vec<Option<Letter>>; 3]> = LazyLock::new(|| {
     [dealt, accepted, closed]
 });
 
-fuzz_target!(init: sow("ceremony", seeds()), |bytes: &[u8]| check(bytes));
+fuzz_target!(init: start(), |bytes: &[u8]| check(bytes));
+
+fn start() {
+    // With more threads, what an input covers would depend on how they shared out the work.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1);
+    pool.use_current_thread().build_global().unwrap();
+    sow("ceremony", seeds());
+}
 
 fn secret(key: &SecretKey) -> CeremonySecret {
     CeremonySecret(key.seed())

@@ -4,6 +4,7 @@
 
 use std::sync::LazyLock;
 
+use futures_executor::block_on;
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::mesh::batches;
 use tidemark_fuzz::network::GENESIS;
@@ -11,15 +12,12 @@ use tidemark_fuzz::sow;
 use tidemark_node::fuzzing::FuzzedPort;
 use tidemark_protocol::Message;
 use tidemark_types::encode;
-use tokio::runtime::{Builder, Runtime};
 
-static RUNTIME: LazyLock<Runtime> =
-    LazyLock::new(|| Builder::new_current_thread().build().unwrap());
 static PORT: LazyLock<FuzzedPort> = LazyLock::new(|| FuzzedPort::new(&GENESIS));
 
 fuzz_target!(init: sow("oversize", seeds()), |bytes: &[u8]| {
     let most = batches().iter().map(|batch| batch.signed.most_bytes()).max().unwrap();
-    assert!(!RUNTIME.block_on(PORT.vouches_for(bytes, bytes.len() + most)));
+    assert!(!block_on(PORT.vouches_for(bytes, bytes.len() + most)));
 });
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
@@ -29,7 +27,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
             .map(|batch| batch.to_bytes())
             .collect();
         let seed = encode(&Message::Batches(answer));
-        assert!(RUNTIME.block_on(PORT.vouches_for(&seed, seed.len())));
+        assert!(block_on(PORT.vouches_for(&seed, seed.len())));
         seed
     })
 }
