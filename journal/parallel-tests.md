@@ -12,7 +12,7 @@ pass, and most others only compute, yet they ran one part after another. A failu
 - Each test of real processes has a loopback of its own, so that none can take a port that another has let go of.
 - The parts that only compute have idle priority, and are paused while the checker measures an overload.
 - The run goes on after a failure, and its last lines name each failed check with its evidence.
-- The fuzzers and the schema tests have fixed seeds, and count inputs and not seconds. Four fuzz targets [still drift](../fuzz/README.md).
+- The fuzzers and the schema tests have fixed seeds, and count inputs and not seconds. One fuzz target [still drifts](../fuzz/README.md).
 
 No limit or workload of a test changed.
 
@@ -29,3 +29,36 @@ No limit or workload of a test changed.
 - Counting tests in place of threads. Eight of the subset's tests at a time, beside 18 meshes, took the load to 260 on an otherwise idle machine. The stall
   scenario's own load ran 5 s late, and it failed.
   The subset's tests now wait with the simulator, the largest flood of connections runs by itself, and 15 meshes run at a time.
+
+## Making the run shorter
+
+At `3a4b3a5` it took 956 s: 195 to build, 484 for the meshes, and then 277 for the simulator. The figures below are processor-seconds, each from one run on a busy machine.
+
+The simulator's profile is flat, with no function above 7%. Three things stood out.
+
+- Each test of 25 validators held a whole key ceremony, which took about 5 s, on every core at once. `in_memory` now only adds up the dealings, and gives the same bytes.
+- The system's allocator took 11 to 13%. The long tests now use the simulator's.
+- An incremental build does not inline small functions across crates. `tests/run` now builds without it, and without line tables.
+
+| all three together | before | after |
+|---|--:|--:|
+| `forged_endorsements…` | 11.1 | 5.0 |
+| `checkers_that_check_nothing…` | 74.9 | 57.4 |
+| `a_stranger_with_two_thousand_keys…` | 96.8 | 77.1 |
+| the sweeps in `handovers.rs` | 155.9 | 138.7 |
+| `…while_one_validator_was_away` | 56.2 | 50.9 |
+
+Four fifths of the build is our own crates and tests, because each program compiles again the `async` code that it calls. The example `snapshotter` took
+63 s as it was, 54 without line tables, and 57 if also not incremental. Four codegen units took 46 s, but would leave cores idle behind the largest crates.
+Level 1 (47 s), level `s` (45 s) and no LTO (39 s) would slow the tests that have deadlines, so we left those.
+
+- Macros and build scripts are no longer optimized, and take 134 s. We did not measure them before. Libraries are built at level 2, except the arithmetic.
+- The examples are only checked, by clippy, since nothing ran their programs.
+- The fuzzers' build no longer competes with the main one, and takes turns with clippy.
+- The simulator's longest runs on one thread go beside the meshes, with `logic`, which has six threads in place of four. The next longest start first.
+
+## Why the fuzzers drifted
+
+libFuzzer learns from every comparison, so any random number that is compared changes its search. `validator` drifted by the seeds of its hash tables,
+`oversize` also by Tokio's `block_on`, and `ceremony` by its threads or the weights of its checks. Three runs of each now end with the same corpus.
+`peer_port` now starts from the same seeds too, but still drifts. Fixed addresses do not stop that.
