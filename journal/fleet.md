@@ -38,7 +38,26 @@ the command was given 6,000 lines. Times are from the start of the process. The 
 The file grew by about 5 MB for each 6,000 votes. That would be 36 GB a day with 12 s epochs, so such a fleet wants
 `--keep`. The rows themselves are under half of that.
 
-**Not done:** each key's score over a range of epochs, and a `Fleet` in Python, which can use the command.
+**Through each client,** once each, on that build and machine with a load average near 100, and such a devnet with 5 s
+epochs. Each time is a whole process, from its start until every vote has a receipt.
+
+| | 1 key, 3 votes | 2,000 keys, 6,000 votes |
+|---|---|---|
+| Rust | 0.27 s | 0.68 s |
+| the command | 0.38 s | 0.79 s |
+| Python, blocking and asyncio | 0.44, 0.46 s | 1.26, 1.09 s |
+| the command, with the anchor log paused | | 1.26 s |
+| the same, once amendments came from the server that had just shown a header | | 0.52 s |
+
+With 4 validators, 12 s epochs and 10,000 other submissions a second, 6,000 votes took 1.14 s by the command, 0.96 s with
+the log paused, and 1.37 s from Python. One key took 0.81 s there, probably to read the larger genesis. Two runs were
+killed in mid-send, and all 36,000 votes of the six epochs were backed.
+
+The one run with 25 validators missed the goal. The load average was 230, and a batch listed 38,570 of about 126,000
+submissions. Receipts took 10 to 17 s, and of 36,000 votes, 16% were late and 4% in no batch. It wants a quiet machine.
+
+**A child of `fork()` closes its copy of the store.** Otherwise a Python worker that outlived its killed parent kept the
+lock, and the next run could not resume.
 
 **The first design looked names up before it saved.** Its fault test failed: with no quorum and the anchor log paused,
 lines that named their project were refused. By reading, the search for the newest header waited 8 s for the paused
