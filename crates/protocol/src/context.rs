@@ -24,6 +24,8 @@ use crate::record::Record;
 pub struct Tuning {
     /// How long submissions are collected for one parcel.
     pub fill_ms: u64,
+    /// A quiet lane collects for twice as long, if its receipts then take no longer than this.
+    pub receipt_ms: u64,
     /// How long to wait for the remaining lanes, once a quorum have closed.
     pub grace_ms: u64,
     /// The time between heartbeats.
@@ -50,6 +52,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             fill_ms: 40,
+            receipt_ms: 300,
             grace_ms: 80,
             heartbeat_ms: 250,
             silence_ms: 1500,

@@ -17,7 +17,7 @@
 //! | module | what happens there |
 //! |---|---|
 //! | `machine`, `validator` | take inputs, and return output that is held back until it is synced |
-//! | `desk` | checks a client's submission, removes duplicates, and packs it into a parcel |
+//! | `desk`, `beat` | check a client's submission, remove duplicates, and pack it into a parcel |
 //! | [`wire`] | turns parcels and all other messages into the bytes that a link carries |
 //! | `check`, `check_queue`, `lane` | verify peers' parcels, and add them to their lanes |
 //! | `epoch` | streams and repairs lanes, turns acks into receipts, and seals the digest |
@@ -32,6 +32,7 @@
 //! | `seats` | runs one validator for each committee that has this process's key |
 
 mod amendments;
+mod beat;
 mod check;
 mod check_queue;
 mod clock;

@@ -1,0 +1,118 @@
+//! Decides when our lane is packed.
+//!
+//! A parcel costs every peer a packet, a check, a signature and an ack, however little it holds. So
+//! parcels are packed only at *beats*. Those fall at the same moments for every validator, which lets
+//! a peer check and sync several parcels together. journal/beat.md has the figures.
+
+use crate::context::{Context, PeriodicTimer};
+use crate::peers::Peers;
+
+/// The beat is longer by `fill_ms` for every this many validators. So the number of parcels that a
+/// validator gets each second has a bound, whatever the size of the committee.
+const VALIDATORS_PER_FILL: usize = 32;
+/// In a smaller committee, parcels cost too little to be worth a wait.
+const FEWEST_TO_REST: usize = 16;
+/// With this many bundles, a parcel's fixed cost is only a fifth of its whole cost.
+const WORTH_A_PARCEL: usize = 64;
+
+/// Gives the beats at which our lane is packed.
+#[derive(Default)]
+pub(crate) struct Metronome {
+    timer: PeriodicTimer,
+    /// The number of the last beat that was given, counted from the Unix epoch.
+    last: Option<u64>,
+}
+
+impl Metronome {
+    /// Whether it is time to pack. `fresh` bundles have come since the last beat, and `has_leftovers`
+    /// says that some have waited for longer.
+    ///
+    /// A quiet lane *rests* at every second beat, unless it is so far from a quorum that its receipts
+    /// would then take longer than `receipt_ms`.
+    pub fn beats(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        fresh: usize,
+        has_leftovers: bool,
+    ) -> bool {
+        let beat_ms = beat_ms(cx, peers);
+        let number = cx.unix_ms / beat_ms;
+        let rests = number % 2 == 1
+            && self.last == Some(number - 1)
+            && fresh < WORTH_A_PARCEL
+            && !has_leftovers
+            && cx.committee().size() >= FEWEST_TO_REST
+            && 2 * beat_ms + peers.distance_ms() <= cx.tuning.receipt_ms;
+        let beats = self.timer.beats(cx, beat_ms) && !rests;
+        if beats {
+            self.last = Some(number);
+        }
+        beats
+    }
+}
+
+/// The time between beats. It is `fill_ms` in a committee of up to 32, and longer if that is needed
+/// to keep two limits: one epoch's beats use at most half of a lane's parcels, and one round trip's
+/// beats use at most half of its lead.
+pub(crate) fn beat_ms(cx: &Context, peers: &Peers) -> u64 {
+    let limits = cx.limits();
+    let fills = cx.committee().size().div_ceil(VALIDATORS_PER_FILL) as u64;
+    let usual = (fills * cx.tuning.fill_ms).max(2 * cx.epoch_ms() / u64::from(limits.lane_parcels));
+    let needed = 2 * peers.distance_ms() / u64::from(limits.lead_parcels);
+    usual * needed.div_ceil(usual).next_power_of_two()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::{Charter, Genesis, Limits};
+
+    use super::*;
+    use crate::fixtures::{Network, exchange_heartbeats};
+
+    /// A validator with the usual limits, which is this far from each of its peers.
+    fn validator(size: u8, round_trip_ms: u64) -> (Context, Peers) {
+        let mut network = Network::of(size);
+        let charter = Charter {
+            limits: Limits::for_submitters(20),
+            ..network.genesis.charter().clone()
+        };
+        network.genesis = Genesis::new(charter).unwrap();
+        let mut cx = network.context();
+        let mut peers = Peers::new(&cx, 0);
+        exchange_heartbeats(&mut cx, &mut peers, &vec![round_trip_ms; size.into()], 4);
+        (cx, peers)
+    }
+
+    /// How many beats there are in 800 ms.
+    fn count((cx, peers): &mut (Context, Peers), fresh: usize, has_leftovers: bool) -> usize {
+        let mut metronome = Metronome::default();
+        let beats = |ms: &u64| {
+            cx.unix_ms = *ms;
+            metronome.beats(cx, peers, fresh, has_leftovers)
+        };
+        (800..1600).filter(beats).count()
+    }
+
+    #[test]
+    fn only_a_quiet_lane_near_the_quorum_of_a_large_committee_rests() {
+        let near = &mut validator(16, 150);
+        assert_eq!(count(near, 1, false), 10);
+        assert_eq!(count(near, WORTH_A_PARCEL, false), 20);
+        assert_eq!(count(near, 1, true), 20);
+        assert_eq!(count(&mut validator(16, 250), 1, false), 20);
+        assert_eq!(count(&mut validator(4, 150), 1, false), 20);
+    }
+
+    #[test]
+    fn a_lane_that_was_idle_does_not_rest() {
+        let (mut cx, peers) = validator(16, 150);
+        cx.unix_ms = 3 * cx.tuning.fill_ms;
+        assert!(Metronome::default().beats(&mut cx, &peers, 1, false));
+    }
+
+    #[test]
+    fn the_beat_grows_with_the_committee() {
+        assert_eq!(count(&mut validator(33, 250), 1, false), 10);
+    }
+}
