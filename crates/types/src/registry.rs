@@ -4,13 +4,15 @@
 //! reused, so a submitter that changes its key is still one voter, and the numbers in an old batch
 //! keep their meaning.
 
+mod records;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 
+use self::records::Records;
 use crate::{Claim, Limits, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
 
 data! {
@@ -129,12 +131,11 @@ pub enum RegistryError {
 /// The registry as it stands in some epoch.
 ///
 /// A copy shares nearly all its memory with the original, even after a change. So each open epoch
-/// can have its own, and a change costs time in proportion to its own size and not to the
-/// registry's.
+/// can have its own, and a small change to a large registry is quick.
 #[derive(Clone, Debug, Default)]
 pub struct Registry {
-    projects: Vector<Project>,
-    submitters: Vector<Registration>,
+    projects: Records<Project>,
+    submitters: Records<Registration>,
     names: OrdMap<String, ProjectId>,
     /// Every key that was ever registered, so that a key that has leaked cannot be registered
     /// again.
@@ -192,7 +193,7 @@ impl Registry {
                 return Err(RegistryError::NameTaken(name.clone(), owner));
             }
         }
-        put(&mut self.projects, number.0, new);
+        self.projects.put(number.0 as usize, new);
         Ok(())
     }
 
@@ -221,7 +222,7 @@ impl Registry {
             }
             self.keys.insert(key, number);
         }
-        put(&mut self.submitters, number.0, new);
+        self.submitters.put(number.0 as usize, new);
         Ok(())
     }
 
@@ -304,12 +305,5 @@ impl Registry {
     /// A submitter's present key.
     pub fn key(&self, submitter: SubmitterId) -> Option<&PublicKey> {
         self.submitter(submitter)?.key.as_ref()
-    }
-}
-
-fn put<T: Clone>(records: &mut Vector<T>, number: u32, record: T) {
-    match records.get_mut(number as usize) {
-        Some(old) => *old = record,
-        None => records.push_back(record),
     }
 }
