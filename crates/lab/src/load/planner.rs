@@ -53,6 +53,11 @@ impl Dealer<'_> {
         let mut hands: Vec<_> = self.senders.iter().map(|_| Vec::new()).collect();
         rows.sort_by_key(|row| (row.at_ms, row.submitter));
         for own in rows.chunk_by(|a, b| (a.at_ms, a.submitter) == (b.at_ms, b.submitter)) {
+            // Every shard reads the whole trace, so the other shards' rows must cost little.
+            let mut runs = own.chunk_by(|a, b| a.validator == b.validator);
+            if !runs.any(|rows| self.may_play(&rows[0])) {
+                continue;
+            }
             let mut requests = requests(self.plan, own);
             requests.retain(|it| self.plan.shard.plays(it.submitter, it.first, it.collector));
             if requests.is_empty() {
@@ -72,6 +77,14 @@ impl Dealer<'_> {
             sender.blocking_send(hand)?;
         }
         Ok(())
+    }
+
+    /// Whether this shard would send a request that began with this row.
+    fn may_play(&self, row: &Row) -> bool {
+        let (plan, submitter) = (self.plan, SubmitterId(row.submitter));
+        let beside = validator_of(plan, row);
+        let collector = plan.manners.collector(plan.seed, submitter, beside);
+        plan.shard.plays(submitter, beside, collector)
     }
 
     /// Waits until a row is due in [`AHEAD_MS`]. If the planner waited only for room in the queues, it
@@ -136,14 +149,17 @@ pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
     dealer.deal(slice)
 }
 
+fn validator_of(plan: &Plan, row: &Row) -> ValidatorId {
+    ValidatorId((row.validator % plan.genesis.committee().size()) as u8)
+}
+
 /// The requests for one submitter's rows at one moment. Rows that differ only in their validator
 /// are one submission fanned out, and submissions bound for the same validators share a request.
 fn requests(plan: &Plan, rows: &[Row]) -> Vec<PlannedRequest> {
-    let size = plan.genesis.committee().size();
     let mut submissions: Vec<(Row, ValidatorId, ValidatorSet)> = Vec::new();
     let mut places = HashMap::<Row, usize>::default();
     for row in rows {
-        let validator = ValidatorId((row.validator % size) as u8);
+        let validator = validator_of(plan, row);
         let row = Row {
             validator: 0,
             ..*row
