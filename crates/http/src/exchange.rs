@@ -142,6 +142,7 @@ impl Exchange {
             added.map_err(|_| BusyReason::QueueFull.retry_after(RETRY_MS))?;
             arrived.store(length, Relaxed);
             let Some(frame) = body.frame().await else {
+                self.client.update_footprint(|it| it.read_body(length));
                 return Ok(Bytes::from_owner(bytes));
             };
             let frame = frame.map_err(|_| {

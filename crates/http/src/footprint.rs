@@ -8,9 +8,9 @@
 //! - cached headers keep alive the buffers that they arrived in;
 //! - tables keep room for the most requests that were ever open at once.
 //!
-//! So a connection is charged the most that its received bytes could have cost. Each receipt that
-//! it earns *excuses* as many bytes as an honest submitter sends for one, so submitters are charged
-//! little.
+//! So a connection is charged the most that its received bytes could have cost. Each new and genuine
+//! submission *excuses* as many bytes as an honest submitter sends for one, so submitters are charged
+//! little, even while they wait for their first receipts.
 
 use tokio::time::Instant;
 
@@ -48,6 +48,8 @@ pub(crate) struct Footprint {
     base_bytes: usize,
     /// Bytes received, less those excused.
     unexcused: i64,
+    /// How many of those have turned out to be requests' bodies, which do not expand.
+    bodies: usize,
     open_requests: usize,
     most_requests: usize,
     progress: Option<Instant>,
@@ -61,6 +63,7 @@ impl Footprint {
             has_spoken: false,
             base_bytes: BASE_BYTES,
             unexcused: 0,
+            bodies: 0,
             open_requests: 0,
             most_requests: 0,
             progress: None,
@@ -73,6 +76,10 @@ impl Footprint {
         self.unexcused = (self.unexcused + bytes as i64).min(MOST_KEPT_BYTES as i64);
     }
 
+    pub fn read_body(&mut self, bytes: usize) {
+        self.bodies = (self.bodies + bytes).min(self.unexcused.max(0) as usize);
+    }
+
     /// Records that the first message of a TLS handshake has been read. The HTTP library never sees
     /// it, so it is excused. Otherwise it would use up what a submitter's first receipts excuse.
     pub fn said_hello(&mut self) {
@@ -83,6 +90,7 @@ impl Footprint {
     pub fn earned(&mut self, receipts: usize) {
         let excused = receipts as i64 * EXCUSED_BYTES;
         self.unexcused = (self.unexcused - excused).max(-MOST_EXCUSED_BYTES);
+        self.bodies = self.bodies.saturating_sub(excused as usize);
         self.useful = Instant::now();
     }
 
@@ -152,6 +160,8 @@ impl Footprint {
     fn growth(&self) -> usize {
         let sent = self.unexcused.max(0) as usize;
         let slots = self.most_requests.saturating_sub(BASE_SLOTS);
-        (sent * UNFOLDING).min(MOST_STRETCH_BYTES) + sent + slots * SLOT_BYTES
+        // A buffer that grows to fit a body may double.
+        let stretch = sent.saturating_sub(self.bodies) * UNFOLDING + 2 * self.bodies;
+        stretch.min(MOST_STRETCH_BYTES) + sent + slots * SLOT_BYTES
     }
 }

@@ -36,6 +36,9 @@ const MAX_HEAD_BYTES: u32 = 16 * 1024;
 const MAX_HTTP2_HEAD_BYTES: u32 = 8 * 1024;
 /// Requests at once on an HTTP/2 connection. Many submitters may share one.
 const MAX_STREAMS: u32 = 4096;
+/// How many requests may be cancelled before the server has started them. One more closes the
+/// connection, with all that share it. A turn, or a record of TLS, has room for fewer.
+const MAX_EARLY_CANCELLATIONS: usize = 1024;
 /// After accepting this many connections, the server pauses to serve those that it already has.
 const NEWCOMERS_IN_TURN: u64 = 8;
 /// How long responses in progress may take to finish when their connection is being closed.
@@ -98,6 +101,7 @@ pub async fn serve(
         .header_read_timeout(None);
     http.http2()
         .max_header_list_size(MAX_HTTP2_HEAD_BYTES)
+        .max_pending_accept_reset_streams(MAX_EARLY_CANCELLATIONS)
         .max_concurrent_streams(MAX_STREAMS);
     let (turns, stopping) = (Turns::start(&limits), watch::Sender::new(false));
     let server = Arc::new(ConnectionServer {

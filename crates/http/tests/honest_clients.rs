@@ -1,0 +1,89 @@
+//! The defences against floods do not close the connections of honest clients.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::routing::post;
+use axum::{Extension, Router};
+use h2::client::{ResponseFuture, SendRequest};
+use hyper::Request;
+use tidemark_http::{Account, Ration, ServerLimits, listen, serve};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+
+fn start(router: Router, limits: ServerLimits) -> SocketAddr {
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let never = std::future::pending();
+    tokio::spawn(serve(listener, router, limits, |_| {}, never));
+    address
+}
+
+async fn connect(address: SocketAddr) -> SendRequest<Bytes> {
+    let socket = TcpStream::connect(address).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let (sender, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+/// Posts as many bytes as five submissions take.
+fn submit(sender: &SendRequest<Bytes>) -> ResponseFuture {
+    let head = Request::post("http://validator/").body(()).unwrap();
+    let (reply, mut body) = sender.clone().send_request(head, false).unwrap();
+    body.send_data(vec![0; 565].into(), true).unwrap();
+    reply
+}
+
+#[tokio::test]
+async fn callers_that_cancel_at_once_do_not_close_the_connection_that_they_share() {
+    let router = Router::new().route("/", post(async || ()));
+    let sender = connect(start(router, ServerLimits::default())).await;
+    submit(&sender).await.unwrap();
+    for _ in 0..100 {
+        let head = Request::get("http://validator/").body(()).unwrap();
+        drop(sender.clone().send_request(head, true).unwrap());
+    }
+    submit(&sender).await.unwrap();
+}
+
+/// How many of 100 new connections get their answers, if none is given until all have asked.
+async fn served_of_a_hundred(held_bytes: usize, prove_useful: bool) -> usize {
+    let shared = Arc::new((Ration::new(0), Semaphore::new(0), Semaphore::new(0)));
+    let (_, asked, answers) = &*shared.clone();
+    let handler = async move |Extension(account): Extension<Account>| {
+        let (ration, asked, answers) = &*shared;
+        let deposit = ration.admit(&account, 5).await.unwrap();
+        if prove_useful {
+            deposit.loan().unwrap().repay(5);
+        }
+        asked.add_permits(1);
+        let _answer = answers.acquire().await;
+        deposit.settle(5, 5, 0);
+    };
+    let limits = ServerLimits {
+        held_bytes,
+        ..ServerLimits::default()
+    };
+    let address = start(Router::new().route("/", post(handler)), limits);
+    let mut replies = Vec::new();
+    for _ in 0..100 {
+        replies.push(submit(&connect(address).await));
+        asked.acquire().await.unwrap().forget();
+    }
+    answers.add_permits(1);
+    let replies = futures_util::future::join_all(replies).await;
+    replies.iter().flatten().count()
+}
+
+#[tokio::test]
+async fn a_newcomer_whose_submissions_are_genuine_is_not_closed_while_it_awaits_its_receipts() {
+    assert_eq!(served_of_a_hundred(1 << 20, true).await, 100);
+    assert!(served_of_a_hundred(1 << 20, false).await < 35);
+}
+
+#[tokio::test]
+async fn a_newcomers_body_is_not_charged_as_if_it_were_compressed_headers() {
+    assert_eq!(served_of_a_hundred(5 << 20, false).await, 100);
+}
