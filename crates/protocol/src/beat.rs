@@ -2,7 +2,13 @@
 //!
 //! A parcel costs every peer a packet, a check, a signature and an ack, however little it holds. So
 //! parcels are packed only at *beats*. Those fall at the same moments for every validator, which lets
-//! a peer check and sync several parcels together. journal/beat.md has the figures.
+//! a peer check and sync several parcels together.
+//!
+//! A receipt waits only for the farthest peers of the nearest quorum. All other peers have time to
+//! [spare](spare_ms), and leave our parcel until their own next beat. It then shares a sync with
+//! their parcel, and their ack shares its packet. journal/beat.md has the figures.
+
+use tidemark_types::{ValidatorId, ValidatorSet};
 
 use crate::context::{Context, PeriodicTimer};
 use crate::peers::Peers;
@@ -11,7 +17,7 @@ use crate::peers::Peers;
 /// validator gets each second has a bound, whatever the size of the committee.
 const VALIDATORS_PER_FILL: usize = 32;
 /// In a smaller committee, parcels cost too little to be worth a wait.
-const FEWEST_TO_REST: usize = 16;
+const FEWEST_TO_WAIT: usize = 16;
 /// With this many bundles, a parcel's fixed cost is only a fifth of its whole cost.
 const WORTH_A_PARCEL: usize = 64;
 
@@ -42,8 +48,7 @@ impl Metronome {
             && self.last == Some(number - 1)
             && fresh < WORTH_A_PARCEL
             && !has_leftovers
-            && cx.committee().size() >= FEWEST_TO_REST
-            && 2 * beat_ms + peers.distance_ms() <= cx.tuning.receipt_ms;
+            && may_rest(cx, peers);
         let beats = self.timer.beats(cx, beat_ms) && !rests;
         if beats {
             self.last = Some(number);
@@ -52,13 +57,54 @@ impl Metronome {
     }
 }
 
+fn may_rest(cx: &Context, peers: &Peers) -> bool {
+    cx.committee().size() >= FEWEST_TO_WAIT
+        && 2 * beat_ms(cx, peers) + peers.distance_ms() <= cx.tuning.receipt_ms
+}
+
+/// How long a peer can leave our parcels unchecked without delaying our receipts, or letting the
+/// next parcel catch up. `signers` made our latest certificate. They include distant peers only if
+/// nearer ones have failed us.
+pub(crate) fn spare_ms(
+    cx: &Context,
+    peers: &Peers,
+    signers: ValidatorSet,
+    peer: ValidatorId,
+) -> u64 {
+    let own_ms = peers.round_trip_ms(peer);
+    let Some(own_ms) = own_ms.filter(|_| cx.committee().size() >= FEWEST_TO_WAIT) else {
+        return 0;
+    };
+    let most_ms = shortest_ms(cx) * if may_rest(cx, peers) { 2 } else { 1 };
+    let is_nearer = |ms| ms + cx.tuning.gather_ms() < own_ms;
+    if signers
+        .iter()
+        .filter_map(|it| peers.round_trip_ms(it))
+        .all(is_nearer)
+    {
+        most_ms
+    } else {
+        most_ms.min(peers.distance_ms().saturating_sub(own_ms))
+    }
+}
+
+/// How long it is until a beat, if one comes within `spare_ms`. One at which no lane rests is preferred.
+pub(crate) fn next_within(cx: &Context, spare_ms: u64) -> Option<u64> {
+    let periods = [2 * shortest_ms(cx), shortest_ms(cx)];
+    let waits = periods.map(|period_ms| period_ms - cx.unix_ms % period_ms);
+    waits.into_iter().find(|wait_ms| *wait_ms <= spare_ms)
+}
+
+fn shortest_ms(cx: &Context) -> u64 {
+    cx.committee().size().div_ceil(VALIDATORS_PER_FILL) as u64 * cx.tuning.fill_ms
+}
+
 /// The time between beats. It is `fill_ms` in a committee of up to 32, and longer if that is needed
 /// to keep two limits: one epoch's beats use at most half of a lane's parcels, and one round trip's
 /// beats use at most half of its lead.
 pub(crate) fn beat_ms(cx: &Context, peers: &Peers) -> u64 {
     let limits = cx.limits();
-    let fills = cx.committee().size().div_ceil(VALIDATORS_PER_FILL) as u64;
-    let usual = (fills * cx.tuning.fill_ms).max(2 * cx.epoch_ms() / u64::from(limits.lane_parcels));
+    let usual = shortest_ms(cx).max(2 * cx.epoch_ms() / u64::from(limits.lane_parcels));
     let needed = 2 * peers.distance_ms() / u64::from(limits.lead_parcels);
     usual * needed.div_ceil(usual).next_power_of_two()
 }
@@ -109,6 +155,28 @@ mod tests {
         let (mut cx, peers) = validator(16, 150);
         cx.unix_ms = 3 * cx.tuning.fill_ms;
         assert!(Metronome::default().beats(&mut cx, &peers, 1, false));
+    }
+
+    #[test]
+    fn only_the_peers_that_complete_a_quorum_have_no_time_to_spare() {
+        let (mut cx, _) = validator(16, 0);
+        let mut peers = Peers::new(&cx, 0);
+        let round_trips = [[10; 3], [120; 3], [150; 3], [150; 3], [200; 3]];
+        exchange_heartbeats(&mut cx, &mut peers, round_trips.as_flattened(), 4);
+        let spare = |signers: std::ops::Range<u8>| {
+            let signers = signers.map(ValidatorId).collect();
+            [0, 3, 6, 11, 12].map(|peer| spare_ms(&cx, &peers, signers, ValidatorId(peer)))
+        };
+        assert_eq!(spare(0..10), [80, 30, 0, 0, 80]);
+        assert_eq!(spare(3..13), [80, 30, 0, 0, 0], "the nearest gave no acks");
+    }
+
+    #[test]
+    fn a_parcel_waits_for_two_beats_at_most_whatever_its_owner_says() {
+        let mut cx = Network::new().context();
+        cx.unix_ms = 810;
+        let waits = [29, 30, 70, u64::MAX].map(|spare_ms| next_within(&cx, spare_ms));
+        assert_eq!(waits, [None, Some(30), Some(70), Some(70)]);
     }
 
     #[test]

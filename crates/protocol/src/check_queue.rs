@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 
 use tidemark_types::{Epoch, ParcelHeader, ValidatorId, ValidatorSet};
 
+use crate::beat;
 use crate::check::{Checked, Purpose, Task, Track};
 use crate::context::Context;
 use crate::job::Work;
@@ -17,15 +18,14 @@ use crate::message::Pull;
 /// The most work that one peer may add to a shared batch, counted in signature checks. A larger
 /// task runs alone.
 const LIGHT: usize = 512;
+/// A parcel with more submissions is worth a batch and a sync of its own, and never waits for a beat.
+const SMALL: usize = 192;
 
 pub(crate) struct CheckQueue {
     queues: Vec<TaskQueue>,
     /// The peers that have a task in a running job. Their next tasks must wait, so that each peer's
     /// parcels stay in order.
     busy: ValidatorSet,
-    /// When the first task of the next shared batch arrived, and whether that batch has an urgent
-    /// task.
-    gathering: Option<(u64, bool)>,
     light_running: bool,
     heavy_slots: usize,
     /// The index of the peer that is first in line for the next heavy job.
@@ -34,11 +34,15 @@ pub(crate) struct CheckQueue {
 
 #[derive(Default)]
 struct TaskQueue {
-    /// The waiting tasks, each with the time at which it arrived.
+    /// The waiting tasks, each with the time at which it arrived, or of the beat that it waits for.
     tasks: VecDeque<(u64, Task)>,
     size: usize,
     /// The arrival time of the task that was last taken from this queue.
     taken: u64,
+    /// When the waiting tasks should be in a job.
+    due_at: u64,
+    /// How long the peer says that its parcels may wait.
+    spare_ms: u64,
 }
 
 impl TaskQueue {
@@ -59,7 +63,6 @@ impl CheckQueue {
                 .map(|_| TaskQueue::default())
                 .collect(),
             busy: ValidatorSet::EMPTY,
-            gathering: None,
             light_running: false,
             heavy_slots: workers.saturating_sub(1).max(1),
             turn: 0,
@@ -75,13 +78,26 @@ impl CheckQueue {
             <= (limits.window * stream) as usize + 8 * Pull::MOST_SUBMISSIONS
     }
 
+    /// Notes how much time a peer has to [spare](beat::spare_ms).
+    pub fn set_spare(&mut self, peer: ValidatorId, spare_ms: u64) {
+        self.queues[peer.index()].spare_ms = spare_ms;
+    }
+
     pub fn push(&mut self, cx: &Context, task: Task) {
         // Validators pack at the same moments, so it pays to wait briefly for more pushed parcels.
         // But a closing parcel, a pulled one or an audit may be holding up the agreement.
         let urgent = !matches!(task.purpose, Purpose::Push { .. })
             || task.parcels.iter().any(|it| it.parcel.header().closes);
-        self.gathering.get_or_insert((cx.now, false)).1 |= urgent;
         let queue = &mut self.queues[task.from.index()];
+        let left_ms = cx.genesis.cutoff_ms(task.epoch).saturating_sub(cx.unix_ms);
+        let (came, due_at) = match beat::next_within(cx, queue.spare_ms.min(left_ms)) {
+            _ if urgent => (cx.now, cx.now),
+            Some(wait_ms) if task.size() <= SMALL => (cx.now + wait_ms, cx.now + wait_ms),
+            _ => (cx.now, cx.now + cx.tuning.gather_ms()),
+        };
+        if queue.tasks.is_empty() || due_at < queue.due_at {
+            queue.due_at = due_at;
+        }
         queue.size += task.size();
         // Our digest cannot be sealed until its epoch's audits are done, so they overtake whatever
         // else the peer has sent. They keep the older arrival time, which measures the backlog.
@@ -89,7 +105,7 @@ impl CheckQueue {
         let is_overtaken = |(_, it): &(u64, Task)| !is_audit(it) || it.epoch > task.epoch;
         match is_audit(&task).then(|| queue.tasks.iter().position(is_overtaken)) {
             Some(Some(place)) => queue.tasks.insert(place, (queue.tasks[place].0, task)),
-            _ => queue.tasks.push_back((cx.now, task)),
+            _ => queue.tasks.push_back((came, task)),
         }
     }
 
@@ -128,31 +144,31 @@ impl CheckQueue {
         arrivals.sort_unstable();
         arrivals
             .get(cx.committee().faults())
-            .map_or(0, |came| cx.now - came)
+            .map_or(0, |came| cx.now.saturating_sub(*came))
     }
 
-    /// Starts whatever jobs there is room for. `distance_ms` is the round trip to a quorum.
-    pub fn dispatch(&mut self, cx: &mut Context, distance_ms: u64) {
-        let Some((since, urgent)) = self.gathering else {
+    /// Starts whatever jobs are due, as far as there is room.
+    pub fn dispatch(&mut self, cx: &mut Context) {
+        let free = (cx.peers() - self.busy)
+            .iter()
+            .map(|it| &self.queues[it.index()]);
+        let waiting = free.filter(|queue| !queue.tasks.is_empty());
+        let Some(due_at) = waiting.map(|queue| queue.due_at).min() else {
             return;
         };
-        // When validators are far apart, parcels that were packed at the same moment arrive spread
-        // out, and a few more milliseconds of waiting matter little.
-        let gather_ms = (distance_ms / 32).clamp(cx.tuning.fill_ms / 8, cx.tuning.fill_ms / 4);
-        if !self.light_running && (urgent || cx.due(since + gather_ms)) {
+        if !self.light_running && cx.due(due_at) {
             self.dispatch_light(cx);
         }
         self.dispatch_heavy(cx);
-        if self.queues.iter().all(|queue| queue.tasks.is_empty()) {
-            self.gathering = None;
-        }
     }
 
     fn dispatch_light(&mut self, cx: &mut Context) {
         let mut batch = Vec::new();
         for peer in (cx.peers() - self.busy).iter() {
-            let mut room = LIGHT;
-            while let Some(task) = self.queues[peer.index()].pop_if(|weight| weight <= room) {
+            let (queue, mut room) = (&mut self.queues[peer.index()], LIGHT);
+            while queue.due_at <= cx.now + cx.tuning.gather_ms()
+                && let Some(task) = queue.pop_if(|weight| weight <= room)
+            {
                 room -= task.weight();
                 self.busy.insert(peer);
                 batch.push(task);
@@ -195,6 +211,62 @@ mod tests {
     use crate::fixtures::{Network, claim};
     use crate::job::JobResult;
 
+    /// When each job starts, and whose tasks it has. Each parcel comes at 10 ms, from a peer that has
+    /// so much time to spare, and may close its lane.
+    fn jobs_for(parcels: &[(u8, u64, bool)]) -> Vec<(u64, Vec<u8>)> {
+        let network = Network::new();
+        let cx = &mut network.context();
+        let mut queue = CheckQueue::new(cx, 2);
+        (cx.now, cx.unix_ms) = (10, 10);
+        for &(from, spare_ms, closes) in parcels {
+            let parcel = network.parcel(None, &[claim(0, 0, 0)]);
+            let parcel = network.edit(&parcel, |it| it.signed.header.closes = closes);
+            let parcels = vec![Unchecked {
+                parcel: parcel.shared(),
+                signatures: Vec::new(),
+                registry: network.genesis.registry().clone(),
+            }];
+            let (from, epoch, purpose) = (
+                ValidatorId(from),
+                Epoch(0),
+                Purpose::Push { in_full: false },
+            );
+            queue.set_spare(from, spare_ms);
+            queue.push(
+                cx,
+                Task {
+                    from,
+                    epoch,
+                    purpose,
+                    parcels,
+                },
+            );
+        }
+        let job_at = |now| {
+            (cx.now, cx.unix_ms) = (now, now);
+            assert!(queue.backlog_ms(cx) <= cx.tuning.gather_ms());
+            queue.dispatch(cx);
+            let JobResult::Parcels(track, checked) = cx.out.jobs.pop()?.run().0 else {
+                unreachable!("nothing else is started here")
+            };
+            queue.finished(track, &checked);
+            Some((now, checked.iter().map(|it| it.task.from.0).collect()))
+        };
+        (10..200).filter_map(job_at).collect()
+    }
+
+    #[test]
+    fn parcels_with_time_to_spare_wait_for_a_beat_and_are_no_backlog() {
+        let jobs = jobs_for(&[(0, 80, false), (1, 75, false), (2, 0, false)]);
+        assert_eq!(jobs, [(15, vec![2]), (80, vec![0, 1])]);
+    }
+
+    #[test]
+    fn a_closing_parcel_ends_the_wait_of_those_before_it() {
+        let jobs = jobs_for(&[(0, 80, false), (0, 80, true)]);
+        assert_eq!(jobs, [(10, vec![0, 0])]);
+    }
+
     #[test]
     fn an_audit_overtakes_all_that_its_peer_has_sent_and_the_audits_of_later_epochs() {
         let network = Network::new();
@@ -224,7 +296,7 @@ mod tests {
             );
         }
         let next = || {
-            queue.dispatch(cx, 0);
+            queue.dispatch(cx);
             let JobResult::Parcels(track, checked) = cx.out.jobs.pop()?.run().0 else {
                 unreachable!("nothing else is started here")
             };

@@ -41,6 +41,11 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// How long a peer's parcel waits for others that were packed at the same beat.
+    pub(crate) fn gather_ms(&self) -> u64 {
+        self.fill_ms / 8
+    }
+
     /// The longest that our closing parcel waits for a rush to end. It may then wait as long again for
     /// the last signature checks.
     pub(crate) fn closing_ms(&self) -> u64 {

@@ -247,6 +247,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
                     has_signed: false,
                     holds_from: Epoch(0),
                     ping,
+                    spare_ms: 0,
                     holdings: Vec::new(),
                 },
             );
