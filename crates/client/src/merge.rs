@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use hyper::header::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
@@ -25,23 +24,17 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::server::Submitted;
+use crate::failover::Ask;
+use crate::timers::GATHER;
 use crate::{Client, EraRoster, Server};
 
-/// The longest that a part waits for company. See journal/merging.md.
-const GATHER: Duration = Duration::from_millis(20);
 /// A busy validator packs this many of a submitter's submissions in an epoch ahead of the rest.
 const FIRST_FEW: u32 = 5;
 /// How many counts towards [`FIRST_FEW`] are kept, in about 7 MB. They then begin again.
 const MOST_COUNTS: usize = 1 << 18;
 
-/// What one validator said of some submissions. None of it is verified.
-pub(crate) struct Said {
-    /// One for each submission, in order.
-    pub answers: Vec<Result<Receipt, Refusal>>,
-    /// The validator's proof that a quorum is overloaded.
-    pub jam: Option<HeaderValue>,
-}
+/// What one validator said of each of some submissions, in order. None of it is verified.
+pub(crate) type Said = Vec<Result<Receipt, Refusal>>;
 
 /// The queues of one client and its clones.
 #[derive(Default)]
@@ -62,11 +55,13 @@ struct Kind {
     epochs: (Option<Epoch>, Option<Epoch>),
     /// The validator may wait for the lane that was asked before.
     is_repeat: bool,
+    is_copy: bool,
     is_past_first_few: bool,
 }
 
 struct Part {
     submissions: Vec<Submission>,
+    wait: Duration,
     caller: oneshot::Sender<Said>,
 }
 
@@ -85,14 +80,14 @@ impl Client {
     pub(crate) fn send(
         &self,
         roster: &EraRoster,
-        validator: ValidatorId,
+        ask: Ask,
         request: SubmitRequest,
-        crowd: ValidatorSet,
         is_repeat: bool,
     ) -> BoxFuture<'static, Option<Said>> {
+        let (validator, wait) = (ask.validator, ask.wait);
         let server = roster.server(validator);
         let Some(shared) = self.merger.as_ref().filter(|_| request.sole) else {
-            return Box::pin(post(server.clone(), request, crowd));
+            return Box::pin(post(server.clone(), request, ask.crowd, wait));
         };
         let (submissions, now) = (request.submissions, self.current_epoch());
         let epochs = submissions.iter().map(|it| it.claim.epoch);
@@ -102,11 +97,13 @@ impl Client {
             validator,
             epochs: (epochs.clone().min(), epochs.max()),
             is_repeat,
+            is_copy: ask.is_copy,
             is_past_first_few: merger.count(validator, &submissions, now) > FIRST_FEW,
         };
         let (caller, said) = oneshot::channel();
         let part = Part {
             submissions,
+            wait,
             caller,
         };
         // A queue is closed if its task has gone with an earlier runtime.
@@ -171,6 +168,8 @@ async fn serve_queue(
 struct NextRequest {
     server: Server,
     submissions: Vec<Submission>,
+    /// The longest that any of its parts may queue.
+    wait: Duration,
     /// Each part's length, and who awaits its answers.
     callers: Vec<(usize, oneshot::Sender<Said>)>,
 }
@@ -180,6 +179,7 @@ impl NextRequest {
         Self {
             server,
             submissions: Vec::new(),
+            wait: Duration::ZERO,
             callers: Vec::new(),
         }
     }
@@ -194,6 +194,7 @@ impl NextRequest {
             self.send();
         }
         self.callers.push((part.submissions.len(), part.caller));
+        self.wait = self.wait.max(part.wait);
         self.submissions.extend(part.submissions);
     }
 
@@ -201,8 +202,8 @@ impl NextRequest {
     fn send(&mut self) -> tokio::task::JoinHandle<()> {
         let (submissions, sole) = (take(&mut self.submissions), true);
         let request = SubmitRequest { submissions, sole };
-        let reply = post(self.server.clone(), request, ValidatorSet::EMPTY);
-        let mut callers = take(&mut self.callers);
+        let (mut callers, wait) = (take(&mut self.callers), take(&mut self.wait));
+        let reply = post(self.server.clone(), request, ValidatorSet::EMPTY, wait);
         tokio::spawn(async move {
             let all_have_left = async {
                 for (_, caller) in &mut callers {
@@ -213,28 +214,30 @@ impl NextRequest {
                 said = reply => said,
                 () = all_have_left => None,
             };
-            let Some(Said { answers, jam }) = said else {
+            let Some(answers) = said else {
                 return;
             };
             let mut answers = answers.into_iter();
             for (length, caller) in callers {
-                let (answers, jam) = (answers.by_ref().take(length).collect(), jam.clone());
                 // A caller leaves once another validator has served it.
-                _ = caller.send(Said { answers, jam });
+                _ = caller.send(answers.by_ref().take(length).collect());
             }
         })
     }
 }
 
-async fn post(server: Server, request: SubmitRequest, crowd: ValidatorSet) -> Option<Said> {
+async fn post(
+    server: Server,
+    request: SubmitRequest,
+    crowd: ValidatorSet,
+    wait: Duration,
+) -> Option<Said> {
     let (body, sent) = (encode(&request).into(), request.submissions);
-    let Submitted { body, jam } = server.submit(body, sent.len(), crowd).await;
-    let answers = match body {
-        Err(crate::Error::Problem(problem)) => vec![Err(problem.refusal()?); sent.len()],
+    match server.submit(body, sent.len(), crowd, wait).await {
+        Err(crate::Error::Problem(problem)) => Some(vec![Err(problem.refusal()?); sent.len()]),
         body => {
             let reply: CompactReply = decode(&body.ok()?).ok()?;
-            reply.into_answers(&sent).ok()?
+            reply.into_answers(&sent).ok()
         }
-    };
-    Some(Said { answers, jam })
+    }
 }

@@ -1,5 +1,4 @@
-//! [`Submitter`], the usual way to use the client: it signs and submits with one key, and remembers
-//! which validators have served it well.
+//! [`Submitter`], the usual way to use the client: it signs and submits with one key.
 
 use parking_lot::RwLock;
 use tidemark_types::{
@@ -9,18 +8,17 @@ use tidemark_types::{
 
 use crate::{Client, EraRoster, Error, Failure, First, Keyring, SignError, Suspects};
 
-/// One snapshotter: its key, and what it has learned of the validators.
+/// One snapshotter. All the submitters of one [`Client`] share what they learn of the validators.
 pub struct Submitter {
     client: Client,
     id: RwLock<SubmitterId>,
     key: SecretKey,
     /// The validator of the genesis that the caller prefers, if any.
     preferred: Option<ValidatorId>,
-    suspects: Suspects,
 }
 
 impl Client {
-    /// Looks up the submitter with this key. It prefers a validator that is chosen at random.
+    /// Looks up the submitter with this key. It asks one of the nearest validators first.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
     }
@@ -33,7 +31,6 @@ impl Client {
             id: RwLock::new(id),
             key,
             preferred: None,
-            suspects: Suspects::default(),
         }
     }
 }
@@ -44,7 +41,7 @@ impl Submitter {
         *self.id.read()
     }
 
-    /// The same submitter through another client, with nothing learned of the validators.
+    /// The same submitter through another client.
     #[must_use]
     pub fn through(&self, client: &Client) -> Self {
         Self {
@@ -64,9 +61,13 @@ impl Submitter {
 
     /// The validator of this committee that the submitter tries first.
     pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
-        let drawn = self.suspects.drawn(roster.committee());
-        self.preferred
-            .map_or(drawn, |founder| roster.successor(founder))
+        let preferred = self.preferred.map(|founder| roster.successor(founder));
+        preferred.unwrap_or_else(|| {
+            self.client
+                .suspects
+                .among(roster)
+                .start(roster.committee(), None)
+        })
     }
 
     /// Signs a snapshot's hash for an epoch, which should be [its block's](Client::epoch_at).
@@ -133,7 +134,8 @@ impl Submitter {
     /// A rescue can undo the amendment that gave the key its number. What was signed with that number
     /// is then refused, and this looks the key up again. If [`id`](Self::id) has changed, sign afresh.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
-        self.submit_knowing(submissions, &self.suspects).await
+        self.submit_knowing(submissions, &self.client.suspects)
+            .await
     }
 
     /// The same, by what several submitters have learned together.

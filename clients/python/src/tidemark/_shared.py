@@ -43,7 +43,7 @@ class BaseClient:
 
     @classmethod
     def open(cls, path: str | Path) -> Self:
-        """Reads a `mesh.json`, and prefers a random validator to spread the load."""
+        """Reads a `mesh.json`, and spreads the load over the nearest validators."""
         return cls._around(_native.Client.open(path))
 
     @property

@@ -64,3 +64,24 @@ async fn the_library_chooses_differently_for_different_submitters() {
     let asked = BTreeSet::from_iter(mesh.log().iter().map(|it| it.server));
     assert!(chosen.len() > 1 && chosen.is_subset(&asked));
 }
+
+#[tokio::test]
+async fn after_a_survey_submitters_begin_at_nine_of_the_validators_that_answered_it() {
+    let dead = Vec::from_iter(0..8);
+    let mesh = Mesh::start(Network::new(25, 300_000), &dead, |_, asked| {
+        assert_eq!(asked.route, "/livez");
+        Reply::Body(200, "live".into())
+    });
+    mesh.client.survey().await;
+    let mut chosen = BTreeSet::new();
+    for _ in 0..1_000 {
+        let suspects = Suspects::default();
+        let ended = mesh
+            .client
+            .submit_to(None, &[], First::Any, &suspects)
+            .await;
+        chosen.insert(ended.preferred.unwrap().index());
+    }
+    assert_eq!((chosen.len(), mesh.log().len()), (9, 17));
+    assert!(chosen.iter().all(|it| !dead.contains(it)), "{chosen:?}");
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::mesh::{EPOCH, Figures, Mesh, Response, VALIDATORS, Visit, ms};
-use crate::experience::PROMPT;
+use crate::timers::PROMPT;
 
 const SUBMITTERS: u64 = 4_000;
 /// The receipt p99 of the model when nothing is wrong is just under this.

@@ -4,3 +4,4 @@ mod liars;
 mod many_clients;
 mod mesh;
 mod recovery;
+mod spreading;

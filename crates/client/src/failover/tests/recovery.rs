@@ -2,7 +2,7 @@
 
 use super::liars::{HOME, newcomer, requests};
 use super::mesh::{Mesh, Record, Response, committee, ms, round_trip};
-use crate::experience::PROMPT;
+use crate::timers::PROMPT;
 
 fn sound() -> Mesh {
     Mesh::new(|_| Response::Receipt(ms(300)))

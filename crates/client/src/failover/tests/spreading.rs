@@ -1,0 +1,158 @@
+//! Clients that know their distances, and leave the first validator to the library.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rand::RngExt;
+use tidemark_types::{ValidatorId, ValidatorSet};
+use tokio::time::sleep;
+
+use super::liars::{HOME, newcomer};
+use super::mesh::{EPOCH, Figures, Mesh, Record, Response, committee, ms, round_trip};
+use crate::experience::Experience;
+use crate::timers::{PROMPT, REST};
+
+/// The f + 1 validators that are nearest to [`HOME`].
+const NEAR: [u8; 9] = [0, 1, 3, 8, 9, 11, 16, 17, 24];
+
+fn located(seed: u64) -> Arc<Mutex<Experience>> {
+    let mut nearest = Vec::from_iter(committee().members());
+    nearest.sort_by_key(|&it| round_trip(HOME, it));
+    let experience = newcomer(seed);
+    experience.lock().locate(0, nearest.into());
+    experience
+}
+
+/// One client's thousand requests within a second.
+async fn wave(mesh: &Mesh, fleet: &Arc<Mutex<Experience>>) -> Vec<Record> {
+    let request = |at_ms| async move {
+        sleep(ms(at_ms)).await;
+        mesh.request_to(ValidatorSet::EMPTY, HOME, fleet).await
+    };
+    join_all((0..1_000).map(request)).await
+}
+
+fn assert_even_over_the_nearest(records: &[Record]) {
+    let mut counts = BTreeMap::<u8, usize>::new();
+    for validator in records.iter().flat_map(|it| &it.asked) {
+        *counts.entry(validator.0).or_default() += 1;
+    }
+    assert!(counts.keys().eq(&NEAR), "{counts:?}");
+    assert!(
+        counts.values().all(|&it| it < records.len() / 6),
+        "{counts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn lone_clients_spread_over_their_nearest_validators_and_each_keeps_to_one() {
+    let (mesh, mut records) = (Mesh::new(|visit| visit.receipt(0, ms(0))), Vec::new());
+    for experience in (0..1_000).map(located) {
+        let first = mesh
+            .request_to(ValidatorSet::EMPTY, HOME, &experience)
+            .await;
+        let second = mesh
+            .request_to(ValidatorSet::EMPTY, HOME, &experience)
+            .await;
+        assert_eq!(first.asked, second.asked);
+        records.push(first);
+    }
+    assert_even_over_the_nearest(&records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_spreads_its_wave_over_its_nearest_validators_in_runs_that_can_be_merged() {
+    let mesh = Mesh::new(|visit| visit.receipt(0, ms(0)));
+    let records = wave(&mesh, &located(0)).await;
+    assert_even_over_the_nearest(&records);
+    let runs = records.chunk_by(|a, b| a.asked == b.asked).count();
+    assert!(runs < records.len() / 16, "{runs}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_loses_time_to_a_frozen_validator_in_one_wave_only_and_returns_when_it_wakes() {
+    let frozen = Mesh::new(|visit| match visit.validator {
+        HOME => Response::Hang,
+        _ => visit.receipt(1, ms(0)),
+    });
+    let fleet = located(0);
+    let first = Figures::of(&wave(&frozen, &fleet).await);
+    assert!(first.asked < 1.06, "its share is a ninth: {first:?}");
+    for _ in 0..10 {
+        sleep(EPOCH).await;
+        let later = Figures::of(&wave(&frozen, &fleet).await);
+        assert!(later.worst < PROMPT && later.asked < 1.06, "{later:?}");
+    }
+    sleep(6 * REST).await;
+    let awake = Mesh::new(|visit| visit.receipt(0, ms(0)));
+    wave(&awake, &fleet).await;
+    assert_even_over_the_nearest(&wave(&awake, &fleet).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_named_validator_is_asked_first_however_far_and_a_near_one_if_it_fails() {
+    const FAR: ValidatorId = ValidatorId(5);
+    let mesh = Mesh::new(|visit| match visit.validator {
+        FAR => Response::Busy,
+        _ => visit.receipt(0, ms(0)),
+    });
+    for experience in (0..50).map(located) {
+        let record = mesh
+            .request_to(ValidatorSet::of(FAR), HOME, &experience)
+            .await;
+        assert!(matches!(record.asked[..], [FAR, other] if NEAR.contains(&other.0)));
+    }
+}
+
+/// Validators with a queue of this length, which refuse a request that will not wait for it.
+fn queueing(queue: Duration) -> Mesh {
+    Mesh::new(move |visit| match visit.wait < queue {
+        true => Response::Busy,
+        false => visit.receipt(0, queue),
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_copy_joins_a_queue_that_explains_the_wait() {
+    for experience in (0..50).map(located) {
+        let record = queueing(ms(1_500)).request(HOME, &experience).await;
+        assert!(record.wait.is_some() && record.packed == 1, "{record:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_learns_from_its_first_tries_that_all_are_slow_and_sends_few_copies() {
+    let figures = Figures::of(&wave(&queueing(ms(900)), &located(0)).await);
+    assert!(
+        figures.receipted == 1.0 && figures.asked < 1.2,
+        "{figures:?}"
+    );
+}
+
+/// The liars are eight of its nearest nine. They serve some requests promptly, which is the best sign
+/// of life that there is, and sit on the others or say `busy`.
+#[tokio::test(start_paused = true)]
+async fn liars_that_give_signs_of_life_hold_none_of_a_fleets_votes_for_two_seconds() {
+    for (served, lie) in [0.0, 0.1, 0.5, 0.9]
+        .into_iter()
+        .flat_map(|it| [(it, Response::Hang), (it, Response::Busy)])
+    {
+        let mesh = Mesh::new(move |visit| {
+            match NEAR[..8].contains(&visit.validator.0) && !visit.rng.random_bool(served) {
+                true if visit.rng.random() => lie,
+                true => Response::Hang,
+                false => visit.receipt(8, ms(0)),
+            }
+        });
+        for fleet in (0..5).map(located) {
+            for _ in 0..6 {
+                let figures = Figures::of(&wave(&mesh, &fleet).await);
+                assert!(figures.worst <= ms(2_000), "{figures:?}");
+                sleep(EPOCH).await;
+            }
+        }
+    }
+}
