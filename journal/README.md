@@ -64,6 +64,10 @@ won, and our wrong guesses.
 | [relay.md](relay.md) | posting batches to a chain |
 | [tls.md](tls.md) | TLS in the servers, and a wave of new connections |
 | [package.md](package.md) | one command for a release |
+| [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
+| [scores.md](scores.md) | a key's score that no server can change |
+| [scheduled-upgrades.md](scheduled-upgrades.md) | switching programs at an agreed epoch, and going back |
+| [field.md](field.md) | the trial on separate machines |
 | [bugs.md](bugs.md) | the earlier bugs, and what found each. Later ones have a page each, and are listed below |
 
 ## Open bugs
@@ -90,6 +94,8 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 
 These have no test yet:
 
+- A scheduled upgrade can lose a few votes, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
+- No client uses `HTTPS_PROXY`.
 - A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
 - An emptied anchor log takes no amendment whose signatures nobody has kept.
 - Only `rescue submit` checks that a quorum has copied each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.
