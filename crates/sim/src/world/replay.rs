@@ -25,6 +25,7 @@ impl TraceReplay {
         let epochs = (scenario.last_errand_at() - start).div_ceil(epoch_ms);
         let honest = Vec::from(scenario.cast(|_| true) - scenario.liars());
         let spec = workload.spec(honest.len(), epochs);
+        let spec = spec.scaled(scenario.workload_scale.into());
         let rows = Trace::generate(workload, spec, scenario.seed).rows();
         let rows = rows.expect("a named workload is sound").flatten();
         let rows: Box<dyn Iterator<Item = Row>> = Box::new(rows);
