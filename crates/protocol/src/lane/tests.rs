@@ -146,9 +146,9 @@ fn a_fork_is_held_back_by_the_same_allowance_as_the_chain() {
         hash: fork.hash(),
     };
     lane.add(fork, true).unwrap();
-    lane.accept(Height(0), 3);
+    lane.accept(Height(0), 3 * bundle_bytes(1));
     assert!(!lane.holds(tip));
-    lane.accept(Height(0), 4);
+    lane.accept(Height(0), 4 * bundle_bytes(1));
     assert!(lane.holds(tip));
 }
 
@@ -156,14 +156,14 @@ fn a_fork_is_held_back_by_the_same_allowance_as_the_chain() {
 fn a_tail_that_is_held_back_is_accepted_once_a_certificate_shortens_it() {
     let net = Network::new();
     let (mut lane, [first, second]) = lane_of(&net, [0..2, 2..4]);
-    lane.accept(Height(0), 3);
+    lane.accept(Height(0), 3 * bundle_bytes(1));
     assert_eq!(lane.valid_height(), Height(1));
     lane.add(
         net.showing(&net.parcel(Some(&second), &claims(4..5)), &first),
         true,
     )
     .unwrap();
-    lane.accept(Height(0), 3);
+    lane.accept(Height(0), 3 * bundle_bytes(1));
     assert_eq!(lane.valid_height(), Height(3));
 }
 
