@@ -1,17 +1,17 @@
 //! Packs a beat's submissions into our lane, and chooses which must wait for a later beat.
 //!
 //! A parcel is acked only after those before it, so a vote that is packed behind a flood waits for the
-//! whole flood. A flood is therefore better kept at the desk, where later votes can pass it. Two kinds
-//! of traffic are held to a [pace]: a submitter's submissions beyond its [first few](FIRST_FEW) and,
-//! near the cutoff, everything. Otherwise a wave is packed at once, as far as the lead allows.
+//! whole flood. A flood is therefore better kept at the desk, where later votes can pass it. So a
+//! submitter's submissions beyond its [first few](FIRST_FEW) wait while our tail is long, and near the
+//! cutoff everything is held to a [pace]. Otherwise a wave is packed at once, as far as the lead allows.
 
 use foldhash::{HashMap, HashSet};
 use tidemark_types::{BusyReason, RefusalCode, Signature, Submission, SubmitterId};
 
 use super::{Desk, ParcelWaiters, Placement, Waiter, how_many_fit};
 use crate::context::Context;
-use crate::epoch::{OpenEpoch, is_near_cutoff};
-use crate::lane::{Lane, bundle_bytes, lead_bytes};
+use crate::epoch::{OpenEpoch, is_near_cutoff, pace};
+use crate::lane::{Lane, bundle_bytes};
 
 /// A submitter's submissions beyond this many in an epoch go behind everyone else's. Otherwise a few
 /// keys could delay all receipts.
@@ -29,35 +29,38 @@ struct NextParcel {
 }
 
 impl Desk {
-    /// Packs as many of the waiters as our lane should take in a beat of `beat_ms`. The rest go back in
-    /// the queue, unless they must be refused.
+    /// Packs as many of the waiters as our lane should take in a beat. The rest go back in the queue,
+    /// unless they must be refused. `allowance` is the tail that our peers accept, in bytes.
     pub(super) fn fill_lane(
         &mut self,
         cx: &mut Context,
         open: &mut OpenEpoch,
         waiters: Vec<Waiter>,
-        beat_ms: u64,
+        (allowance, beat_ms): (u64, u64),
         closes: bool,
     ) {
-        let pace = pace(cx, beat_ms);
-        let (mut prompt, mut greedy) = self.set_aside_the_greedy(cx, open, waiters);
-        let delayed = match is_near_cutoff(cx, open.epoch) {
-            true => take_turns(cx, &mut prompt, pace),
+        let (mut going, mut greedy) = self.set_aside_the_greedy(cx, open, waiters);
+        // Until the lane closes, half of its allowance is kept for the votes that may come later.
+        let spare = open.spare_room(cx, if closes { allowance } else { allowance / 2 });
+        let spare = spare.saturating_sub(going.iter().map(bytes).sum());
+        self.queue.extend(take_turns(cx, &mut greedy, spare));
+        if !closes {
+            going.append(&mut greedy);
+        }
+        let later = match is_near_cutoff(cx, open.epoch) {
+            true => take_turns(cx, &mut going, pace(cx, allowance, beat_ms)),
             false => Vec::new(),
         };
-        self.queue.extend(take_turns(cx, &mut greedy, pace));
-        if !closes {
-            self.queue.extend(delayed);
-            prompt.extend(greedy);
-            return self.pack(cx, open, prompt, false);
+        if closes {
+            // No later vote can pass them now. They get parcels of their own, since peers may accept
+            // only the first.
+            for next in [later, greedy].into_iter().filter(|it| !it.is_empty()) {
+                self.pack(cx, open, std::mem::replace(&mut going, next), false);
+            }
+        } else {
+            self.queue.extend(later);
         }
-        // No later vote can pass them now. They get parcels of their own, since peers may accept only
-        // the first.
-        let last = Vec::from_iter(delayed.into_iter().chain(greedy));
-        self.pack(cx, open, prompt, last.is_empty());
-        if !last.is_empty() {
-            self.pack(cx, open, last, true);
-        }
+        self.pack(cx, open, going, closes);
     }
 
     /// Splits the waiters into those within their submitters' [first few](FIRST_FEW), and the rest.
@@ -165,29 +168,21 @@ fn until_cutoff_ms(cx: &Context, open: &OpenEpoch) -> u64 {
     cx.genesis.cutoff_ms(open.epoch).saturating_sub(cx.unix_ms)
 }
 
-/// How many bytes of paced traffic our lane takes in a beat.
-///
-/// That is one lead in a second, which by default is about what an uplink of 200 Mbit/s can send to 24
-/// peers. With fewer peers it is more in proportion, since fewer lanes must then carry an honest wave.
-fn pace(cx: &Context, beat_ms: u64) -> u64 {
-    const PEERS: u64 = 24;
-    let peers = (cx.peers().len() as u64).clamp(1, PEERS);
-    let in_a_second = lead_bytes(&cx.limits()) * PEERS / peers;
-    in_a_second * beat_ms / 1000
+fn bytes(waiter: &Waiter) -> u64 {
+    bundle_bytes(waiter.bundle.len())
 }
 
-/// How many of the first waiters it takes to use up `bytes`.
-fn how_many_fill(waiters: &[Waiter], bytes: u64) -> usize {
+/// How many of the first waiters have at most `most` bytes between them.
+fn how_many_fit_in(waiters: &[Waiter], most: u64) -> usize {
     let mut total = 0;
-    let begins_within = |waiter: &&Waiter| {
-        let begins = total;
-        total += bundle_bytes(waiter.bundle.len());
-        begins <= bytes
+    let fits = |waiter: &&Waiter| {
+        total += bytes(waiter);
+        total <= most
     };
-    waiters.iter().take_while(begins_within).count()
+    waiters.iter().take_while(fits).count()
 }
 
-/// Leaves about `most` bytes to be packed now, and returns the rest.
+/// Leaves at most `most` bytes to be packed now, and returns the rest.
 ///
 /// Those that arrived in the same beat form a group, and the groups take turns. So a vote neither waits
 /// for a flood that came before it, nor is overtaken by all that come after it. Those that another
@@ -196,7 +191,7 @@ fn how_many_fill(waiters: &[Waiter], bytes: u64) -> usize {
 /// Within a group, each lane begins at another submitter. If all the lanes are sent the same flood, each
 /// thus packs another part of it, and soon holds the other lanes' copies of the rest.
 fn take_turns(cx: &Context, waiters: &mut Vec<Waiter>, most: u64) -> Vec<Waiter> {
-    if how_many_fill(waiters, most) == waiters.len() {
+    if how_many_fit_in(waiters, most) == waiters.len() {
         return Vec::new();
     }
     let start = u32::MAX / cx.committee().size() as u32 * u32::from(cx.me.0);
@@ -212,7 +207,7 @@ fn take_turns(cx: &Context, waiters: &mut Vec<Waiter>, most: u64) -> Vec<Waiter>
     let mut in_turn = Vec::from_iter(waiters.drain(..).map(with_turn));
     in_turn.sort_by_key(|(turn, _)| *turn);
     waiters.extend(in_turn.into_iter().map(|(_, waiter)| waiter));
-    waiters.split_off(how_many_fill(waiters, most))
+    waiters.split_off(how_many_fit_in(waiters, most))
 }
 
 impl NextParcel {
@@ -245,12 +240,6 @@ mod tests {
 
     use super::*;
     use crate::fixtures::{LIMITS, Network};
-
-    #[test]
-    fn near_the_cutoff_a_small_mesh_may_pack_as_much_in_all_as_a_large_one() {
-        let in_all = |size: u8| pace(&Network::of(size).context(), 40) * u64::from(size);
-        assert!(in_all(7) >= in_all(25));
-    }
 
     #[test]
     fn a_small_allowance_is_not_taken_for_a_large_quota_that_is_nearly_spent() {

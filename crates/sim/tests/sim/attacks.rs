@@ -184,7 +184,7 @@ fn long_tails_sent_to_one_validator_do_not_set_the_pace() {
 }
 
 #[test]
-fn a_lane_cannot_earn_a_long_tail_with_which_to_set_the_pace() {
+fn a_lane_that_abuses_the_long_tail_that_it_earned_loses_it() {
     keeps_pace(&planned("earned-glut", 3));
 }
 
