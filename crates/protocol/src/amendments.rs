@@ -44,14 +44,11 @@ use crate::job::Work;
 use crate::message::Cost;
 use crate::peers::Peers;
 use crate::proposal::{Judged, Proposal, UnjudgedAmendment};
+use crate::timers::SEARCH_FOR_SIGNED_MS;
 use crate::{Fault, Mark, Message, Record};
 
 /// How many valid proposals are remembered. Only a dishonest registrar signs so many with one number.
 const MOST_JUDGED: usize = 1024;
-
-/// For how long we go on asking for a signed copy of a missing amendment, if at most f peers have
-/// given an unsigned one. After a rescue, there may be no other.
-const SEARCH_FOR_SIGNED_MS: u64 = 15_000;
 
 /// The peers that have given us a missing amendment without its signatures, and when the first did.
 struct UnsignedCopies {

@@ -17,9 +17,7 @@
 use tidemark_types::Committee;
 
 use crate::machine::Now;
-
-/// A change of the offset up to this size counts as ordinary drift, and is made at once.
-const DRIFT_MS: u64 = 100;
+use crate::timers::DRIFT_MS;
 
 /// Bounds on one wall clock, each as an offset from our steady clock.
 #[derive(Clone, Copy, Debug)]

@@ -17,56 +17,7 @@ use crate::job::{Job, Work};
 use crate::machine::{Reply, Serve, Ticket, Writes};
 use crate::message::Message;
 use crate::record::Record;
-
-/// A validator's intervals and timeouts, in milliseconds. None of them affects safety, and
-/// validators need not agree on them.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// How long submissions are collected for one parcel.
-    pub fill_ms: u64,
-    /// A quiet lane collects for twice as long, if its receipts then take no longer than this.
-    pub receipt_ms: u64,
-    /// How long to wait for the remaining lanes, once a quorum have closed.
-    pub grace_ms: u64,
-    /// The time between heartbeats.
-    pub heartbeat_ms: u64,
-    /// How long a peer on a quick link may be silent and still count as reachable.
-    pub silence_ms: u64,
-    /// How much longer than its round trip anything may take before it counts as slow.
-    pub slack_ms: u64,
-    /// How long a request may wait for its receipts.
-    pub request_ms: u64,
-    /// How far ahead of the validators' clocks a client's clock may be.
-    pub skew_ms: u64,
-}
-
-impl Tuning {
-    /// How long a peer's parcel waits for others that were packed at the same beat.
-    pub(crate) fn gather_ms(&self) -> u64 {
-        self.fill_ms / 8
-    }
-
-    /// The longest that our closing parcel waits for a rush to end. It may then wait as long again for
-    /// the last signature checks.
-    pub(crate) fn closing_ms(&self) -> u64 {
-        2 * self.grace_ms
-    }
-}
-
-impl Default for Tuning {
-    fn default() -> Self {
-        Self {
-            fill_ms: 40,
-            receipt_ms: 300,
-            grace_ms: 80,
-            heartbeat_ms: 250,
-            silence_ms: 1500,
-            slack_ms: 200,
-            request_ms: 15_000,
-            skew_ms: 2500,
-        }
-    }
-}
+use crate::timers::Tuning;
 
 pub(crate) struct Context {
     pub genesis: Arc<Genesis>,

@@ -64,11 +64,11 @@ mod recovery;
 mod reduce;
 mod seats;
 pub mod subset;
+mod timers;
 mod validator;
 mod verdicts;
 pub mod wire;
 
-pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use follower::Freshness;
@@ -88,6 +88,7 @@ pub use query::{Asked, HistorySetup, Query, Server};
 pub use record::{ForkNote, Record};
 pub use reduce::Remains;
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
+pub use timers::Tuning;
 pub use validator::{Setup, Validator};
 
 // A fuzzer's run must repeat, so there tables with a fixed seed take the place of foldhash's.

@@ -12,10 +12,7 @@ use tidemark_types::{
     AmendmentKind, AmendmentLog, Genesis, Hash, MissingAmendments, SignedAmendment,
 };
 
-/// How long one source has to answer.
-const TURN_MS: u64 = 1_500;
-/// The pause once every source has been asked in vain. No signed copy may be left anywhere.
-const REST_MS: u64 = 60_000;
+use crate::timers::{SIGNED_COPY_REST_MS, SIGNED_COPY_TURN_MS};
 
 #[derive(Default)]
 pub(crate) struct SignatureSearch {
@@ -59,9 +56,9 @@ impl SignatureSearch {
         }
         let source = sources().into_iter().nth(self.turns);
         if source.is_some() {
-            (self.turns, self.due_at) = (self.turns + 1, now_ms + TURN_MS);
+            (self.turns, self.due_at) = (self.turns + 1, now_ms + SIGNED_COPY_TURN_MS);
         } else {
-            (self.turns, self.due_at) = (0, now_ms + REST_MS);
+            (self.turns, self.due_at) = (0, now_ms + SIGNED_COPY_REST_MS);
             self.unsigned.rotate_left(1);
         }
         Some((source?, wanted))

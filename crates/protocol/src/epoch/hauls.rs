@@ -26,9 +26,8 @@ use crate::context::Context;
 use crate::lane::Lane;
 use crate::message::{Holding, Message, Pull};
 use crate::peers::Peers;
+use crate::timers::HAUL_ANSWER_MS;
 
-/// How long a full answer takes on a link of half the speed that operators are told to provide.
-const ANSWER_MS: u64 = 100;
 /// A haul starts when we lack more of a lane than this many submissions. Less can go missing in an
 /// epoch's last moment, when a quick answer is worth some copies.
 const LEAST_GAP: u32 = 4096;
@@ -92,7 +91,7 @@ impl Haulers {
         let sharing = self.latest.values().filter(is_awaited).count() as u64;
         for (&holder, request) in &mut self.latest {
             request.sharing = request.sharing.max(sharing);
-            let timeout_ms = peers.timeout_ms(cx, holder) + request.sharing * ANSWER_MS;
+            let timeout_ms = peers.timeout_ms(cx, holder) + request.sharing * HAUL_ANSWER_MS;
             match request.stage {
                 HaulStage::Awaited if cx.due(request.at + timeout_ms) => {
                     request.stage = HaulStage::Overdue;

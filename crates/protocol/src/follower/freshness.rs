@@ -18,10 +18,8 @@ use tidemark_types::{Epoch, ValidatorId};
 
 use super::Follower;
 use crate::query::Source;
+use crate::timers::{CLOCK_SLACK_MS, FRESH_MS};
 use crate::{Heartbeat, MachineStatus, Now, Phase};
-
-/// How far our clock may be behind the mesh's.
-const CLOCK_SLACK_MS: u64 = 1500;
 
 /// How well a process knows the end of the chain. By default, not at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,7 +36,7 @@ pub struct Freshness {
 
 impl Freshness {
     /// For how long a confirmation is good.
-    pub const LASTS_MS: u64 = 3000;
+    pub const LASTS_MS: u64 = FRESH_MS;
 
     /// Whether, at this time by its wall clock, the process may say that no batch follows its last.
     pub fn may_deny(&self, unix_ms: u64) -> bool {

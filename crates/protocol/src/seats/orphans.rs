@@ -11,14 +11,13 @@ use std::sync::Arc;
 use tidemark_types::{Bundle, Claim, Epoch, Genesis, Parcel, Submission, ValidatorSet, bundles};
 
 use crate::ledger::Ledger;
+use crate::timers::ORPHAN_RETRY_MS;
 use crate::{Now, Record, Reply, Request, Ticket};
 
 /// A request is filled until it has this many submissions, or a parcel more.
 const PER_REQUEST: usize = 1024;
 /// After most rescues every submission is listed. Only about this many are looked up in one step.
 const PER_STEP: usize = 8 * PER_REQUEST;
-/// How long to wait after a refusal that may pass.
-const RETRY_MS: u64 = 250;
 
 #[derive(Default)]
 pub(super) struct Orphans {
@@ -112,7 +111,7 @@ impl Orphans {
             self.pending
                 .retain(|bundle| bundle.iter().any(|it| may_pass.contains(&it.claim)));
             if !self.pending.is_empty() {
-                self.not_before = now.steady_ms + RETRY_MS;
+                self.not_before = now.steady_ms + ORPHAN_RETRY_MS;
             }
         }
     }
