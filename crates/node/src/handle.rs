@@ -49,6 +49,7 @@ impl Handle {
         submissions: Vec<Submission>,
         sole: bool,
         crowd: ValidatorSet,
+        wait_ms: u64,
         loan: Option<Arc<Loan>>,
     ) -> Vec<Result<Receipt, Refusal>> {
         let (count, start) = (submissions.len(), Instant::now());
@@ -57,6 +58,7 @@ impl Handle {
             submissions,
             sole,
             crowd,
+            wait_ms,
             loan,
             answer,
         });

@@ -73,8 +73,8 @@ metrics! {
     receipt_seconds: Histogram = Histogram::new(exponential_buckets(0.005, 2.0, 12)),
     /// Clients' submissions that await an answer.
     waiting_submissions: Gauge,
-    /// 1 while a quorum of validators say that they are overloaded.
-    mesh_jammed: Gauge,
+    /// How long a new submission would stay in the waiting room.
+    queue_seconds: Seconds,
 
     /// 1 for each peer that hears this validator and is heard by it.
     peer_reachable: ByLabel<Gauge>,

@@ -73,8 +73,6 @@ pub enum Fault {
     ContradictoryBallot,
     #[error("sent a signed echo that does not verify")]
     BadEndorsement,
-    #[error("said that it is jammed, with a signature that does not verify")]
-    BadJamSignature,
     #[error("sent a coin share that does not verify")]
     BadCoinShare,
     #[error("sent a batch signature that does not verify")]

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, Handover, JamProof, Receipt, Refusal,
-    SignedAmendment, Submission, Terms, ValidatorId, ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, Genesis, Handover, Receipt, Refusal, SignedAmendment,
+    Submission, Terms, ValidatorId, ValidatorSet,
 };
 
 use crate::{Channel, Done, Event, Job, Message, OldBatch, Packet, Phase, Query, Record, Server};
@@ -451,8 +451,8 @@ pub struct MachineStatus {
     pub open: Vec<Terms>,
     /// How many clients' submissions await an answer.
     pub waiting: usize,
-    /// Proof that the whole mesh is overloaded, if it is.
-    pub jam: Option<JamProof>,
+    /// How long a submission that came now would stay in the waiting room.
+    pub queue_ms: u64,
     /// Every other validator.
     pub peers: Vec<MachinePeerStatus>,
 }

@@ -48,13 +48,9 @@ busy_reasons! {
     WastedWork = "wasted_work",
     /// The request waited too long behind other readers.
     Readers = "readers",
-    /// The request was refused unparsed, because the protocol has just reported that too many
-    /// submissions await receipts and their number has not fallen.
-    AtTheDoor = "at_the_door",
     /// The queue to the thread that runs the protocol is full, or the server is stopping.
     QueueFull = "queue_full",
-    /// The number of submissions that await receipts is already as high as the mesh can acknowledge
-    /// promptly.
+    /// The waiting room will not clear within the request's wait, or before its cutoff.
     TooManyWaiting = "too_many_waiting",
     /// The submission waited too long for a place in a parcel, or for its acks.
     WaitedTooLong = "waited_too_long",

@@ -7,7 +7,6 @@
 
 mod amend;
 mod attestations;
-mod door;
 mod operate;
 mod outcomes;
 mod page;
@@ -21,7 +20,6 @@ mod wanted;
 mod worth;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use tidemark_http::{BatchReader, Line, Pool, Ports, Ration, ServerLimits};
@@ -29,7 +27,6 @@ use tidemark_types::api::Addresses;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::door::Door;
 use self::shelf::BatchLender;
 use self::worth::RecentReceipts;
 use crate::Handle;
@@ -45,7 +42,6 @@ struct Api {
     addresses: Option<Addresses>,
     reader: Arc<BatchReader>,
     shelf: BatchLender,
-    door: Door,
     /// The queue of requests for the status and the metrics.
     reports: Line,
     offers: wanted::Offers,
@@ -91,9 +87,6 @@ fn router(
         )
     };
     let api = Api {
-        door: Door::new(Duration::from_millis(
-            validator.genesis().charter().epoch_ms.into(),
-        )),
         shelf: BatchLender::new(validator.clone(), reader.clone()),
         validator,
         addresses,

@@ -116,10 +116,7 @@ impl Desk {
             cx.mark(Mark::Borrowed);
         }
         let placement = Placement {
-            waiter: Waiter {
-                undelayed: false,
-                ..waiter.clone()
-            },
+            waiter: waiter.clone(),
             members: copies.members,
             index,
         };

@@ -38,9 +38,6 @@ impl Validator {
         let cx = &mut self.cx;
         match message {
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, *heartbeat),
-            Message::Jammed(second, signature) => {
-                self.desk.jams.on_jammed(cx, from, second, signature)
-            }
             Message::Recall(nonce) => {
                 // The answer may tell the peer that we have stored its new incarnation, so that
                 // must be written first.

@@ -45,6 +45,9 @@ pub const CROWD_HEADER: &str = "tidemark-crowd";
 /// as `busy` at once if the validator's queue is longer.
 pub const WAIT_HEADER: &str = "tidemark-wait";
 
+/// How long a request will queue if it has no [`WAIT_HEADER`].
+pub const DEFAULT_WAIT_MS: u64 = 2400;
+
 /// The content type of a request in the binary encoding. The reply to it is binary too.
 pub const BINARY: &str = "application/x-borsh";
 

@@ -1,6 +1,8 @@
 use serde_json::json;
-use tidemark_http::Account;
-use tidemark_types::api::{BINARY, CompactReply, MAX_SUBMISSIONS, SubmitReply, SubmitRequest};
+use tidemark_http::{Account, RETRY_MS};
+use tidemark_types::api::{
+    BINARY, CompactReply, DEFAULT_WAIT_MS, MAX_SUBMISSIONS, SubmitReply, SubmitRequest,
+};
 
 use super::*;
 use crate::api::worth::{RecentReceipts, Usefulness};
@@ -278,42 +280,45 @@ async fn a_binary_reply_gives_the_same_receipts_in_far_fewer_bytes() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-async fn once_the_protocol_is_full_requests_are_refused_without_it_until_one_is_answered() {
+#[tokio::test]
+async fn a_request_that_will_not_wait_out_the_queue_is_refused_without_the_protocol() {
     let api = Fixture::start();
-    let one = [api.submission(0)];
-    tokio::spawn(api.post_binary(&[one[0]; MAX_SUBMISSIONS]));
-    let waiting = api.turn().await.calls.remove(0);
-    let refuse = async |reason: BusyReason| {
-        let answer = async {
-            api.turn()
-                .await
-                .calls
-                .remove(0)
-                .answer
-                .send(vec![Err(reason.retry_after(70))])
-        };
-        assert_eq!(tokio::join!(api.post_binary(&one), answer).0.status(), 200);
+    let set_queue = |queue_ms| {
+        let mut process = api.process(Phase::Serving, true, Vec::new());
+        process.seat.as_mut().unwrap().1.queue_ms = queue_ms;
+        api.handle.report.stands(api.genesis(), &process);
     };
-    // This refusal is about one submission. It must not shut the door, or a client could choose a
-    // submission that does.
-    refuse(BusyReason::LaneFull).await;
-    refuse(BusyReason::TooManyWaiting).await;
+    let one = json!(api.submission(0));
+    let many = json!({ "submissions": [one] });
+    for (route, body) in [("/v1/submission", one), ("/v1/submissions", many)] {
+        for (header, wait_ms) in [
+            (Some("9000"), 9000),
+            (Some("0"), 0),
+            (Some("-1"), DEFAULT_WAIT_MS),
+            (None, DEFAULT_WAIT_MS),
+        ] {
+            let send = || {
+                let request = api.http.post(format!("{}{route}", api.url));
+                let request = header
+                    .iter()
+                    .fold(request, |it, ms| it.header("tidemark-wait", *ms));
+                request.body(body.to_string()).send()
+            };
+            set_queue(wait_ms + 1);
+            let problem = parse::<()>(send().await.unwrap()).await.unwrap_err();
+            let busy = RefusalCode::Busy.retry_after(RETRY_MS.max(wait_ms + 1));
+            assert_eq!(problem.refusal(), Some(busy));
 
-    let problem = parse::<()>(api.post_binary(&one).await).await.unwrap_err();
-    assert_eq!(problem.refusal(), Some(RefusalCode::Busy.retry_after(70)));
-    assert!(
-        ["lane_full", "too_many_waiting", "at_the_door"]
-            .iter()
-            .all(|it| api.counted_busy(it, 1))
-    );
-
-    api.pack_call(waiting);
-    tokio::task::yield_now().await;
-    assert_eq!(
-        tokio::join!(api.post_binary(&one), api.pack()).0.status(),
-        200
-    );
+            set_queue(wait_ms);
+            let take = async {
+                let mut calls = api.turn().await.calls;
+                assert_eq!((calls.len(), calls[0].wait_ms), (1, wait_ms));
+                api.pack_call(calls.remove(0))
+            };
+            assert_eq!(tokio::join!(send(), take).0.unwrap().status(), 200);
+        }
+    }
+    assert!(api.counted_busy("too_many_waiting", 8));
 }
 
 #[tokio::test]

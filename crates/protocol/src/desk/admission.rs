@@ -1,0 +1,99 @@
+//! Admission: who may enter the [room](super::room), and when the [window](super::window) calls
+//! them in.
+
+use tidemark_types::api::DEFAULT_WAIT_MS;
+use tidemark_types::{BusyReason, Epoch, Refusal};
+
+use super::window::Landing;
+use super::{Desk, ParcelWaiters, Waiter};
+use crate::context::Context;
+use crate::machine::Request;
+use crate::peers::Peers;
+
+/// The most submissions that may await an answer. They take about 200 MB.
+const MOST_WAITING: usize = 400_000;
+
+impl Desk {
+    /// How long a submission that came now would stay in the room.
+    pub fn queue_ms(&self, cx: &Context) -> u64 {
+        // Our counts may include requests that have timed out.
+        let wanting = self.in_flight + self.room.size();
+        self.window.queue_ms(cx, wanting.min(self.waiting() as u64))
+    }
+
+    /// The refusal for a request, if the queue will not clear in time for it.
+    pub(super) fn lack_of_room(&self, cx: &Context, request: &Request) -> Option<Refusal> {
+        let last = request.submissions.iter().map(|it| it.claim.epoch).max()?;
+        let last = last.min(cx.genesis.epoch_at(cx.unix_ms));
+        let left_ms = cx.genesis.cutoff_ms(last).saturating_sub(cx.unix_ms);
+        let wait_ms = request.wait_ms.unwrap_or(DEFAULT_WAIT_MS);
+        let has_room = self.queue_ms(cx) <= wait_ms.min(left_ms)
+            && self.waiting().max(self.room.size() as usize) < MOST_WAITING;
+        (!has_room).then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx)))
+    }
+
+    /// Takes as many from the room as the window has space for, which is twice as many when our
+    /// lane is about to close. Those that are left at their cutoff are refused, since they would
+    /// take the places of the next epoch's votes.
+    pub(super) fn call_in(&mut self, cx: &mut Context, ended: Option<Epoch>) {
+        self.in_flight = self.count_in_flight(cx);
+        let most = if ended.is_some() {
+            2 * self.window.width(cx)
+        } else {
+            self.in_flight + self.window.space(cx, self.in_flight, self.room.size())
+        };
+        let mut called = Vec::new();
+        while self.in_flight < most
+            && let Some(waiter) = self.room.leave()
+        {
+            if waiter.members().any(|(slot, _)| self.requests.awaits(slot)) {
+                self.in_flight += u64::from(waiter.size());
+                called.push(Waiter {
+                    in_flight: self.in_flight,
+                    // Its patience with other lanes is not used up by our own queue.
+                    since: waiter.since.max(cx.now.saturating_sub(cx.tuning.slack_ms)),
+                    ..waiter
+                });
+            }
+        }
+        if let Some(ended) = ended {
+            let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
+            for late in self.room.turn_out(|it| it.bundle.epoch() <= ended) {
+                self.requests.refuse(cx, late.slots(), refusal);
+            }
+        }
+        self.check(cx, &called);
+    }
+
+    /// Those that wait for another lane are left out, since they cost the mesh nothing more, and a
+    /// liar could fill the window with them.
+    fn count_in_flight(&self, cx: &Context) -> u64 {
+        let unpacked = self.checking.values().flatten().chain(&self.queue);
+        let unpacked = unpacked
+            .filter(|it| !it.deferred)
+            .map(|it| it.size().into());
+        let packed = self.parties.iter();
+        let packed = packed.filter(|((_, lane, _), party)| *lane == cx.me && !party.hedged);
+        unpacked.chain(packed.map(|(_, party)| party.size())).sum()
+    }
+
+    /// Tells the window that one of our parcels has its certificate.
+    pub(super) fn note_landing(&mut self, cx: &Context, party: &ParcelWaiters, peers: &Peers) {
+        let reachable = peers.reachable(cx).iter();
+        let round_trips = reachable.filter_map(|it| peers.round_trip_ms(it));
+        let parcel = Landing {
+            in_flight: party
+                .waiters
+                .iter()
+                .map(|it| it.waiter.in_flight)
+                .max()
+                .unwrap_or(0),
+            flight_ms: cx.now - party.since,
+            distance_ms: peers.distance_ms(),
+            farthest_ms: round_trips.max().unwrap_or(0),
+        };
+        self.in_flight = self.in_flight.saturating_sub(party.size());
+        self.window
+            .on_landing(cx, &parcel, self.in_flight + self.room.size());
+    }
+}

@@ -1,0 +1,105 @@
+//! The *window* limits how many submissions are *in flight*: out of the [waiting room](super::room),
+//! and without a receipt yet. It is the desk's only feedback loop.
+//!
+//! Whatever is in flight queues at the mesh's bottleneck, be that a processor or an uplink, and at
+//! the cutoff the agreement queues behind it. What is in the room delays no batch. So the window is
+//! kept just wide enough to keep the bottleneck busy.
+//!
+//! The *goal* is how long a parcel may take to get its certificate. While parcels meet it, the
+//! window is open. Suppose that it is 1 s, that 8,000 submissions are in flight, and that they take
+//! 4 s. Then 2,000 are being answered a second, and the window narrows to 2,000.
+//!
+//! An open window stays open in an epoch's last third. A wave that comes so late has no time to
+//! queue, so we would rather let it delay the batch than lose its votes.
+
+use crate::context::Context;
+
+/// The window always has space for one full request.
+const NARROWEST: u64 = 256;
+/// It also has space for this many a second over the round trip to the farthest peer, up to the next
+/// constant. Liars that seem near and ack nothing can make every parcel wait for that peer, which no
+/// narrowing would cure. The rate is a little over one validator's share of the rated load.
+const LEAST_PER_SECOND: u64 = 500;
+const MOST_FOR_THE_FARTHEST: u64 = 1200;
+
+#[derive(Default)]
+pub(super) struct Window {
+    /// It is `None` while the window is open.
+    narrowed: Option<u64>,
+    /// How long our latest certificate took.
+    flight_ms: u64,
+    /// How long it takes for as many to be answered as the window holds.
+    round_ms: u64,
+}
+
+/// One of our parcels, which has just got its certificate.
+pub(super) struct Landing {
+    /// How many submissions were in flight when its own set out, counting those.
+    pub in_flight: u64,
+    pub flight_ms: u64,
+    /// The round trips of heartbeats to the nearest quorum, and to the farthest peer.
+    pub distance_ms: u64,
+    pub farthest_ms: u64,
+}
+
+impl Window {
+    /// How many submissions may be in flight.
+    pub fn width(&self, cx: &Context) -> u64 {
+        let open = 4 * u64::from(cx.limits().lead_submissions).max(NARROWEST);
+        self.narrowed.map_or(open, |it| open.min(it))
+    }
+
+    /// How many more may set out now. Each parcel costs the mesh signatures, so a queue in the room
+    /// waits until a quarter of the window is free.
+    pub fn space(&self, cx: &Context, in_flight: u64, in_room: u64) -> u64 {
+        let width = self.width(cx);
+        let free = width.saturating_sub(in_flight);
+        if free < in_room.min(width / 4) {
+            0
+        } else {
+            free
+        }
+    }
+
+    pub fn flight_ms(&self) -> u64 {
+        self.flight_ms
+    }
+
+    /// How long it will be until this many submissions, counting those in flight, have all entered
+    /// the window.
+    pub fn queue_ms(&self, cx: &Context, wanting: u64) -> u64 {
+        let width = self.width(cx);
+        wanting.saturating_sub(width) * self.round_ms / width
+    }
+
+    /// Sets the width from one parcel. `wanting` is how many are still in flight or in the room.
+    pub fn on_landing(&mut self, cx: &Context, parcel: &Landing, wanting: u64) {
+        let goal_ms = 2 * (parcel.distance_ms + cx.tuning.slack_ms);
+        let flight_ms = parcel.flight_ms.max(1);
+        let least = parcel.farthest_ms * LEAST_PER_SECOND / 1000;
+        let least = least.clamp(NARROWEST, MOST_FOR_THE_FARTHEST);
+        let fitting = least.max(parcel.in_flight * goal_ms / flight_ms);
+        self.narrowed = if flight_ms > goal_ms {
+            let is_late_wave = self.narrowed.is_none() && is_last_third(cx);
+            (wanting > 0 && !is_late_wave).then_some(fitting)
+        } else {
+            // A prompt parcel may only mean that the load is light, so it never narrows the window.
+            let needed = self.narrowed.filter(|&width| width < 2 * wanting);
+            needed.map(|width| width.max(fitting))
+        };
+        self.flight_ms = flight_ms;
+        self.round_ms = self.narrowed.map_or(flight_ms, |width| {
+            (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))
+        });
+    }
+}
+
+/// Whether the epoch is in its last third, which lasts while our lane may stay open.
+fn is_last_third(cx: &Context) -> bool {
+    let open_ms = cx.tuning.closing_ms().min(cx.epoch_ms() / 6);
+    let epoch = cx.genesis.epoch_at(cx.unix_ms.saturating_sub(open_ms));
+    cx.unix_ms + cx.epoch_ms() / 3 >= cx.genesis.cutoff_ms(epoch)
+}
+
+#[cfg(test)]
+mod tests;

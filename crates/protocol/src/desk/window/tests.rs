@@ -1,0 +1,214 @@
+//! Tests of the window's loop, against a model of the mesh. The simulator plays the real desk.
+
+use std::collections::VecDeque;
+
+use tidemark_types::api::DEFAULT_WAIT_MS;
+use tidemark_types::{Charter, Genesis, Limits};
+
+use super::*;
+use crate::fixtures::Network;
+
+/// One desk, in front of a mesh that checks `per_second` submissions a second, in order of arrival.
+struct Model {
+    cx: Context,
+    window: Window,
+    distance_ms: u64,
+    /// A further delay of every ack, because liars make each parcel wait for the farthest peer.
+    hidden_ms: u64,
+    per_second: u64,
+    /// How long the clients will queue.
+    wait_ms: u64,
+    in_room: u64,
+    in_flight: u64,
+    /// For each parcel: when it will be acked, its size, and what the window is told then.
+    parcels: VecDeque<(u64, u64, Landing)>,
+    /// The microsecond at which the mesh will have checked all that it has been given.
+    free_at: u64,
+}
+
+impl Model {
+    fn new(distance_ms: u64, per_second: u64) -> Self {
+        let mut cx = Network::new().context();
+        let charter = Charter {
+            limits: Limits::for_submitters(40_000),
+            ..cx.genesis.charter().clone()
+        };
+        cx.genesis = Genesis::new(charter).unwrap().into();
+        Self {
+            cx,
+            window: Window::default(),
+            distance_ms,
+            hidden_ms: 0,
+            per_second,
+            wait_ms: DEFAULT_WAIT_MS,
+            in_room: 0,
+            in_flight: 0,
+            parcels: VecDeque::new(),
+            free_at: 0,
+        }
+    }
+
+    /// Offers a load for a while. Returns how many submissions were admitted each second, and the
+    /// longest time that a parcel took.
+    fn offer(&mut self, per_second: u64, seconds: u64) -> (u64, u64) {
+        let (mut taken, mut longest_ms) = (0, 0);
+        for _ in 0..seconds * 25 {
+            self.cx.now += 40;
+            let cx = &self.cx;
+            while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= cx.now) {
+                self.in_flight -= size;
+                self.window
+                    .on_landing(cx, &parcel, self.in_flight + self.in_room);
+                longest_ms = longest_ms.max(parcel.flight_ms);
+            }
+            let wanting = self.in_flight + self.in_room;
+            let fits = |more: &u64| self.window.queue_ms(cx, wanting + more) <= self.wait_ms;
+            let admitted = (0..per_second / 25).take_while(fits).count() as u64;
+            (taken, self.in_room) = (taken + admitted, self.in_room + admitted);
+            self.pack(
+                self.window
+                    .space(cx, self.in_flight, self.in_room)
+                    .min(self.in_room),
+            );
+        }
+        (taken / seconds, longest_ms)
+    }
+
+    fn pack(&mut self, size: u64) {
+        if size > 0 {
+            (self.in_room, self.in_flight) = (self.in_room - size, self.in_flight + size);
+            self.free_at =
+                self.free_at.max(1000 * self.cx.now) + size * 1_000_000 / self.per_second;
+            let farthest_ms = self.distance_ms + self.hidden_ms;
+            let acked_at = self.free_at / 1000 + farthest_ms;
+            let landing = Landing {
+                in_flight: self.in_flight,
+                flight_ms: acked_at - self.cx.now,
+                distance_ms: self.distance_ms,
+                farthest_ms,
+            };
+            self.parcels.push_back((acked_at, size, landing));
+        }
+    }
+}
+
+#[test]
+fn too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
+    for (capacity, load) in [
+        (2000, 2700),
+        (1000, 5000),
+        (4000, 20_000),
+        (40_000, 200_000),
+    ] {
+        let mut model = Model::new(200, capacity);
+        model.offer(load, 15);
+        let (taken, longest_ms) = model.offer(load, 30);
+        assert!(
+            taken > capacity * 95 / 100 && longest_ms < 1000,
+            "{taken} of {capacity} a second, in up to {longest_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn the_queue_that_is_foretold_is_the_one_that_is_met() {
+    let mut model = Model::new(200, 4000);
+    model.wait_ms = 8000;
+    model.offer(20_000, 30);
+    assert!(model.in_room.abs_diff(32_000) < 3200, "{}", model.in_room);
+}
+
+#[test]
+fn nothing_is_refused_soon_after_an_overload_has_ended() {
+    for capacity in [1000, 4000] {
+        let mut model = Model::new(200, capacity);
+        model.offer(5 * capacity, 30);
+        model.offer(capacity * 3 / 4, 2);
+        assert_eq!(model.offer(capacity * 3 / 4, 5).0, capacity * 3 / 4);
+    }
+}
+
+#[test]
+fn a_wave_of_retries_soon_after_an_overload_is_queued_and_not_refused() {
+    let mut model = Model::new(200, 1000);
+    model.offer(500, 2);
+    model.offer(5000, 23);
+    model.offer(100, 3);
+    assert_eq!(model.offer(1500, 1).0, 1500);
+}
+
+#[test]
+fn a_rush_in_every_epoch_is_taken_whole_even_after_an_overload() {
+    let mut model = Model::new(200, 6000);
+    model.offer(30_000, 12);
+    for _ in 0..5 {
+        model.offer(1000, 11);
+        assert_eq!(model.offer(15_000, 1).0, 15_000);
+    }
+}
+
+#[test]
+fn a_long_wave_is_taken_whole_from_clients_that_will_wait() {
+    let mut model = Model::new(200, 4000);
+    model.wait_ms = 8000;
+    for _ in 0..3 {
+        model.offer(100, 9);
+        assert_eq!(model.offer(10_000, 3).0, 10_000);
+    }
+}
+
+#[test]
+fn the_window_opens_again_once_an_epoch_has_passed_without_trouble() {
+    let mut model = Model::new(200, 6000);
+    model.offer(30_000, 15);
+    model.offer(1000, 16);
+    assert_eq!(model.offer(20_000, 1).0, 20_000);
+}
+
+#[test]
+fn a_delay_that_refusing_does_not_cure_is_soon_taken_as_it_is() {
+    for (distance_ms, seconds) in [(500, 10), (2000, 20), (6000, 48)] {
+        let mut model = Model::new(200, 100_000);
+        model.offer(2500, 5);
+        model.distance_ms = distance_ms;
+        model.offer(2500, seconds);
+        assert_eq!(model.offer(2500, 60).0, 2500, "at {distance_ms} ms");
+    }
+}
+
+#[test]
+fn a_delay_that_refusing_does_not_cure_leaves_room_for_a_share_of_the_rated_load() {
+    let mut model = Model::new(200, 100_000);
+    model.hidden_ms = 1800;
+    assert_eq!(model.offer(400, 60).0, 400);
+}
+
+#[test]
+fn that_room_is_soon_made_if_the_delay_begins_later_and_is_gone_once_it_ends() {
+    let mut model = Model::new(200, 1000);
+    model.offer(400, 5);
+    model.hidden_ms = 1800;
+    model.offer(400, 12);
+    assert_eq!(model.offer(400, 60).0, 400);
+    model.hidden_ms = 0;
+    model.offer(400, 3);
+    model.offer(5000, 15);
+    assert!(model.offer(5000, 30).1 < 1000);
+}
+
+#[test]
+fn half_an_epochs_load_at_one_desk_is_taken_whole_if_receipts_stay_prompt() {
+    let mut model = Model::new(500, 100_000);
+    model.offer(1000, 5);
+    assert_eq!(model.offer(60_000, 1).0, 60_000);
+}
+
+#[test]
+fn neither_distance_nor_a_burst_that_the_mesh_can_take_is_mistaken_for_overload() {
+    assert_eq!(Model::new(2000, 10_000).offer(5000, 30).0, 5000);
+    assert_eq!(Model::new(2000, 100_000).offer(400, 60).0, 400);
+    let mut model = Model::new(200, 6000);
+    model.offer(1000, 5);
+    assert_eq!(model.offer(20_000, 1).0, 20_000);
+    assert_eq!(model.offer(1000, 5).0, 1000);
+}
