@@ -17,7 +17,7 @@ So we made fewer parcels, and fewer wake-ups for each.
 The rules are in [`beat.rs`](../crates/protocol/src/beat.rs).
 
 1. **A quiet lane rests at every second beat** (`22d845a`), among 16 validators or more. The p99 belongs to the lanes that are farthest from a quorum,
-   so those never rest. Nor does a lane with 64 bundles waiting, so a crest is packed as before. The beat itself is 40 ms for each 32 validators.
+   so those never rest. Nor does a lane with 192 submissions waiting, so a crest is packed as before. The beat itself is 40 ms for each 32 validators.
 2. **The driver does brief checks itself** (`9977f28`). A worker cost two wake-ups, and found its cache cold. Larger jobs still go to the workers,
    and jobs grow when the driver is busy, so it sheds this work by itself. The simulator still gives every job to a worker.
 3. **Peers with time to spare wait for their own beat** (`175d83a`). A receipt waits only for the farthest peers of the nearest quorum. Each heartbeat tells

@@ -18,8 +18,8 @@ use crate::peers::Peers;
 const VALIDATORS_PER_FILL: usize = 32;
 /// In a smaller committee, parcels cost too little to be worth a wait.
 const FEWEST_TO_WAIT: usize = 16;
-/// With this many bundles, a parcel's fixed cost is only a fifth of its whole cost.
-const WORTH_A_PARCEL: usize = 64;
+/// With this many submissions, a parcel's fixed cost is only a fifth of its whole cost.
+pub(crate) const WORTH_A_PARCEL: usize = 192;
 
 /// Gives the beats at which our lane is packed.
 #[derive(Default)]
@@ -30,8 +30,8 @@ pub(crate) struct Metronome {
 }
 
 impl Metronome {
-    /// Whether it is time to pack. `fresh` bundles have come since the last beat, and `has_leftovers`
-    /// says that some have waited for longer.
+    /// Whether it is time to pack. `fresh` submissions have yet to be checked, and `has_leftovers`
+    /// says that others have been, and are still to be packed.
     ///
     /// A quiet lane *rests* at every second beat, unless it is so far from a quorum that its receipts
     /// would then take longer than `receipt_ms`.

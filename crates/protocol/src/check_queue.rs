@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use tidemark_types::{Epoch, ParcelHeader, ValidatorId, ValidatorSet};
 
-use crate::beat;
+use crate::beat::{self, WORTH_A_PARCEL};
 use crate::check::{Checked, Purpose, Task, Track};
 use crate::context::Context;
 use crate::job::Work;
@@ -18,8 +18,6 @@ use crate::message::Pull;
 /// The most work that one peer may add to a shared batch, counted in signature checks. A larger
 /// task runs alone.
 const LIGHT: usize = 512;
-/// A parcel with more submissions is worth a batch and a sync of its own, and never waits for a beat.
-const SMALL: usize = 192;
 
 pub(crate) struct CheckQueue {
     queues: Vec<TaskQueue>,
@@ -92,7 +90,7 @@ impl CheckQueue {
         let left_ms = cx.genesis.cutoff_ms(task.epoch).saturating_sub(cx.unix_ms);
         let (came, due_at) = match beat::next_within(cx, queue.spare_ms.min(left_ms)) {
             _ if urgent => (cx.now, cx.now),
-            Some(wait_ms) if task.size() <= SMALL => (cx.now + wait_ms, cx.now + wait_ms),
+            Some(wait_ms) if task.size() < WORTH_A_PARCEL => (cx.now + wait_ms, cx.now + wait_ms),
             _ => (cx.now, cx.now + cx.tuning.gather_ms()),
         };
         if queue.tasks.is_empty() || due_at < queue.due_at {
