@@ -36,7 +36,8 @@ won, and our wrong guesses.
 | [outcomes.md](outcomes.md) | one request for all outcomes, binary replies, and refusing at the door |
 | [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
 | [overload.md](overload.md) | shedding what the mesh cannot take |
-| [gate.md](gate.md) | admission by Little's law, and telling a queue from a long link |
+| [gate.md](gate.md) | admission by Little's law, and telling a queue from a long link. Superseded by the next |
+| [waiting-room.md](waiting-room.md) | one window and a waiting room, in place of the gate, the door and jams |
 | [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
@@ -64,6 +65,8 @@ won, and our wrong guesses.
 | [relay.md](relay.md) | posting batches to a chain |
 | [tls.md](tls.md) | TLS in the servers, and a wave of new connections |
 | [package.md](package.md) | one command for a release |
+| [beat.md](beat.md) | fewer parcels in a quiet lane |
+| [work-per-submission.md](work-per-submission.md) | what every validator does for every submission |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
 | [scores.md](scores.md) | a key's score that no server can change |
 | [scheduled-upgrades.md](scheduled-upgrades.md) | switching programs at an agreed epoch, and going back |
