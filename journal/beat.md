@@ -38,11 +38,14 @@ The first row already has [the flat registry](work-per-submission.md) and the wa
 | 1 and 2 | 7.17 | 4.17 | 2.25 | 743 | 151 | 1,619 | 236, **348** | 530 |
 | all three | 6.82 | 3.92 | 2.13 | 561 | 89 | 1,439 | 240, **353** | 524 |
 
+We did not run 100 validators. Each now gets 620 parcels a second, where it got 2,475.
+
 ## What it costs
 
 - **The median receipt is 30 ms slower.** That is the price of resting.
 - **The first second of a load is slower.** A resting lane's tail is longer, and a busy lane has not yet earned one. We found that in the simulator, where one epoch of `quarry`
   had a p99 of 302 ms without 1 and 3, and 308 with them. Waits of over 320 ms rose from 17 to 714 in 119,486, and 710 of those began in the first second.
+  We believe that this also explains the real runs' p99, which misses its aim of 330. Tails are now counted in bytes, which gives bundles more room. We have not measured since.
 - **A near peer that stops acking** can cost two more beats, until the next heartbeat hurries the distant ones. So can each turn of a liar that acks now and then.
 
 ## Not built
