@@ -6,7 +6,7 @@ use tidemark_types::{
     SubmitterId, ValidatorId, sign_bundles,
 };
 
-use crate::{Client, EraRoster, Error, Failure, First, Keyring, SignError, Suspects};
+use crate::{Client, EraRoster, Error, Failure, First, Keyring, SignError};
 
 /// One snapshotter. All the submitters of one [`Client`] share what they learn of the validators.
 pub struct Submitter {
@@ -62,12 +62,7 @@ impl Submitter {
     /// The validator of this committee that the submitter tries first.
     pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
         let preferred = self.preferred.map(|founder| roster.successor(founder));
-        preferred.unwrap_or_else(|| {
-            self.client
-                .suspects
-                .among(roster)
-                .start(roster.committee(), None)
-        })
+        preferred.unwrap_or_else(|| self.client.suspects.choice(roster))
     }
 
     /// Signs a snapshot's hash for an epoch, which should be [its block's](Client::epoch_at).
@@ -134,21 +129,11 @@ impl Submitter {
     /// A rescue can undo the amendment that gave the key its number. What was signed with that number
     /// is then refused, and this looks the key up again. If [`id`](Self::id) has changed, sign afresh.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
-        self.submit_knowing(submissions, &self.client.suspects)
-            .await
-    }
-
-    /// The same, by what several submitters have learned together.
-    pub(crate) async fn submit_knowing(
-        &self,
-        submissions: &[Submission],
-        suspects: &Suspects,
-    ) -> Vec<Result<Receipt, Failure>> {
         use RefusalCode::{BadSignature, NotAssigned, Revoked, UnknownSubmitter};
         let first = self.preferred.map_or(First::Any, First::One);
         let answers = self
             .client
-            .submit_to(self, submissions, first, suspects)
+            .submit_to(self, submissions, first, &self.client.suspects)
             .await
             .answers;
         let doubts_number = |answer: &Result<_, _>| {

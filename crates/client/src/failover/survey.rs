@@ -12,7 +12,7 @@ use crate::{Client, EraRoster};
 
 impl Client {
     /// Measures which validators are nearest, which takes two seconds at most. A client that is left
-    /// to choose does that by itself, within a minute of its first request, and until then chooses
+    /// to choose does that by itself, within ten minutes of its first request, and until then chooses
     /// among all. Call this if its first requests matter.
     pub async fn survey(&self) {
         self.roster().survey().await;
@@ -21,12 +21,12 @@ impl Client {
 
 impl EraRoster {
     /// Has the validators measured in the background, unless that is in hand. The pause spares a
-    /// program that submits only once, and keeps surveys out of the wave that made them due.
+    /// program that submits only once, and spreads out the handshakes of all clients after a handover.
     pub(crate) fn plan_survey(self: &Arc<Self>) {
         self.nearest.lock().get_or_insert_with(|| {
             let roster = Arc::downgrade(self);
             tokio::spawn(async move {
-                sleep(REST.mul_f32(rand::random_range(1.0..2.0))).await;
+                sleep(REST.mul_f32(rand::random_range(1.0..25.0))).await;
                 if let Some(roster) = roster.upgrade() {
                     roster.survey().await;
                 }

@@ -25,11 +25,7 @@ use tokio::task::JoinSet;
 pub use self::keys::{STORE_NAME, read_keys};
 use self::store::{Change, Row, Store};
 pub use self::store::{SavedVote, StoreError};
-use crate::{Client, Error, Failure, SignError, Suspects};
-
-/// A fleet's keys form this many groups, each of which draws a validator to ask first. More groups
-/// would spread its load further, and make its requests smaller.
-const GROUPS: usize = 5;
+use crate::{Client, Error, Failure, SignError};
 
 /// One key's hash for one project.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,8 +127,6 @@ struct Shared {
     keys: HashMap<PublicKey, SecretKey>,
     /// The numbers of the keys that have been found in the registry.
     numbers: Mutex<HashMap<PublicKey, SubmitterId>>,
-    /// What each group of keys has learned of the validators.
-    suspects: [Suspects; GROUPS],
 }
 
 impl Fleet {
@@ -149,7 +143,6 @@ impl Fleet {
             client: client.clone(),
             store: Store::open(store, genesis.hash()).await?,
             numbers: Mutex::default(),
-            suspects: Default::default(),
             keys,
         };
         shared.learn_numbers(genesis.registry());
@@ -240,7 +233,7 @@ impl Fleet {
     /// The same for any claims.
     pub async fn fates(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
         let (client, roster) = (&self.shared.client, self.shared.client.roster());
-        let first = roster.server(self.shared.suspects[0].drawn(roster.committee()));
+        let first = roster.server(client.suspects.choice(&roster));
         client.outcomes_from(claims, first).await
     }
 

@@ -97,12 +97,11 @@ impl Shared {
         let (genesis, secret) = (self.client.genesis(), &self.keys[&key]);
         let (number, cutoff_ms) = (first.submitter, genesis.cutoff_ms(first.epoch));
         let submitter = self.client.numbered_submitter(number, secret.clone());
-        let suspects = &self.suspects[number.0 as usize % self.suspects.len()];
         let mut pause = FIRST_PAUSE;
         loop {
             let claims = Vec::from_iter(votes.iter().map(|it| it.1));
             let signed = sign_bundles(&claims, genesis, secret);
-            let said = submitter.submit_knowing(&signed, suspects).await;
+            let said = submitter.submit(&signed).await;
             if submitter.id() != number {
                 self.numbers.lock().insert(key, submitter.id());
             }

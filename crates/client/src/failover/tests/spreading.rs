@@ -110,7 +110,7 @@ async fn a_named_validator_is_asked_first_however_far_and_a_near_one_if_it_fails
 /// Validators with a queue of this length, which refuse a request that will not wait for it.
 fn queueing(queue: Duration) -> Mesh {
     Mesh::new(move |visit| match visit.wait < queue {
-        true => Response::Busy,
+        true => Response::Queue(queue),
         false => visit.receipt(0, queue),
     })
 }
@@ -153,6 +153,25 @@ async fn liars_that_give_signs_of_life_hold_none_of_a_fleets_votes_for_two_secon
                 assert!(figures.worst <= ms(2_000), "{figures:?}");
                 sleep(EPOCH).await;
             }
+        }
+    }
+}
+
+/// Its copies are all refused, and so no honest validator has the vote until it asks again.
+#[tokio::test(start_paused = true)]
+async fn a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere_in_time_to_be_counted() {
+    for experience in (0..50).map(located) {
+        // Once it knows of the queues, it gives its first validator twice their length.
+        for left in [5_000, 7_000, 7_000].map(ms) {
+            let mut first = None;
+            let mesh = Mesh::new(move |visit| match visit.wait < ms(2_000) {
+                _ if *first.get_or_insert(visit.validator) == visit.validator => Response::Hang,
+                true => Response::Queue(ms(2_000)),
+                false => visit.receipt(0, ms(2_000)),
+            });
+            sleep(EPOCH - left).await;
+            let record = mesh.request(HOME, &experience).await;
+            assert!(record.wait.is_some_and(|it| it < left), "{record:?}");
         }
     }
 }
