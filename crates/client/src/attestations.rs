@@ -1,7 +1,6 @@
 //! Makes attestations from the validators' parts of their signatures.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidemark_types::Epoch;
@@ -10,10 +9,8 @@ use tidemark_types::attestation::{
 };
 use tokio::time::timeout;
 
+use crate::timers::QUICK_LOOK;
 use crate::{Client, Server};
-
-/// How long a server has to answer. One that hangs delays attestations by this much.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What each of some servers says that it has of some epochs' signatures.
 #[derive(Default)]
@@ -33,7 +30,7 @@ impl SignatureParts {
     pub async fn ask(servers: impl Iterator<Item = Server>, first: Epoch, last: Epoch) -> Self {
         let ask = |server: Server| async move {
             let epochs = first.0..last.next().0;
-            let reply = timeout(PATIENCE, server.signature_parts(epochs.clone())).await;
+            let reply = timeout(QUICK_LOOK, server.signature_parts(epochs.clone())).await;
             let parts = epochs.map(Epoch).zip(reply.ok()?.ok()?);
             let parts = parts.filter_map(|(epoch, part)| Some((epoch, part?)));
             Some((server.url().to_owned(), parts.collect()))

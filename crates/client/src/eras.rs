@@ -17,13 +17,8 @@ use tidemark_types::{Epoch, Genesis, Handover, Teller};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::timers::{FRESH, QUICK_LOOK};
 use crate::{Server, room, unix_ms};
-
-/// The longest that the client waits for news from the anchor log.
-pub(crate) const QUICK_LOOK: Duration = Duration::from_secs(2);
-/// For how long after its cutoff a batch is believed without asking the anchor log, and for how long
-/// the log is then left alone. Snapshotters mostly read fresh batches, so they spare the log.
-const FRESH: Duration = Duration::from_secs(20);
 
 /// The genesis, with the eras that have been learned so far.
 pub(crate) struct KnownEras {

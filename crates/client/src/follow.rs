@@ -14,11 +14,8 @@ use tidemark_types::api::BatchReply;
 use tidemark_types::{BatchHeader, Epoch};
 use tokio::time::{Instant, timeout_at};
 
-use crate::read::HEDGE;
+use crate::timers::{HEDGE, OVERDUE};
 use crate::{BatchStream, Client, Error, Server, unix_ms};
-
-/// A healthy mesh has anchored a batch well within this time of its cutoff.
-const OVERDUE: Duration = Duration::from_secs(2);
 
 /// The verified batches from some epoch on: from the anchor log, or from validators if it fails.
 pub struct Follower {

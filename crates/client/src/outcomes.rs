@@ -11,20 +11,8 @@ use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 use tidemark_types::{Claim, Epoch, Fate, Invalid, ValidatorId, decode, encode};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::timers::{EARLIEST, LONGEST_WAIT, OVERDUE, PAUSE};
 use crate::{Client, Error, Server, unix_ms};
-
-/// How long after the cutoff a validator may stay silent before the next is asked as well. Each
-/// client chooses a random time between this and twice this, because a late batch is late for every
-/// client, and they should not all ask again at once.
-const HEDGE: Duration = Duration::from_secs(2);
-/// How long to wait for one reply. A validator answers within 30 s, with or without the batch, and
-/// the rest is for the network.
-const LONGEST_WAIT: Duration = Duration::from_secs(40);
-/// How long before the cutoff a validator may be asked at the earliest, so that enough of its 30 s
-/// wait falls after the cutoff.
-const EARLIEST: Duration = Duration::from_secs(15);
-/// The pause before the validators are asked again, when none of them could answer.
-const PAUSE: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Waits until the fate of each submission is settled, verifies the proofs, and returns the
@@ -127,7 +115,8 @@ impl Client {
                 .map(|proved| (validator, proved))
         };
         let mut asking = FuturesUnordered::from_iter([ask(first)]);
-        let mut hedge = HEDGE.mul_f64(rand::random_range(1.0..2.0));
+        // A late batch is late for every client, and they should not all ask again at once.
+        let mut hedge = OVERDUE.mul_f64(rand::random_range(1.0..2.0));
         let mut errors = Vec::new();
         loop {
             match timeout(until_cutoff() + hedge, asking.next()).await {

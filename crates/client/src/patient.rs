@@ -6,12 +6,8 @@ use tidemark_types::api::{BatchReply, RequestCode};
 use tidemark_types::{Epoch, ProjectId, ProjectResult};
 use tokio::time::{sleep, timeout};
 
+use crate::timers::{LONGEST_PAUSE, POLL};
 use crate::{Client, Error, Follower};
-
-/// The pause between two rounds of asking for something that is not final yet.
-const POLL: Duration = Duration::from_millis(250);
-/// While no server can answer, that pause doubles up to this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 impl Client {
     /// A clone with another [`patience`](crate::Options::patience).

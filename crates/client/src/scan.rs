@@ -15,12 +15,11 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::entries::whole;
+use crate::timers::QUICK_LOOK;
 use crate::{Client, Error, Server, unix_ms};
 
 /// How many batches are read at once. Each prompt one allows one more, and each slow one, one fewer.
 const AT_ONCE: RangeInclusive<usize> = 2..=32;
-/// A batch that takes longer than this is slow.
-const PROMPT: Duration = Duration::from_secs(2);
 
 /// A server, and how many of its reads are under way, have failed or were slow. The one with the
 /// fewest is asked next.
@@ -62,7 +61,7 @@ impl Client {
                 epoch,
                 digested.map_err(|why| Error::Unread(epoch, why.into()))?,
             );
-            at_once = match time < PROMPT {
+            at_once = match time < QUICK_LOOK {
                 true => (at_once + 1).min(*AT_ONCE.end()),
                 false => (at_once - 1).max(*AT_ONCE.start()),
             };
@@ -80,7 +79,7 @@ impl Client {
             let ((server, burden), start) = (untried.swap_remove(best), Instant::now());
             burden.fetch_add(1, Relaxed);
             if let Some(digested) = self.digest_from(server, epoch, digest.clone()).await {
-                burden.fetch_sub((start.elapsed() < PROMPT).into(), Relaxed);
+                burden.fetch_sub((start.elapsed() < QUICK_LOOK).into(), Relaxed);
                 return Ok(digested);
             }
         }
@@ -95,7 +94,8 @@ impl Client {
         epoch: Epoch,
         digest: Arc<impl Fn(&FinalBatch) -> T + Send + Sync + 'static>,
     ) -> Option<T> {
-        let Ok(Ok(Some(signed))) = timeout(PROMPT, self.header_from(server, epoch)).await else {
+        let Ok(Ok(Some(signed))) = timeout(QUICK_LOOK, self.header_from(server, epoch)).await
+        else {
             return None;
         };
         let bytes = server.bytes_of(&signed).await.ok()?;

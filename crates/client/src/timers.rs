@@ -15,7 +15,40 @@ pub(crate) const LINGER: Duration = Duration::from_secs(3);
 pub(crate) const REST: Duration = Duration::from_secs(24);
 /// The longest that a caller's submissions wait for company. See journal/merging.md.
 pub(crate) const GATHER: Duration = Duration::from_millis(20);
-pub(crate) use crate::eras::QUICK_LOOK;
+/// A fleet's pause after failover has given up on a vote. It doubles each time, up to the longest.
+pub(crate) const FIRST_RESEND: Duration = Duration::from_millis(500);
+pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
+
+/// How long a read waits before it doubles the number of servers that it is asking.
+pub(crate) const HEDGE: Duration = Duration::from_millis(500);
+/// How long a server has for a short answer that the client can do without.
+pub(crate) const QUICK_LOOK: Duration = Duration::from_secs(2);
+/// The pause before asking again for something that is not there yet.
+pub(crate) const POLL: Duration = Duration::from_millis(250);
+/// While no server can answer, that pause doubles up to this.
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A healthy mesh has anchored a batch well within this time of its cutoff.
+pub(crate) const OVERDUE: Duration = Duration::from_secs(2);
+
+/// How long to wait for one reply with outcomes. A validator answers within 30 s, with or without
+/// the batch, and the rest is for the network.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(40);
+/// How long before the cutoff outcomes may be asked for at the earliest, so that enough of those
+/// 30 s fall after the cutoff.
+pub(crate) const EARLIEST: Duration = Duration::from_secs(15);
+/// The pause before outcomes are asked for again, when no validator could answer.
+pub(crate) const PAUSE: Duration = Duration::from_secs(1);
+
+/// For how long after its cutoff a batch is believed without asking the anchor log, and for how long
+/// the log is then left alone. Snapshotters mostly read fresh batches, so they spare the log.
+pub(crate) const FRESH: Duration = Duration::from_secs(20);
+/// How long to stop asking a server for handovers after it named a new era and did not prove it.
+/// Otherwise a liar could make us fetch and parse megabytes with every receipt.
+pub(crate) const ERA_DISBELIEF: Duration = Duration::from_secs(20);
+/// How long the anchor log waits for each mebibyte of a request.
+pub(crate) const MEBIBYTE_TIME: Duration = Duration::from_secs(10);
+/// How far ahead of our clock a block's time may be. More is a mistake of units, and no clock's error.
+pub(crate) const MOST_AHEAD: Duration = Duration::from_hours(24);
 
 const _: () = {
     // Whatever f liars do, an honest validator has given its receipt within two seconds.
@@ -25,4 +58,8 @@ const _: () = {
     // A validator that was only slower than another is heard before its rest is over.
     assert!(PROMPT.as_millis() + SECOND_HEDGE.as_millis() < LINGER.as_millis());
     assert!(LINGER.as_millis() < REST.as_millis());
+    // A quick look has time to try more than one server.
+    assert!(2 * HEDGE.as_millis() <= QUICK_LOOK.as_millis());
+    // A request for outcomes is still open when its batch has long been overdue.
+    assert!(EARLIEST.as_millis() + 2 * OVERDUE.as_millis() < LONGEST_WAIT.as_millis());
 };

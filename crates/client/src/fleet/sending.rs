@@ -11,11 +11,8 @@ use tokio::time::sleep;
 
 use super::store::{Change, Row};
 use super::{Given, SavedVote, Shared, StoreError};
+use crate::timers::{FIRST_RESEND, LONGEST_RESEND};
 use crate::{Failure, unix_ms};
-
-/// The pause after failover has given up on a vote. It doubles each time, up to the longest.
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// What the mesh said to a vote.
 type Answer = (Given, Result<Receipt, Failure>);
@@ -97,7 +94,7 @@ impl Shared {
         let (genesis, secret) = (self.client.genesis(), &self.keys[&key]);
         let (number, cutoff_ms) = (first.submitter, genesis.cutoff_ms(first.epoch));
         let submitter = self.client.numbered_submitter(number, secret.clone());
-        let mut pause = FIRST_PAUSE;
+        let mut pause = FIRST_RESEND;
         loop {
             let claims = Vec::from_iter(votes.iter().map(|it| it.1));
             let signed = sign_bundles(&claims, genesis, secret);
@@ -115,9 +112,9 @@ impl Shared {
             if votes.is_empty() {
                 return;
             }
-            let in_time = pause.min(left / 2).max(FIRST_PAUSE);
+            let in_time = pause.min(left / 2).max(FIRST_RESEND);
             sleep(in_time.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
+            pause = LONGEST_RESEND.min(2 * pause);
         }
     }
 }

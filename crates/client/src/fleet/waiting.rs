@@ -1,7 +1,6 @@
 //! Looks up the keys and names of the votes that were saved before their numbers were known.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_types::{Claim, Epoch, ProjectId, Registry};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -11,10 +10,8 @@ use tokio::time::sleep;
 use super::store::{Change, Row};
 use super::{Given, Shared, Vote, VoteError};
 use crate::numbers::Subject;
+use crate::timers::POLL;
 use crate::{Error, unix_ms};
-
-/// The pause between two readings of the registry.
-const PAUSE: Duration = Duration::from_millis(250);
 
 impl Shared {
     /// A key's number is kept until validators refuse it. A wrong one does no harm, since the
@@ -78,7 +75,7 @@ impl Shared {
                 given.end(Err(VoteError::LookUp(why)));
             }
             super::reap(&mut sending);
-            sleep(PAUSE).await;
+            sleep(POLL).await;
         }
     }
 
@@ -86,7 +83,7 @@ impl Shared {
     pub(super) async fn until_looked_up(&self, epoch: Epoch) -> Result<(), Error> {
         let is_awaited = |it: &(_, _, Vote)| it.1 == epoch && self.keys.contains_key(&it.2.key);
         while self.store.waiting().await?.iter().any(is_awaited) {
-            sleep(PAUSE).await;
+            sleep(POLL).await;
         }
         Ok(())
     }
