@@ -175,3 +175,17 @@ async fn a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere_in_time_to_be
         }
     }
 }
+
+#[test]
+fn a_validator_is_chosen_while_tries_end_on_another_thread() {
+    let experience = &mut Experience::with_seed(0);
+    for _ in 0..20 {
+        let validators = (0..100_000).map(|it| ValidatorId((it % 25) as u8));
+        let tries = Vec::from_iter(validators.map(|it| experience.begin_try(it)));
+        let ending = std::thread::spawn(|| drop(tries));
+        while !ending.is_finished() {
+            let chosen = experience.choose(committee(), committee().everyone(), true);
+            assert!(chosen.is_some());
+        }
+    }
+}
