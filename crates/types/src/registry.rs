@@ -246,15 +246,22 @@ impl Registry {
     }
 
     /// How many of this submitter's submissions one lane may carry in an epoch. That is two for
-    /// each assigned project plus two, up to `submitter_quota`. A submitter with no assignments
-    /// gets the whole quota.
+    /// each assigned project plus two, up to one `submitter_quota` for every 32 projects or part of 32.
+    /// A submitter with no assignments gets one quota.
     pub fn allowance(&self, submitter: SubmitterId, limits: &Limits) -> u32 {
+        /// The default quota is two submissions for each of so many projects.
+        const PROJECTS_PER_QUOTA: u32 = 32;
         match self
             .submitter(submitter)
             .map_or(0, |submitter| submitter.projects.len() as u32)
         {
             0 => limits.submitter_quota,
-            assigned => limits.submitter_quota.min(2 * assigned + 2),
+            assigned => {
+                let quotas = assigned.div_ceil(PROJECTS_PER_QUOTA);
+                quotas
+                    .saturating_mul(limits.submitter_quota)
+                    .min(2 * assigned + 2)
+            }
         }
     }
 

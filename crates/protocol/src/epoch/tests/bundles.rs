@@ -207,3 +207,30 @@ fn a_parcel_costs_one_check_for_each_bundle() {
     assert!(unchecked.passes_audit(&scene.cx.genesis));
     assert_eq!(Operation::CheckInBatch.take_count(), 20);
 }
+
+#[test]
+fn a_key_that_is_assigned_two_thousand_projects_gets_two_receipts_for_each_from_one_lane() {
+    let (mut network, projects) = (Network::new(), (0..2000).map(ProjectId));
+    let charter = Charter {
+        limits: Limits::for_submitters(20),
+        epoch_ms: 12_000,
+        projects: 2000,
+        assignments: vec![projects.clone().collect()],
+        ..network.genesis.charter().clone()
+    };
+    network.genesis = Genesis::new(charter).unwrap();
+    let mut scene = Scene::of(network);
+    for hash in 0..2 {
+        let claims = projects.clone().map(|project| Claim {
+            project,
+            ..claim(0, 0, hash)
+        });
+        for claims in Vec::from_iter(claims).chunks(250) {
+            let submissions = scene.network.bundle(claims);
+            scene.request(&submissions);
+            assert_eq!(scene.answers(), receipts(&submissions));
+        }
+    }
+    scene.request(&scene.bundle(0, &[2, 3, 4]));
+    assert_eq!(scene.answers(), [Err(RefusalCode::OverQuota); 3]);
+}
