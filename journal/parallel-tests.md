@@ -54,7 +54,7 @@ Level 1 (47 s), level `s` (45 s) and no LTO (39 s) would slow the tests that hav
 
 - Macros and build scripts are no longer optimized, and take 134 s. We did not measure them before. Libraries are built at level 2, except the arithmetic.
 - The examples are only checked, by clippy, since nothing ran their programs.
-- The fuzzers' build no longer competes with the main one, and takes turns with clippy.
+- *Wrong guess:* the fuzzers' build could run at idle priority, before clippy. On a busy machine it then ended at 1,068 s, with clippy still to come. It starts with the main build again.
 - The simulator's longest runs on one thread go beside the meshes, with `logic`, which has six threads in place of four. The next longest start first.
 
 ## Why the fuzzers drifted
