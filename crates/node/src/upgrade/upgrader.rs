@@ -115,7 +115,10 @@ impl Upgrader {
         let due = |programs: &Programs| match decide(programs, &me, unix_ms(), contact) {
             // The copy may have been lost with the last disk.
             Step::Stay if is_first && programs.is_current(&me) => Step::Adopt,
-            Step::Stay if self.keeps_program && programs.current.is_none() => Step::Adopt,
+            // Later on, the operator may have deleted the record on purpose.
+            Step::Stay if is_first && self.keeps_program && programs.current.is_none() => {
+                Step::Adopt
+            }
             step => step,
         };
         let programs = shelf.read()?;
@@ -190,4 +193,25 @@ fn has_quorum(status: &Status) -> bool {
 pub fn own_file() -> PathBuf {
     let file = env::current_exe().ok().filter(|it| it.exists());
     file.unwrap_or_else(|| OWN_FILE.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// That is how an operator has the installed program run at the next start.
+    #[test]
+    fn a_record_that_is_deleted_while_the_validator_runs_stays_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config {
+            key: folder.path().join("validator.key"),
+            data_dir: folder.path().join("data"),
+            keep_program: true,
+            ..Config::default()
+        };
+        std::fs::write(&config.key, "").unwrap();
+        let upgrader = Upgrader::start(&config).unwrap();
+        upgrader.step(Contact::default(), false).unwrap();
+        assert_eq!(upgrader.shelf.read().unwrap().current, None);
+    }
 }
