@@ -20,14 +20,18 @@ const KINDS = {
   never_recovered: 'D36', slow_recovery: 'D36', not_allowed: 'D51', wrong_registry: 'D52', wrong_amendment: 'D52', amendment_stalled: 'D53', false_success: 'D57',
   wrong_handover: 'D61', observer_differs: 'D26', honest_accused: 'D42', died_unasked: 'D44', false_verdict: 'D4', secret_taken: 'D45', procedure_failed: 'D59 D64',
   denied_without_quorum: 'D75', cacheable: 'D76',
+  bundle_split: 'D77', no_retry_time: 'D78', kept_waiting: 'D79', turned_away: 'D80',
+  vote_lost: 'D82', voted_twice: 'D83', false_report: 'D84', wrong_score: 'D85',
 };
 /** The kinds that a machine which is too busy can cause. */
-const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon'];
+const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon', 'kept_waiting', 'vote_lost'];
 /** The faults that take a server's data from it. */
 const LOSSES = ['wipe', 'rollBack', 'rollBackMachines', 'damage'];
 
 /** A validator refuses once it has heard no quorum for 1.5 s. We allow it twice that. */
 const REFUSE_MS = 3000;
+/** A request's wait and its cutoff bound only its time in the waiting room. We allow this much more, for its flight. */
+const FLIGHT_MS = 3000;
 /** All clocks are this machine's, so only rounding and the validators' own corrections can make a batch look early. */
 const CLOCK_MS = 50;
 /** The refusals that tell a client that its submission can never be taken. */
@@ -188,6 +192,11 @@ class Audit {
     return undefined;
   };
 
+  fateOf(claim) {
+    const listed = this.listing(claim);
+    return listed?.as === 'counted' ? countedFate(claim, resultIn(listed.whole, claim.project)) : listed?.as ?? 'absent';
+  }
+
   /** Every signed header that anyone shows us, in whatever reply, goes through here. Gives its hash if a quorum signed it. */
   see(batch, source, asked) {
     const [{ epoch }, { hash, problem, astray }] = [batch.header, judgeHeader(this.net, batch)];
@@ -312,6 +321,9 @@ class Audit {
         known.keys.add(key);
       }
     }
+    for (const { claim, at } of this.all('fleet vote').filter((vote) => !this.#sent.has(claimId(vote.claim)))) {
+      this.#sent.set(claimId(claim), { since: at, keys: new Set([this.genesis.submitters[claim.submitter]]) });
+    }
     for (const { validator, sent, at, items } of this.all('ask')) {
       for (const item of items) {
         const { claim, key, receipt, code } = item;
@@ -365,8 +377,7 @@ class Audit {
     for (const event of this.all('fate')) {
       const { source, claim, proofs, code } = event;
       if (code) continue;
-      const listed = this.listing(claim);
-      const truth = listed?.as === 'counted' ? countedFate(claim, resultIn(listed.whole, claim.project)) : listed?.as ?? 'absent';
+      const truth = this.fateOf(claim);
       const { value: proven, problem, astray } = judgeFate(this.net, event);
       const hashes = proofs.map(({ batch }) => this.see(batch, source, event.sent));
       if (astray || (!problem && hashes.some((hash) => this.#rivals.has(hash))) || claim.epoch + proofs.length > this.batches.length) continue;
@@ -625,6 +636,72 @@ class Audit {
     Object.assign(this.figures, { barred: [...barred], muted: [...muted] });
   }
 
+  /** A bundle is taken whole or not at all, and the innocent claims of one that is refused are told to come alone. */
+  bundles() {
+    for (const { validator, flaw, items, at } of this.all('ask').filter((ask) => ask.flaw)) {
+      const codes = items.map(({ code }) => code ?? 'a receipt');
+      const evidence = `a ${flaw} bundle got ${codes} from ${validator} in ${this.when(at)}`;
+      const misnamed = codes.at(-1) === 'unknown_project' && codes.slice(0, -1).some((code) => FINAL_REFUSALS.includes(code));
+      if (items.some(({ claim }) => this.listing(claim))) this.flag('bundle_split', `${evidence}, and is listed`, at);
+      else if (misnamed || codes.includes('a receipt')) this.blame(validator, 'bundle_split', evidence, at);
+      this.count(`${flaw} bundles: ${codes[0]}`);
+    }
+  }
+
+  /**
+   * Every `busy` has a retry time. While a scene keeps up a `crush`, with a quorum at hand, nobody is kept past their wait
+   * or their cutoff, and nobody is turned away at once by a queue that they had ample time for.
+   */
+  waitingRoom() {
+    const crushes = this.all('crush').map(({ from, at }) => ({ from, to: at }));
+    for (const { validator, sent, at, waitMs, items } of this.all('ask').filter((ask) => this.honest(ask.validator))) {
+      const busy = items.find(({ code }) => code === 'busy');
+      const evidence = `${validator}, asked in ${this.when(sent)} with a wait of ${waitMs} ms, gave ${(busy ?? items[0]).code ?? 'a receipt'} after ${at - sent} ms`;
+      if (busy && !(busy.retryMs >= 0)) this.flag('no_retry_time', evidence, at);
+      if (waitMs === undefined || !within(crushes, sent, at)) continue;
+      const timeLeft = (now) => Math.max(0, Math.min(sent + waitMs, this.net.time(items[0].claim.epoch + 1)) - now);
+      const overrun = at - sent - timeLeft(sent);
+      if (overrun > FLIGHT_MS) this.flag('kept_waiting', evidence, at);
+      if (busy && 2 * busy.retryMs < timeLeft(at)) this.flag('turned_away', `${evidence}, for a queue of ${busy.retryMs} ms`, at);
+      this.count(`in a crush, with a wait of ${waitMs} ms: ${(busy ?? items[0]).code ?? 'receipts'} ${at - sent > 1000 ? 'after' : 'within'} 1 s`);
+      this.figures.longest_overrun_ms = Math.max(this.figures.longest_overrun_ms ?? 0, overrun);
+    }
+  }
+
+  /** A fleet's saved votes count, if it was left running until their cutoff. It signs no second hash, and all that it prints is true. */
+  fleet() {
+    const first = new Map();
+    for (const { claim, saved, owed } of this.all('fleet vote')) {
+      const place = claimId({ ...claim, hash: '' });
+      const fate = this.fateOf(claim);
+      if (saved && !first.has(place)) first.set(place, claim.hash);
+      const isSecond = (first.get(place) ?? claim.hash) !== claim.hash;
+      if (fate === 'conflict' || (isSecond && (saved || fate !== 'absent'))) this.flag('voted_twice', `${claimId(claim)} is ${fate}`);
+      if (owed && ['absent', 'late'].includes(fate)) this.flag('vote_lost', `${claimId(claim)} is ${fate}`);
+      this.count(`a fleet's ${isSecond ? 'second hashes' : `${saved ? 'saved' : 'unsaved'} votes`}: ${fate}`);
+    }
+    for (const { claim, fate } of this.all('fleet said')) {
+      const truth = this.fateOf(claim);
+      if (fate ? fate !== truth : truth === 'absent') this.flag('false_report', `${claimId(claim)} is ${truth}, but the fleet said ${fate ?? 'that it has a receipt'}`);
+      this.count(`a fleet's ${fate ? 'fates' : 'receipts'} followed up`);
+    }
+  }
+
+  /** Each key's score is what we count in the batches ourselves. */
+  scores() {
+    for (const { from, to, submitters, lines } of this.all('score')) {
+      const claims = this.batches.flatMap(({ entries }) => entries.map(({ claim }) => claim)).filter(({ epoch }) => from <= epoch && epoch <= to);
+      for (const submitter of submitters) {
+        const own = claims.filter((claim) => claim.submitter === submitter);
+        const truth = { backed: 0, outvoted: 0, no_consensus: 0, late: 0, conflict: 0, missed: to - from + 1 - new Set(own.map(({ epoch }) => epoch)).size };
+        for (const claim of own) truth[this.fateOf(claim)]++;
+        const said = lines.find(({ key }) => key === `${submitter}` || key.endsWith(this.genesis.submitters[submitter]))?.score;
+        if (Object.keys(truth).some((name) => said?.[name] !== truth[name])) this.flag('wrong_score', `${JSON.stringify(said)}, not ${JSON.stringify(truth)}`);
+        for (const name in truth) this.count(`scored as ${name}`, truth[name]);
+      }
+    }
+  }
+
   /** An observer answers each question as the validators do. */
   observers() {
     const usual = new Map(this.all('answer').filter(({ source }) => Number.isInteger(source)).map(({ question, answer }) => [question, answer]));
@@ -637,7 +714,8 @@ class Audit {
 
 function check(record) {
   const audit = new Audit(record);
-  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'contents', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers']) audit[part]();
+  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'contents', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
+    'bundles', 'waitingRoom', 'fleet', 'scores']) audit[part]();
   return audit;
 }
 

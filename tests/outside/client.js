@@ -55,16 +55,17 @@ class Submitter {
     Object.assign(this, { mesh, name, fresh, patienceMs, draw: random(`${mesh.opts.seed} ${name} fails over`) });
   }
 
-  #post(validator, path, body) {
+  #post(validator, path, body, waitMs) {
     const port = this.mesh.apiPort(validator);
-    if (this.fresh) return request(port, path, { body });
+    const own = { 'content-type': 'application/json', ...(waitMs === undefined ? {} : { 'tidemark-wait': `${waitMs}` }) };
+    if (this.fresh) return request(port, path, { body, headers: own });
     let session = this.#sessions.get(validator);
     if (!session || session.closed || session.destroyed) {
       this.#sessions.set(validator, (session = http2.connect(`http://127.0.0.1:${port}`).on('error', () => {})));
     }
     return new Promise((resolve) => {
-      const headers = { ':method': 'POST', ':path': path, 'content-type': 'application/json' };
-      const [stream, chunks] = [session.request(headers, { signal: AbortSignal.timeout(ASK_MS) }), []];
+      const headers = { ':method': 'POST', ':path': path, ...own };
+      const [stream, chunks] = [session.request(headers, { signal: AbortSignal.timeout(ASK_MS + (waitMs ?? 0)) }), []];
       let head;
       stream.on('response', (got) => (head = got)).on('data', (chunk) => chunks.push(chunk))
         .on('error', (error) => resolve(failure(error)))
@@ -76,19 +77,20 @@ class Submitter {
   /**
    * Asks one validator once, and notes `{ claim, key, receipt }` or `{ claim, key, code }` for each submission.
    * A forgery has no `key`. Gives the claims that need not be sent again.
+   * `waitMs` is how long we will queue, and `flaw` what we have done to a bundle.
    */
-  async ask(validator, submissions, { sole = false } = {}) {
+  async ask(validator, submissions, { sole = false, waitMs, flaw } = {}) {
     const [{ net }, sent, single] = [this.mesh, Date.now(), submissions.length === 1];
     const { status, headers, json } = await (single
-      ? this.#post(validator, `/v1/submission?sole=${sole}`, JSON.stringify(submissions[0]))
-      : this.#post(validator, '/v1/submissions', JSON.stringify({ submissions, sole })));
+      ? this.#post(validator, `/v1/submission?sole=${sole}`, JSON.stringify(submissions[0]), waitMs)
+      : this.#post(validator, '/v1/submissions', JSON.stringify({ submissions, sole }), waitMs));
     const items = submissions.map(({ claim, key }, i) => {
-      if (status !== 200 || !json) return { claim, key, code: json?.code ?? 'unreachable' };
-      const code = json.outcomes?.[i]?.refused?.code;
-      if (code) return { claim, key, code };
+      if (status !== 200 || !json) return { claim, key, code: json?.code ?? 'unreachable', retryMs: json?.retry_after_ms };
+      const { code, retry_after_ms: retryMs } = json.outcomes?.[i]?.refused ?? {};
+      if (code) return { claim, key, code, retryMs };
       return { claim, key, receipt: single ? json : attempt(() => receiptOf(json.outcomes[i], json.parcels, claim)) ?? {} };
     });
-    this.mesh.note('ask', { client: this.name, validator, sent, items });
+    this.mesh.note('ask', { client: this.name, validator, sent, waitMs, flaw, items });
     await keepUp(this.mesh, validator, headers);
     return items.filter(({ claim, receipt, code }) => {
       const deadline = receipt && attempt(() => net.verifyReceipt(receipt, claim));
@@ -101,14 +103,14 @@ class Submitter {
   }
 
   /** Goes from validator to validator until every submission has a valid receipt, or patience runs out. */
-  async submit(first, submissions) {
+  async submit(first, submissions, waitMs) {
     const { net, committee } = this.mesh;
     const open = new Map(submissions.map((submission) => [claimId(submission.claim), submission]));
     const [asks, asked, giveUp] = [[], [], Date.now() + this.patienceMs];
     while (open.size && Date.now() < giveUp) {
       const epoch = net.epochAt(Date.now());
       asked.push(asked.length ? this.draw.one(without(committee(epoch), asked.slice(-net.eraOf(epoch).f))) : first);
-      asks.push(this.ask(asked.at(-1), [...open.values()], { sole: true }).then((done) => done.forEach((claim) => open.delete(claimId(claim)))));
+      asks.push(this.ask(asked.at(-1), [...open.values()], { sole: true, waitMs }).then((done) => done.forEach((claim) => open.delete(claimId(claim)))));
       await Promise.race([asks.at(-1), sleep(HEDGE_MS)]);
       const retries = asked.length - net.eraOf(epoch).f - 1;
       if (open.size && retries >= 0) await until(Math.min(giveUp, Date.now() + HEDGE_MS * 2 ** retries));

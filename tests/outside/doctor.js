@@ -1,5 +1,5 @@
 // Shows that each check can fail: small lies are put, one at a time, into copies of a real record.
-// To try them on a saved record of faults.js, or of the scenes `wipe-f` and `rescue`: node doctor.js DIR
+// To try them on a saved record of faults.js, or of the scenes `wipe-f`, `rescue`, `room` and `fleet`: node doctor.js DIR
 'use strict';
 const { KINDS, check, load } = require('./check');
 const { batchHash, compareClaims, parcelHash, secretKey } = require('./formats');
@@ -8,6 +8,7 @@ const WRONG = 'ab'.repeat(32);
 
 const is = (type) => (event) => event.type === type;
 const isAcked = ({ items }) => items?.[0].receipt?.kind === 'acked';
+const isBusy = ({ items }) => items?.[0].code === 'busy';
 const inEra = (era) => (event) => isAcked(event) && event.items[0].receipt.parcel.header.epoch >= era.from;
 const isAnchored = (epoch) => (event) => event.source === 'anchor' && event.via === 'stream' && event.epoch === epoch;
 
@@ -110,6 +111,23 @@ const RESCUE_LIES = [
   ['wrong_handover', ({ event }) => event(is('handovers')).answer.pop()],
 ];
 
+/** Lies for the records of the scenes `room` and `fleet`. */
+const ROOM_LIES = [
+  ['bundle_split', ({ event }) => (event((e) => e.flaw === 'part').items[0].code = undefined)],
+  ['bundle_split', ({ event }) => (event((e) => e.items?.[0].code === 'unbundle').items[0].code = 'bad_signature')],
+  ['no_retry_time', ({ event }) => (event(isBusy).items[0].retryMs = undefined)],
+  ['kept_waiting', ({ event }) => (event((e) => isBusy(e) && e.waitMs === 0).at += 3100)],
+  ['turned_away', ({ event }) => (Object.assign(event((e) => isBusy(e) && e.client === 'crowd'), { waitMs: 12000 }).items[0].retryMs = 1)],
+];
+const FLEET_LIES = [
+  ['vote_lost', ({ event }) => (event((e) => e.owed).claim.hash = WRONG)],
+  ['voted_twice', ({ event }) => (event((e) => e.type === 'fleet vote' && e.failed).saved = true)],
+  ['false_report', ({ event }) => (event((e) => e.type === 'fleet said' && !e.fate).claim.hash = WRONG)],
+  ['false_report', ({ event }) => (event((e) => e.type === 'fleet said' && e.fate).fate = 'late')],
+  ['wrong_score', ({ event }) => (event(is('score')).lines[0].score.missed += 1)],
+  ['wrong_score', ({ event }) => event(is('score')).lines.pop()],
+];
+
 /** The tools of a lie. They change `events` and `batches`, which begin as shallow copies of the record's. */
 function tools(record, { net, figures, sound }, events, batches) {
   const honest = (item) => !record.liars.includes(item.source ?? item.validator);
@@ -128,7 +146,7 @@ function tools(record, { net, figures, sound }, events, batches) {
   return {
     event, batch, net, outage, secretOf,
     stays: (validator) => net.eras.slice(-2).every(({ keys }) => keys.includes(record.keys[validator])),
-    lost: record.events.find(({ action }) => action === 'wipe').at,
+    lost: record.events.find(({ action }) => action === 'wipe')?.at,
     calm: sound.findLast(({ from, to }) => to > Math.max(from + 2.1 * net.genesis.epoch_ms, net.time(net.epochAt(from) + 3.01)))?.from,
     cast: meant && { from, club: meant.projects[1].project, replaced: meant.submitters[0].submitter },
     /** Turns a report into one of another batch for the same epoch, which every validator of `era` has really signed. */
@@ -169,8 +187,8 @@ function tools(record, { net, figures, sound }, events, batches) {
 function doctor(record, honest) {
   const times = ({ violations }, kind) => violations.filter((violation) => violation.kind === kind).length;
   const has = (type) => record.events.some(is(type));
-  const lies = has('long outage') || has('ordered') ? LIES : has('rescue') ? RESCUE_LIES : RECOVERY_LIES;
-  const missed = Object.keys(KINDS).filter((kind) => ![...LIES, ...RECOVERY_LIES, ...RESCUE_LIES].some(([name]) => name === kind));
+  const lies = has('long outage') || has('ordered') ? LIES : has('rescue') ? RESCUE_LIES : has('crush') ? ROOM_LIES : has('score') ? FLEET_LIES : RECOVERY_LIES;
+  const missed = Object.keys(KINDS).filter((kind) => ![...LIES, ...RECOVERY_LIES, ...RESCUE_LIES, ...ROOM_LIES, ...FLEET_LIES].some(([name]) => name === kind));
   for (const [kind, lie] of lies) {
     const [events, batches] = [[...record.events], [...record.batches]];
     try {

@@ -6,7 +6,7 @@ const { doctor } = require('./doctor');
 const { claimId, decodeBatch, need } = require('./formats');
 const { Mesh, OBSERVERS, options, random, range, without } = require('./mesh');
 const { Operators } = require('./operators');
-const { Traffic, VOTERS } = require('./traffic');
+const { BUNDLE, Traffic, VOTERS } = require('./traffic');
 
 const EPOCHS = 32;
 /** The liars change their plan each time that everything is killed. The last has only attacks that do not get them muted. */
@@ -236,7 +236,7 @@ async function main() {
   need(opts.validators >= 7, 'the schedule needs 7 validators or more');
   const mesh = await Mesh.create(opts, {
     keys: VOTERS + Operators.KEYS,
-    projects: Traffic.projects(opts) + Operators.PROJECTS,
+    projects: Traffic.projects(opts) + Operators.PROJECTS + (opts.waves ? BUNDLE : 0),
     newcomers: Math.ceil(Math.floor((opts.validators - 1) / 3) / 2) + 1,
     relays: true,
     leadMs: 7000,
@@ -259,6 +259,7 @@ async function main() {
   range(EPOCHS).forEach(async (epoch) => {
     await until(net.time(epoch - 0.1));
     traffic.vote(epoch);
+    if (opts.waves) traffic.wave(epoch);
     for (const round of operators.rounds) traffic.probe(epoch, round);
   });
   enquire(mesh, reader, client);

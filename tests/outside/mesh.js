@@ -33,7 +33,7 @@ function options(numbers, small = {}) {
   const defaults = { seed: 1, validators: 25, scale: 1, 'epoch-ms': 12000, port: 21000, ...numbers };
   const typed = (type, names) => names.map((name) => [name, { type }]);
   const { values } = parseArgs({ options: Object.fromEntries([
-    ...typed('string', ['bin', 'liar-bin', 'plans', 'only', 'scene', 'logs', ...Object.keys(defaults)]), ...typed('boolean', ['small', 'keep']),
+    ...typed('string', ['bin', 'liar-bin', 'plans', 'only', 'scene', 'logs', ...Object.keys(defaults)]), ...typed('boolean', ['small', 'keep', 'waves']),
   ]) });
   need(values.bin ?? process.env.TIDEMARK, 'name the tidemark binary with --bin or TIDEMARK');
   const bin = path.resolve(values.bin ?? process.env.TIDEMARK);
@@ -74,7 +74,7 @@ class Mesh {
   flags = {};
 
   /** Lays out a network whose genesis has `keys` submitters and `projects` open projects after the load's own. */
-  static async create(opts, { keys, projects, newcomers = 0, relays, gates, leadMs }) {
+  static async create(opts, { keys, projects, newcomers = 0, relays, gates, leadMs, limits }) {
     const mesh = Object.assign(new Mesh(), { opts, founders: range(opts.validators), all: range(opts.validators + newcomers) });
     mesh.newcomers = without(mesh.all, mesh.founders);
     await Promise.all(range(4 * mesh.all.length + 8).map((i) => needFree(opts.port + i)));
@@ -88,6 +88,7 @@ class Mesh {
     mesh.secrets = range(keys).map((i) => keyOf(opts.seed, i));
     genesis.submitters.push(...mesh.secrets.map(publicHex));
     genesis.projects += projects;
+    Object.assign(genesis.limits, limits);
     genesis.start_ms = Date.now() + leadMs;
     fs.writeFileSync(mesh.genesisFile, JSON.stringify(genesis));
     mesh.net = new Network(genesis);
@@ -121,9 +122,9 @@ class Mesh {
   }
 
   /** Runs a command in a server's folder, as its operator would. */
-  tidemark(args, server) {
+  tidemark(args, server, program = this.opts.bin) {
     const env = { ...process.env, TIDEMARK_MESH: this.file('mesh.json') };
-    const running = run(this.opts.bin, args.map(String), { cwd: server === undefined ? this.dir : this.folder(server), env });
+    const running = run(program, args.map(String), { cwd: server === undefined ? this.dir : this.folder(server), env });
     adopt(running.child);
     return running;
   }
@@ -131,6 +132,12 @@ class Mesh {
   /** Signs with one of our keys, by default the submitter's first. The record needs to know which `key` it was. */
   sign(claim, secret = this.secrets[claim.submitter - this.first.submitter]) {
     return Object.defineProperty(this.net.sign(claim, secret), 'key', { value: publicHex(secret) });
+  }
+
+  signBundle(claims) {
+    const secret = this.secrets[claims[0].submitter - this.first.submitter];
+    const key = { value: publicHex(secret) };
+    return this.net.signBundle(claims, secret).map((submission) => Object.defineProperty(submission, 'key', key));
   }
 
   /** The committee of an epoch, as far as we have followed the handovers. */
@@ -141,6 +148,8 @@ class Mesh {
   #seed = (i) => fs.readFileSync(path.join(this.folder(i), 'validator.key'), 'utf8').match(/[0-9a-f]{64}/)[0];
   secret = (i) => secretKey(this.#seed(i));
   isRunning = (server) => this.#running.has(server);
+  /** The size of the program that a server is running. */
+  programSize = (server) => fs.statSync(`/proc/${this.#running.get(server)?.pid}/exe`, { throwIfNoEntry: false })?.size;
   disk = (server, name = 'data') => path.join(this.folder(server), name);
 
   // A mesh takes `4 * validators + 8` ports. A relay's front is the UDP twin of an API's port, and a gate the TCP twin of a peer port.
@@ -200,7 +209,8 @@ class Mesh {
 
   /** Plays the project's own workload for epochs 0 up to `epochs`, and gives its exit status. */
   async load(epochs) {
-    const [status] = await once(this.#spawn('load', this.opts.bin, ['load', '--singles', '--mesh', 'mesh/mesh.json', '--workload', 'quarry',
+    const workload = this.opts.waves ? ['wave'] : ['quarry', '--singles'];
+    const [status] = await once(this.#spawn('load', this.opts.bin, ['load', '--mesh', 'mesh/mesh.json', '--workload', ...workload,
       '--scale', this.opts.scale, '--seed', this.opts.seed, '--first-epoch', 0, '--epochs', epochs, '--out', 'load'], this.dir), 'exit');
     return status;
   }
@@ -349,6 +359,8 @@ class Mesh {
   heal = () => this.#tellRelays({ sides: null });
   /** Of all packets, 3% are lost, 3% repeated and 3% overtaken. */
   roughen = () => this.#tellRelays({ roughness: 0.03 });
+  /** Each link carries 20 kB a second. */
+  narrow = () => this.#tellRelays({ bytesPerMs: 20 });
   smooth = () => this.#tellRelays({ roughness: 0 });
 
   /** From their next start, servers listen where only we know, so that none can fetch from another over HTTP. */

@@ -379,7 +379,7 @@ for (const [name, [newcomers, next]] of Object.entries(COMMITTEES)) {
       await s.wait(1);
       const submit = await s.prepareHandover(next);
       if (early) await s.act('kill', s.newcomers);
-      const era = await s.announce(submit);
+      const era = await s.announce(early ? () => submit('--allow-benching') : submit);
       if (!early) await s.wait(0.3).then(() => s.act('kill', s.newcomers));
       await s.expect("the old committee's last batch", 5, () => s.reader.anchored.length >= era.from);
       await s.wait(1.5);
@@ -869,6 +869,7 @@ scene('verify-forgeries', '`tidemark verify` is given true answers, and copies i
   }
 });
 
+for (const file of ['./waves', './fleet', './upgrades']) require(file)(scene);
 if (process.env.DISKS) require('./disks')(scene);
 
 module.exports = { SCENES };

@@ -5,7 +5,7 @@ const { Reader, Submitter, poll, sleep, until } = require('./client');
 const { need } = require('./formats');
 const { Mesh, random, range, without } = require('./mesh');
 const { Operators } = require('./operators');
-const { Traffic, VOTERS } = require('./traffic');
+const { BUNDLE, Traffic, VOTERS } = require('./traffic');
 
 class Stage {
   #followed = new Set();
@@ -15,10 +15,11 @@ class Stage {
   stopped = false;
 
   /** Starts a mesh, and sends it traffic until `finish`. */
-  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, spares = true }) {
-    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale: 0.001, groups: 6 };
+  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, spares = true, waves = opts.waves, limits, moreKeys = 0 }) {
+    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale: 0.001, groups: 6, waves };
     const mesh = await Mesh.create(settings, {
-      keys: VOTERS + Operators.KEYS, projects: Traffic.projects(settings) + Operators.PROJECTS, newcomers, relays: true, gates: true, leadMs: 2500,
+      keys: VOTERS + Operators.KEYS + moreKeys, projects: Traffic.projects(settings) + Operators.PROJECTS + (waves ? BUNDLE : 0),
+      newcomers, relays: true, gates: true, leadMs: 2500, limits,
     });
     const flags = Object.fromEntries(Object.entries(keeps).map(([server, epochs]) => [server, ['--keep-epochs', epochs]]));
     Object.assign(mesh, { liars, plans, flags });
@@ -41,6 +42,7 @@ class Stage {
       await until(net.time(epoch - 0.1));
       traffic.vote(epoch);
       traffic.trickle(epoch);
+      if (mesh.opts.waves) traffic.wave(epoch);
       const claims = client.claims.filter((claim) => claim.epoch === epoch - 1).slice(0, 8);
       if (claims.length) reader.awaitOutcomes(draw.one(without(mesh.servers, ['anchor'])), claims);
       this.#fetchAmendments();
