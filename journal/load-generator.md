@@ -75,7 +75,7 @@ to four validators on sixteen others, on an AMD EPYC without AVX-512. Each figur
 
 We kept the signing ahead, which halves the median delay and costs about a tenth more time. Joining the writes saved no processor time, and its p99
 overlaps the row above, so we took it out. The switches for the senders' threads are in `dcf1d4e`, and their figures were lost.
-**The load still costs more than the API.**
+The load still cost more than the API. [request-cost.md](request-cost.md) goes on from here.
 
 ## Wrong guesses
 

@@ -43,8 +43,8 @@ where it could outgrow the client's 8 s. A handshake that has waited 5 s is now 
 **A second:** the 2 s wave then had 3,567 resets. An eviction for memory begins with unused connections, so it closed the whole queue,
 which holds no memory. Those resets are gone, but that run gained nothing, because of the following.
 
-**Still open.** A new connection is charged about 100 KiB until its first receipt, so only some 1,400 can await one at a time. When receipts are slow, the rest
-are evicted after their handshakes, and must try again. The plain port does the same. Holding handshakes back while memory is short would save that work,
+**Since [eased](request-cost.md#the-server).** A new connection was charged about 100 KiB until its first receipt, so only some 1,400 could await one at a time. When receipts were slow, the rest
+were evicted after their handshakes, and had to try again. The plain port did the same. Holding handshakes back while memory is short would save that work,
 but whoever filled the memory could then lock newcomers out.
 
 ## nginx
