@@ -64,7 +64,18 @@ clients share, which the load has and real clients have not. Fewer and larger re
 **Newcomers were closed while they waited.** A new connection was charged about 100 kB until its first receipt, so only 1,400 fitted the budget ([tls.md](tls.md)). Two things changed (`2dc3d44`):
 
 - A connection counts as a submitter's once a submission of its is packed, which is when the [ration](wasted-work.md) is repaid. That is a round trip to a quorum sooner.
-- A body is no longer charged 64 times over, as compressed headers are. So a connection whose submissions have yet to be checked takes about 45 kB, and some 3,000 of those fit.
+- A body is no longer charged 64 times over, as compressed headers are. So a connection whose submissions have yet to be checked takes about 45 kB by our count, and some 3,000 of those fit.
+
+We then sent a wave of 14,000 lone clients to one validator of 25, with world round trips, on the quiet machine. Each client had a new plain connection and waited for its outcomes, for two epochs.
+That validator was pinned to four cores, but our script missed it in the runs marked \*.
+
+| | receipt p99, ms | asks a request | outcome p99, ms | most memory, MB |
+|---|---|---|---|---|
+| without the two changes | 1,025 in one run. In the other two (one \*), clients failed over until the load ran out of sockets | 1.29 | 1,506 | 375 |
+| with them | 423, 406\*, 485 | 1.00 | 2,230, 2,048\*, 1,901 | 554 |
+
+Every run that finished counted every vote, and missed no outcome. Outcomes and memory look worse because the one validator now keeps all 14,000 clients. The first epoch's p99 was 414 to 491 ms,
+and the second's 233. The two changes were not timed apart, nor with TLS. Connections whose requests stand in the waiting room are still unchecked, so an overload can still close some.
 
 **Cancellations.** By default `h2` closes a connection when 21 requests are cancelled before the server has started them, as callers that share one may do together. We allow 1,024.
 The connection is read in turns of 4 kB, so a flood of them waits in its own socket like any other.
@@ -73,3 +84,4 @@ The connection is read in turns of 4 kB, so a flood of them waits in its own soc
 
 `bench` allowed five connections for each submitter. A key that sends every 400 ms soon holds many more, and 400 such keys of 1,200 ran a process out of its 20,000 sockets,
 whether or not they passed their quota. `bench` now reads the trace first, and allows such a key two connections to every validator (`ff29d25`).
+The trace whose keys pass their quota then ran to its end, though up to 334 ms late on a busy machine.
