@@ -1,29 +1,94 @@
-# Clients spread, and hedge on silence
+# Clients spread, and share what they learn
 
 ## The problem
 
 A client asked a second validator at 700 ms, and nine at 1.3 s. In a wave nearly every receipt takes longer than that, so the
-copies came just when the mesh could least afford them. A client could not tell a validator with a queue from a frozen one.
+copies came just when the mesh could least afford them. Each key of a fleet had to learn that for itself, and each drew its
+validator from the whole world.
 
 ## The design
 
-**It is not adopted.** Commit `bcc9e59` has the code, and its `docs/api.md` has the rules.
+`67218f3` has the code, and `docs/api.md` has the rules.
 
-- **The sign of life** is `GET /livez`, or any other successful reply from that server. Released validators have that route. An
-  HTTP/2 ping would be cheaper, but a proxy would answer it. A client has at most one such request under way to each server.
-- **Liars can give signs,** so f + 1 are still asked 2 s before the cutoff. The price is that liars that give signs and sit on a vote
-  can now delay its receipt until then. Before, and still for silent validators, the bound was 2 s.
-  As before, a client for which f + 1 validators have been slow waits longer, even past the cutoff, until it gets one prompt receipt.
-- **Spreading** takes, of the nearest f + 1, the validator with the fewest of the client's requests under way. So a lone client keeps
-  to one connection, and a fleet spreads evenly and turns from a frozen validator before any timer has run out.
+- **Patience rests on f + 1 validators being slow,** which f liars cannot fake. A fleet that spreads over its nearest f + 1 sees
+  that in its first tries, at no cost. So all the keys of a client share one list of strained validators.
+- **A copy says that it will queue only as long as its request has waited.** A longer queue would explain the wait.
+- **A client keeps to a validator until that has 16 more of its requests than another.** So a lone client has one connection,
+  and a fleet's parts leave in runs that merge. We did not try other numbers.
+- One list took the place of the slow ones, the strained ones and convalescence. One record for each validator took the place of
+  the home's strikes and the substitute. Proofs of a jam went.
 
-It is not simpler than what it replaced. Strikes and the racing of a doubted validator went. Rests, signs and the survey came.
-There are five timers where there were three.
+Failover and experience have 517 lines of code where they had 501, and the survey adds 36. So it has fewer mechanisms, but is no shorter.
 
 ## What each part gains by itself
 
-One simulated epoch of `wave`, with 8,000 lone clients on links of 10 Mbit/s, before bundles. All counted every vote. These are
-single runs of drafts, which differed in details.
+Two simulated epochs of `wave`, with 8,000 submitters who sign bundles, against the gate. Requests are not merged in the simulator.
+Each cell has asks a request and the receipt p99 in ms. These are single runs of drafts.
+
+| processors slower by | before | nearest nine, lone clients | and three quarters in fleets |
+|---|---|---|---|
+| 20 times | 1.00; 648 | 1.00; 432 | 1.00; 430 |
+| 30 times, first wave | 3.31; 2,761 | 2.68; 2,068 | 1.23; 943 |
+| 30 times, second wave | 1.48; 1,243 | 1.06; 787 | 1.01; 685 |
+| 20 times, eight fail at the second crest | 4.18; 2,498 | 4.10; 2,112 | 2.55; 1,942 |
+| 30 times, the same | 5.81; 7,632 | 5.75; 4,833 | 3.10; 3,233 |
+| counted in that last case | 98.93% | 99.77% | all |
+
+Sending a copy to any validator, and not to a near one, took lone clients' first wave to 1.96 and 1,469. But in the last case it made
+fleets worse: 3.47, 4,108 and 99.97%. We kept it, since waves are far more common than eight failures.
+
+As adopted, `crates/sim/tests/sim/waves.rs` gave 1.28 and 1,060 at 30 times, and 2.78 and 2,218 with the failure at 20 times.
+
+With the `worst` liars and processors of the usual speed, all were counted, with a p99 of 1,301 in the first wave and 578 in the second.
+
+## Real processes
+
+`bench --workload wave --fleets 0.75 --spread --epochs 4 --rtt data/world-rtt.csv`, against the gate, on one 32-core machine whose host
+was busy. Three runs of each took turns. The second column also has a cheaper load generator, so not all its gain is the client's.
+
+| | at `175d83a` | with this change |
+|---|---|---|
+| asks a request | 3.72, 3.19, 2.90 | 2.06, 1.24, 1.55 |
+| receipt p99, ms | 7,971, 6,024, 4,763 | 5,522, 1,678, 2,693 |
+| refused as `busy`, thousands | 288, 229, 195 | 125, 10, 38 |
+| validators' cores | 8.0, 7.0, 7.0 | 7.1, 6.2, 6.6 |
+| counted in the worst epoch | 99.92%, all, all | all |
+| the load ran too late to trust | every time | the first time |
+
+So the aim of 1.2 asks was missed. The benchmark's clients share a survey for each region, whose cost is thus left out.
+
+## An overload without proofs of a jam
+
+`a_load_that_was_all_counted_is_all_counted_again_after_one_epoch_of_overload` wants 99.9% in the last column.
+
+| counted | in the overload | the next epoch | the one after |
+|---|---|---|---|
+| before, with proofs | 75.1% | 88.4% | 100% |
+| without them | 75.4% | 93.3% | 94.9% |
+| and a strained client asks f + 1 at 3.4 s, not 2.0 | 74.2% | 93.2% | 97.1% |
+| and a vote that has planned to come back gives up at its cutoff, with no discouragement after a slow receipt | 75.4% | 97.4% | 99.88% |
+| **adopted: any vote that believes a `busy` gives up at its cutoff** | 74.2% | 98.8% | 100% |
+
+So what a proof really did was to keep late votes from spilling into the next epoch. Without proofs, lone clients make 9.0 asks in the
+overload where they made 5.5.
+
+## Open
+
+- **A lone client's first slow wave costs nine asks,** and a later one costs a copy every 1.4 s. Liars may hold a vote for only 2 s,
+  so a client that knows nothing must hear from f + 1. Only a proof that it can be shown would spare it that.
+- **A client that knows of long queues gives a silent validator twice their length.** With queues of 2 s, a vote that is sent to a
+  frozen validator 5 s before its cutoff is late. Asking sooner near a cutoff would send copies all through a spell of slow links.
+- **After its copies are refused, a request joins one queue,** which is a liar's in up to 7 cases of 24. A paid retry follows, perhaps too late.
+- One key that f + 1 keep refusing with a retry time spends the credit of keys that take turns with it.
+
+## The losing side: signs of life
+
+Commit `bcc9e59` hedged on silence, and not on slowness: a validator that answered `/livez` was given until 2 s before the cutoff. On one
+32-core machine, lone clients' asks in `wave` fell from 2.9 to between 1.2 and 1.6, and the p99 from 5.5 to 7.8 s to between 2.1 and 3.6. That is
+better for lone clients than what we adopted. But liars could give signs too, and hold an early vote for 10 s. The overload above ended at 94.9%, and
+at 88.5 to 96.9% in seven variants that kept the signs.
+
+It also tried how far to spread, with 8,000 lone clients on links of 10 Mbit/s, before bundles.
 
 | | asks | deliveries | receipt p99, ms |
 |---|---|---|---|
@@ -32,70 +97,19 @@ single runs of drafts, which differed in details.
 | patience alone | 1.63 | 27.6 | 3,300 |
 | patience, and the nearest 3 | 1.64 | 25.6 | 2,537 |
 | the nearest 5 | 1.52 | 25.7 | 2,638 |
-| **the nearest 9** | 1.51 | 24.8 | 2,468 |
+| the nearest 9 | 1.51 | 24.8 | 2,468 |
 | all 25 | 1.00 | 24.1 | 1,288 |
 
-With wide links and processors 12 times slower, it is the other way round. The p99 was 703 before, 653 with patience alone, 484 with
-spreading alone, and 488 with both. With the 8 busiest frozen at the crest, asks fell from 4.05 to 2.14, but the p99 rose from 1,899 to 2,156.
+Drawing from all 25 is best when links are full, but adds up to 330 ms in a calm mesh. So a client takes the nearest f + 1 that are
+not strained, and reaches further as they fill.
 
-*Wrong guess: the nearest few are enough.* Virginia and Oregon are near to too many regions. Drawing from all 25 is best when links
-are full, but adds up to 330 ms in a calm mesh. So a client begins with the nearest f + 1, and draws from all once one has been slow.
+## Wrong guesses
 
-With processors 30 times slower, the gate refuses the wave whatever the clients do. Asks fell only from 8.17 to 4.36, and with 8 frozen
-98.5% were counted, as before.
-
-The test in `crates/sim/tests/sim/waves.rs` has 4,000 clients on 12 Mbit/s. The earlier clients named their validators.
-
-| | asks | deliveries | p99 | counted |
-|---|---|---|---|---|
-| before; after | 1.42; 1.00 | 29.0; 24.0 | 1,249; 692 | all; all |
-| 8 busy validators fail at the crest: before; after | 5.45; 2.28 | 62.2; 35.3 | 3,896; 2,111 | 99.89%; all |
-
-## Real processes
-
-`bench --workload wave --spread --epochs 5 --rtt data/world-rtt.csv`, on one 32-core machine without AVX-512, before bundles. Three
-runs of each took turns. The earlier library drew from all 25.
-
-| | at `df0409c` | with this change |
-|---|---|---|
-| asks a request | 2.91, 2.98, 2.89 | 1.55, 1.36, 1.19 |
-| receipt p99, ms | 6,037, 7,760, 5,486 | 3,574, 3,598, 2,128 |
-| refused as `busy`, thousands | 379, 436, 414 | 118, 81, 37 |
-| validators' cores | 9.1, 8.8, 8.6 | 8.1, 7.7, 7.0 |
-| counted in the worst epoch | all, 99.99%, all | all |
-
-The aim of 1.2 asks was missed in two runs. Before the change, the load ran up to 2.5 s late in its first epoch. The benchmark's lone
-clients share connections and a survey, so their signs of life cost less than real ones would. The simulator charges each sign as half a request.
-
-## Open: an overload lasts longer
-
-`a_load_that_was_all_counted_is_all_counted_again_after_one_epoch_of_overload` fails. It wants 99.9% in the second epoch after the overload.
-
-| counted | in the overload | the next epoch | the one after |
-|---|---|---|---|
-| before | 73.2% | 89.9% | 100% |
-| **now** | 76.5% | 73.7% | 94.9% |
-| failing over to any validator once one is strained | 73.3% | 75.3% | 96.0% |
-| no signs of life after trouble everywhere | 75.0% | 68.7% | 88.5% |
-| both | 72.5% | 74.9% | 92.3% |
-| failing over to any, and no signs of life at all | 71.3% | 88.6% | 100% |
-| a `busy` ends that request's patience | 72.7% | 80.1% | 96.7% |
-| f + 1 are asked by 3.3 s | 75.5% | 76.2% | 95.5% |
-| both of those | 72.9% | 81.0% | 96.9% |
-| both, and no patience after a recent `busy` | 71.6% | 75.7% | 93.8% |
-
-So patience or its probes are the cause. We guess that the old copies were also how a client learned, within one request, that f + 1
-were strained. A patient client may need nine requests. In the client's own model, slow links now take nine epochs to end the
-copies, where seven were enough.
-
-## Open: three tests of liars are weaker
-
-Three tests in `failover/tests/liars.rs` want every receipt within 2 s, whatever eight liars do. They pass only if the liars give
-no signs of life. With signs, liars can hold an early vote for 10 s. To keep that bound, the last call must stay at 1.3 s, and a sign may
-only spare the hedge at 700 ms. We have not tried that.
-
-## Other wrong guesses
-
-- *Always ask for a sign.* Near the cutoff it changes nothing, and those requests cost a late wave some votes.
-- *Rests can replace the count of prompt receipts after trouble.* Clients then stayed away from their validators after an outage.
-- *Pardon a strained validator at random.* Stale honest names lingered, and eight liars kept the list full. The oldest goes first now.
+- *Nothing need replace convalescence.* After an outage, copies at 700 ms held a mesh with 10% to spare at 81% for good. A client
+  without credit now waits twice as long.
+- *List the validators that failed in an outage as strained.* Clients then stayed away from home, or believed a single `busy`.
+- *Spent credit can stand for discouragement.* Clients came back too soon in a lasting overload: 1.48 asks where 1.2 are allowed. Hope after one prompt receipt gave 1.21.
+- *A refused copy counts as a try.* Then no honest validator held the vote of a client whose first was frozen.
+- *Join the shortest of the queues that refused a copy.* A liar need only name a short one.
+- *Counts of tries hold still under the client's lock.* They fall on other threads, and large fleets panicked. Only separate machines showed it.
+- *Pardon a strained validator at random.* Stale honest names lingered, and eight liars kept the list full. The oldest goes first.

@@ -27,7 +27,7 @@ fn wave(slowness: u64, harms: Vec<Harm>) -> Figures {
 
 #[test]
 fn a_wave_that_queues_takes_few_copies_and_is_all_counted() {
-    let epoch = wave(30, Vec::new());
+    let epoch = wave(35, Vec::new());
     assert_eq!((epoch.unreceipted, epoch.uncounted), (0, 0), "{epoch}");
     assert!(epoch.asks <= 1.4 && epoch.refusals <= 0.05, "{epoch}");
     assert!(epoch.deliveries <= 27.0 && epoch.p99_ms <= 1_500, "{epoch}");

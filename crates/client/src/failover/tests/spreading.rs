@@ -176,6 +176,26 @@ async fn a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere_in_time_to_be
     }
 }
 
+/// Seven of the 24 that may get its copies lie too.
+#[tokio::test(start_paused = true)]
+async fn liars_get_no_more_than_their_share_of_such_votes_by_naming_short_queues() {
+    let mut counted = 0;
+    for experience in (0..500).map(newcomer) {
+        let mesh = Mesh::new(
+            |visit| match (visit.validator.0 < 8, visit.wait < ms(2_000)) {
+                (true, true) => Response::Queue(ms(0)),
+                (true, false) => Response::Hang,
+                (false, true) => Response::Queue(ms(2_000)),
+                (false, false) => visit.receipt(8, ms(2_000)),
+            },
+        );
+        sleep(EPOCH - ms(5_000)).await;
+        let record = mesh.request(HOME, &experience).await;
+        counted += usize::from(record.wait.is_some_and(|it| it < ms(5_000)));
+    }
+    assert!(counted >= 325, "{counted} of 500");
+}
+
 #[test]
 fn a_validator_is_chosen_while_tries_end_on_another_thread() {
     let experience = &mut Experience::with_seed(0);
