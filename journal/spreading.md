@@ -18,7 +18,7 @@ validator from the whole world.
 - One list took the place of the slow ones, the strained ones and convalescence. One record for each validator took the place of
   the home's strikes and the substitute. Proofs of a jam went.
 
-Failover and experience have 517 lines of code where they had 501, and the survey adds 36. So it has fewer mechanisms, but is no shorter.
+Failover and experience have 519 lines of code where they had 501, and the survey adds 36. So it has fewer mechanisms, but is no shorter.
 
 ## What each part gains by itself
 
@@ -38,6 +38,7 @@ Sending a copy to any validator, and not to a near one, took lone clients' first
 fleets worse: 3.47, 4,108 and 99.97%. We kept it, since waves are far more common than eight failures.
 
 As adopted, `crates/sim/tests/sim/waves.rs` gave 1.28 and 1,060 at 30 times, and 2.78 and 2,218 with the failure at 20 times.
+With the waiting room and a cheaper beat, it gives 1.31 and 1,246 at 35 times, and 2.41 and 1,909.
 
 With the `worst` liars and processors of the usual speed, all were counted, with a p99 of 1,301 in the first wave and 578 in the second.
 
@@ -72,13 +73,16 @@ So the aim of 1.2 asks was missed. The benchmark's clients share a survey for ea
 So what a proof really did was to keep late votes from spilling into the next epoch. Without proofs, lone clients make 9.0 asks in the
 overload where they made 5.5.
 
+With the waiting room, that test gave 75.1%, 100% and 100%, at 9.2 asks. Joining every refused copy's queue before the cutoff, with a wait of 1.75
+times and not twice, made that 75.7%, 97.9% and 100%, at 11.1. We pay that, because liars could otherwise make votes late in any long wave.
+
 ## Open
 
 - **A lone client's first slow wave costs nine asks,** and a later one costs a copy every 1.4 s. Liars may hold a vote for only 2 s,
   so a client that knows nothing must hear from f + 1. Only a proof that it can be shown would spare it that.
-- **A client that knows of long queues gives a silent validator twice their length.** With queues of 2 s, a vote that is sent to a
+- **A client that knows of long queues gives a silent validator 1.75 times their length.** With queues of 2 s, a vote that is sent to a
   frozen validator 5 s before its cutoff is late. Asking sooner near a cutoff would send copies all through a spell of slow links.
-- **After its copies are refused, a request joins one queue,** which is a liar's in up to 7 cases of 24. A paid retry follows, perhaps too late.
+- **A client that lists f + 1 believes one `busy`.** If its first validator and its copy's both lie, only a paid retry follows, perhaps too late.
 - One key that f + 1 keep refusing with a retry time spends the credit of keys that take turns with it.
 
 ## The losing side: signs of life
@@ -110,6 +114,7 @@ not strained, and reaches further as they fill.
 - *List the validators that failed in an outage as strained.* Clients then stayed away from home, or believed a single `busy`.
 - *Spent credit can stand for discouragement.* Clients came back too soon in a lasting overload: 1.48 asks where 1.2 are allowed. Hope after one prompt receipt gave 1.21.
 - *A refused copy counts as a try.* Then no honest validator held the vote of a client whose first was frozen.
-- *Join the shortest of the queues that refused a copy.* A liar need only name a short one.
+- *Join the shortest of the queues that refused a copy.* A liar need only name a short one, and 17 of 500 such votes were in time.
+  Joining one by lot saved about two thirds, and joining the rest just before the cutoff saved all.
 - *Counts of tries hold still under the client's lock.* They fall on other threads, and large fleets panicked. Only separate machines showed it.
 - *Pardon a strained validator at random.* Stale honest names lingered, and eight liars kept the list full. The oldest goes first.

@@ -13,9 +13,9 @@ use tidemark_types::{Epoch, Invalid, Registry, SignedHeader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::connection::TIMEOUT;
 use crate::eras::KnownEras;
 use crate::server::{LEAST_BYTES_A_SECOND, MAX_HEADERS_BYTES};
+use crate::timers::TIMEOUT;
 
 /// More than one result takes as JSON.
 const RESULT_BYTES: usize = 144;

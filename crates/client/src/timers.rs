@@ -19,6 +19,8 @@ pub(crate) const GATHER: Duration = Duration::from_millis(20);
 pub(crate) const FIRST_RESEND: Duration = Duration::from_millis(500);
 pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
 
+/// How long a connection attempt, a keep-alive ping or a read may go unanswered.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a read waits before it doubles the number of servers that it is asking.
 pub(crate) const HEDGE: Duration = Duration::from_millis(500);
 /// How long a server has for a short answer that the client can do without.

@@ -161,7 +161,7 @@ async fn liars_that_give_signs_of_life_hold_none_of_a_fleets_votes_for_two_secon
 #[tokio::test(start_paused = true)]
 async fn a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere_in_time_to_be_counted() {
     for experience in (0..50).map(located) {
-        // Once it knows of the queues, it gives its first validator twice their length.
+        // Once it knows of the queues, it gives its first validator nearly twice their length.
         for left in [5_000, 7_000, 7_000].map(ms) {
             let mut first = None;
             let mesh = Mesh::new(move |visit| match visit.wait < ms(2_000) {
@@ -178,7 +178,7 @@ async fn a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere_in_time_to_be
 
 /// Seven of the 24 that may get its copies lie too.
 #[tokio::test(start_paused = true)]
-async fn liars_get_no_more_than_their_share_of_such_votes_by_naming_short_queues() {
+async fn liars_make_no_such_vote_late_by_naming_short_queues() {
     let mut counted = 0;
     for experience in (0..500).map(newcomer) {
         let mesh = Mesh::new(
@@ -193,7 +193,7 @@ async fn liars_get_no_more_than_their_share_of_such_votes_by_naming_short_queues
         let record = mesh.request(HOME, &experience).await;
         counted += usize::from(record.wait.is_some_and(|it| it < ms(5_000)));
     }
-    assert!(counted >= 325, "{counted} of 500");
+    assert!(counted == 500, "{counted} of 500");
 }
 
 #[test]
