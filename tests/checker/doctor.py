@@ -1,6 +1,5 @@
 """Shows that each check can fail: after a check passes, it must object to doctored copies of the record."""
 
-from base64 import b64encode
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from copy import deepcopy
@@ -16,7 +15,7 @@ import pace
 import replaced
 import rescue
 import safety
-from encoding import Json, encode
+from encoding import Json
 from facts import Facts
 from record import ANCHOR, BRIEF_OBSERVER, FULL_OBSERVER, Exchange, Record
 
@@ -445,23 +444,16 @@ def lasting_overload(facts: Facts) -> Doctored:
     yield "still busy", swap(facts, sent, asked=later, answered=later, status=503, body=busy)
 
 
-def unsigned_jam(facts: Facts) -> Record:
-    """The record with a jam in its first reply, under signatures that were made for a batch."""
-    reply = first(facts.replies("submit"))
-    proof = {"second": int(reply.asked), "signatures": line(facts).body["batch"]["signatures"]}
-    return swap(facts, reply, jam=b64encode(encode("JamProof", proof)).decode())
+@against(pace.busy_says_when_to_come_back)
+def final_busy(facts: Facts) -> Doctored:
+    sent, busy = first(facts.receipts).exchange, {"code": "busy", "status": 503}
+    yield "no retry time", swap(facts, sent, status=503, body=busy)
 
 
-@against(pace.jams_are_proved)
-def false_jams(facts: Facts) -> Doctored:
-    yield "a jam that nobody signed", unsigned_jam(facts)
-    for reply in pace.jam_reports(facts)[:1]:
-        yield "an old jam", swap(facts, reply, asked=reply.answered + pace.JAM_BELIEVED + 2)
-
-
-@against(pace.jams_come_only_with_an_overload)
-def idle_jams(facts: Facts) -> Doctored:
-    yield "a jam at the start", unsigned_jam(facts)
+@against(pace.rooms_fill_only_in_an_overload)
+def idle_queue(facts: Facts) -> Doctored:
+    page = b'tidemark_busy_total{reason="too_many_waiting"} 1\n'
+    yield "a full room", swap(facts, first(facts.replies("metrics")), body=page.hex())
 
 
 def observing(facts: Facts, doctored: Record) -> Record:

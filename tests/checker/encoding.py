@@ -59,7 +59,6 @@ STRUCTS = {
         "RegistryChange": "projects:[Project] submitters:[Registration]",
         "Registration": "submitter:u32 key:Key? projects:[u32]",
         "Rescue": "era:u64 previous:Hash last:BatchHeader?",
-        "JamProof": "second:u64 signatures:Quorum",
         "Offer": "batch:SignedHeader results:[ProjectResult]",
     }.items()
 }

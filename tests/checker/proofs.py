@@ -1,13 +1,11 @@
 """Hashes, signatures, Merkle proofs, receipts and fates, as docs/formats.md defines them."""
 
-from base64 import b64decode
 from collections.abc import Callable
 from hashlib import sha256
-from io import BytesIO
 from typing import NamedTuple
 
 import ed25519
-from encoding import Json, decode, encode, require
+from encoding import Json, encode, require
 
 PAGE = 16
 RESCUE_STRIDE = 1_000_000
@@ -208,14 +206,6 @@ class Genesis:
             if epoch == claim.epoch + self.late_window:
                 return "absent"
         return "pending"
-
-    def jammed_second(self, header: str) -> int:
-        """The second of Unix time in which a valid `Tidemark-Jam` header proves a jam."""
-        proof = decode("JamProof", BytesIO(b64decode(header)))
-        era = self.era_of(self.epoch_at(proof["second"]))
-        message = era.message("jam", hashed("jam", encode("u64", proof["second"])))
-        era.signed_by_quorum(lambda _: message, proof["signatures"])
-        return int(proof["second"])
 
     def forker(self, evidence: Json) -> int:
         """The validator that valid evidence convicts."""

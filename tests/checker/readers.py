@@ -53,7 +53,7 @@ class Readers:
     async def exchange(
         self, route: str, server: int, subject: Json, path: str, post: bytes | None = None
     ) -> Exchange:
-        asked, status, body, jam = time.time(), 0, None, ""
+        asked, status, body = time.time(), 0, None
         method, url = "GET" if post is None else "POST", self.mesh.url(server) + path
         try:
             with suppress(ClientError, TimeoutError):
@@ -61,9 +61,8 @@ class Readers:
                     raw = await reply.read()
                     is_json = reply.content_type.endswith("json")
                     status, body = reply.status, json.loads(raw) if is_json else raw.hex()
-                    jam = reply.headers.get("Tidemark-Jam", "")
         finally:  # what was sent may take effect, even if we are stopped before the answer
-            exchange = Exchange(route, server, subject, asked, time.time(), status, body, jam)
+            exchange = Exchange(route, server, subject, asked, time.time(), status, body)
             self.exchanges.append(exchange)
         return exchange
 

@@ -25,7 +25,6 @@ class Exchange(NamedTuple):
     answered: float
     status: int  # 0 if the connection failed or the client gave up
     body: Json
-    jam: str = ""  # the reply's Tidemark-Jam header
 
     def __str__(self) -> str:
         return f"{name(self.server)} ({self.route}, status {self.status} at {self.answered:.3f})"

@@ -49,7 +49,7 @@ impl Handle {
         submissions: Vec<Submission>,
         sole: bool,
         crowd: ValidatorSet,
-        wait_ms: u64,
+        wait_ms: Option<u64>,
         loan: Option<Arc<Loan>>,
     ) -> Vec<Result<Receipt, Refusal>> {
         let (count, start) = (submissions.len(), Instant::now());

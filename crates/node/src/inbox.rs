@@ -38,7 +38,7 @@ pub struct Call {
     pub submissions: Vec<Submission>,
     pub sole: bool,
     pub crowd: ValidatorSet,
-    pub wait_ms: u64,
+    pub wait_ms: Option<u64>,
     /// What the request has borrowed from the ration. It is repaid as the submissions are packed.
     pub loan: Option<Arc<Loan>>,
     pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
@@ -265,7 +265,7 @@ mod tests {
             submissions,
             sole: true,
             crowd: ValidatorSet::EMPTY,
-            wait_ms: 0,
+            wait_ms: None,
             loan: None,
             answer,
         });

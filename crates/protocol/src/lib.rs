@@ -75,8 +75,8 @@ pub use follower::Freshness;
 pub use horizon::Horizon;
 pub use job::{Done, Job};
 pub use machine::{
-    Disk, Envelope, Erasure, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Reply,
-    Request, Serve, Step, Ticket, Unsynced, Writes,
+    Disk, Envelope, Erasure, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Queues,
+    Reply, Request, Serve, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
     Channel, Cover, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,

@@ -143,6 +143,27 @@ pub struct Request {
     pub wait_ms: Option<u64>,
 }
 
+/// How long a request that came now would stay in the waiting room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Queues {
+    /// If it states how long it will wait.
+    pub stated_ms: u64,
+    /// If it does not.
+    pub unstated_ms: u64,
+}
+
+impl Queues {
+    /// The queue for a request with this [`wait_ms`](Request::wait_ms).
+    pub fn ms_for(self, wait_ms: Option<u64>) -> u64 {
+        wait_ms.map_or(self.unstated_ms, |_| self.stated_ms)
+    }
+
+    /// How long the whole room takes to clear.
+    pub fn longest_ms(self) -> u64 {
+        self.stated_ms.max(self.unstated_ms)
+    }
+}
+
 /// The answer to a request.
 #[derive(Clone, Debug)]
 pub struct Reply {
@@ -451,8 +472,8 @@ pub struct MachineStatus {
     pub open: Vec<Terms>,
     /// How many clients' submissions await an answer.
     pub waiting: usize,
-    /// How long a submission that came now would stay in the waiting room.
-    pub queue_ms: u64,
+    /// The queues in its waiting room.
+    pub queues: Queues,
     /// Every other validator.
     pub peers: Vec<MachinePeerStatus>,
 }

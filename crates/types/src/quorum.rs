@@ -1,4 +1,4 @@
-//! A quorum's signatures on one hash, as on a batch's header or a proof of a jam.
+//! A quorum's signatures on one hash, as on a batch's header.
 
 use std::collections::BTreeMap;
 

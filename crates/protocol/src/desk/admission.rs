@@ -7,7 +7,7 @@ use tidemark_types::{BusyReason, Epoch, Refusal};
 use super::window::Landing;
 use super::{Desk, ParcelWaiters, Waiter};
 use crate::context::Context;
-use crate::machine::Request;
+use crate::machine::{Queues, Request};
 use crate::peers::Peers;
 
 /// The most submissions that may await an answer. They take about 200 MB.
@@ -15,19 +15,25 @@ const MOST_WAITING: usize = 400_000;
 
 impl Desk {
     /// How long a submission that came now would stay in the room.
-    pub fn queue_ms(&self, cx: &Context) -> u64 {
-        // Our counts may include requests that have timed out.
-        let wanting = self.in_flight + self.room.size();
-        self.window.queue_ms(cx, wanting.min(self.waiting() as u64))
+    pub fn queues(&self, cx: &Context) -> Queues {
+        let queue_ms = |is_stated| {
+            // Our counts may include requests that have timed out.
+            let wanting = self.in_flight + self.room.ahead(is_stated);
+            self.window.queue_ms(cx, wanting.min(self.waiting() as u64))
+        };
+        Queues {
+            stated_ms: queue_ms(true),
+            unstated_ms: queue_ms(false),
+        }
     }
 
     /// The refusal for a request, if the queue will not clear in time for it.
     pub(super) fn lack_of_room(&self, cx: &Context, request: &Request) -> Option<Refusal> {
         let last = request.submissions.iter().map(|it| it.claim.epoch).max()?;
-        let last = last.min(cx.genesis.epoch_at(cx.unix_ms));
+        let last = last.min(cx.genesis.epoch_at(cx.unix_ms + cx.tuning.skew_ms));
         let left_ms = cx.genesis.cutoff_ms(last).saturating_sub(cx.unix_ms);
         let wait_ms = request.wait_ms.unwrap_or(DEFAULT_WAIT_MS);
-        let has_room = self.queue_ms(cx) <= wait_ms.min(left_ms)
+        let has_room = self.queues(cx).ms_for(request.wait_ms) <= wait_ms.min(left_ms)
             && self.waiting().max(self.room.size() as usize) < MOST_WAITING;
         (!has_room).then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx)))
     }
@@ -58,9 +64,13 @@ impl Desk {
         }
         if let Some(ended) = ended {
             let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
-            for late in self.room.turn_out(|it| it.bundle.epoch() <= ended) {
-                self.requests.refuse(cx, late.slots(), refusal);
-            }
+            self.room.retain(|waiter| {
+                let is_late = waiter.bundle.epoch() <= ended;
+                if is_late {
+                    self.requests.refuse(cx, waiter.slots(), refusal);
+                }
+                !is_late
+            });
         }
         self.check(cx, &called);
     }

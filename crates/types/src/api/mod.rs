@@ -34,9 +34,6 @@ pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 pub use url::Url;
 pub(crate) use url::without_passwords;
 
-/// The header that carries a [`JamProof`](crate::JamProof) in the replies to submissions.
-pub const JAM_HEADER: &str = "tidemark-jam";
-
 /// The header in which a request for receipts names all the validators that it is sent to at once,
 /// as in `0,3,7`. It is not a query parameter, because older validators refuse unknown ones.
 pub const CROWD_HEADER: &str = "tidemark-crowd";

@@ -1,5 +1,6 @@
 use serde_json::json;
 use tidemark_http::{Account, RETRY_MS};
+use tidemark_protocol::Queues;
 use tidemark_types::api::{
     BINARY, CompactReply, DEFAULT_WAIT_MS, MAX_SUBMISSIONS, SubmitReply, SubmitRequest,
 };
@@ -25,6 +26,15 @@ impl Fixture {
         let request = self.http.post(format!("{}/v1/submissions", self.url));
         let sending = request.header("content-type", BINARY).body(body).send();
         async { sending.await.unwrap() }
+    }
+
+    fn set_queues(&self, stated_ms: u64, unstated_ms: u64) {
+        let mut process = self.process(Phase::Serving, true, Vec::new());
+        process.seat.as_mut().unwrap().1.queues = Queues {
+            stated_ms,
+            unstated_ms,
+        };
+        self.handle.report.stands(self.genesis(), &process);
     }
 
     fn counted_busy(&self, reason: &str, times: u32) -> bool {
@@ -283,11 +293,6 @@ async fn a_binary_reply_gives_the_same_receipts_in_far_fewer_bytes() {
 #[tokio::test]
 async fn a_request_that_will_not_wait_out_the_queue_is_refused_without_the_protocol() {
     let api = Fixture::start();
-    let set_queue = |queue_ms| {
-        let mut process = api.process(Phase::Serving, true, Vec::new());
-        process.seat.as_mut().unwrap().1.queue_ms = queue_ms;
-        api.handle.report.stands(api.genesis(), &process);
-    };
     let one = json!(api.submission(0));
     let many = json!({ "submissions": [one] });
     for (route, body) in [("/v1/submission", one), ("/v1/submissions", many)] {
@@ -304,15 +309,16 @@ async fn a_request_that_will_not_wait_out_the_queue_is_refused_without_the_proto
                     .fold(request, |it, ms| it.header("tidemark-wait", *ms));
                 request.body(body.to_string()).send()
             };
-            set_queue(wait_ms + 1);
+            api.set_queues(wait_ms + 1, wait_ms + 1);
             let problem = parse::<()>(send().await.unwrap()).await.unwrap_err();
             let busy = RefusalCode::Busy.retry_after(RETRY_MS.max(wait_ms + 1));
             assert_eq!(problem.refusal(), Some(busy));
 
-            set_queue(wait_ms);
+            api.set_queues(wait_ms, wait_ms);
             let take = async {
                 let mut calls = api.turn().await.calls;
-                assert_eq!((calls.len(), calls[0].wait_ms), (1, wait_ms));
+                let stated_ms = header.and_then(|it| it.parse().ok());
+                assert_eq!((calls.len(), calls[0].wait_ms), (1, stated_ms));
                 api.pack_call(calls.remove(0))
             };
             assert_eq!(tokio::join!(send(), take).0.unwrap().status(), 200);
@@ -357,4 +363,14 @@ async fn new_connections_do_not_wait_for_the_receipts_of_what_is_already_packed(
         call.loan.as_ref().unwrap().repay(request.len());
         unanswered.push(call);
     }
+}
+
+#[tokio::test]
+async fn a_request_on_a_new_connection_does_not_hold_its_loan_through_a_long_queue() {
+    let api = Fixture::start();
+    api.set_queues(5_000, 0);
+    let request = api.http.post(format!("{}/v1/submission", api.url));
+    let request = request.header("tidemark-wait", "9000");
+    tokio::spawn(request.body(json!(api.submission(0)).to_string()).send());
+    assert_eq!(api.turn().await.calls[0].wait_ms, None);
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidemark_types::api::DEFAULT_WAIT_MS;
-use tidemark_types::{Charter, Genesis, Limits};
+use tidemark_types::{Charter, Epoch, Genesis, Limits};
 
 use super::*;
 use crate::fixtures::Network;
@@ -30,6 +30,7 @@ impl Model {
     fn new(distance_ms: u64, per_second: u64) -> Self {
         let mut cx = Network::new().context();
         let charter = Charter {
+            epoch_ms: 12_000,
             limits: Limits::for_submitters(40_000),
             ..cx.genesis.charter().clone()
         };
@@ -211,4 +212,25 @@ fn neither_distance_nor_a_burst_that_the_mesh_can_take_is_mistaken_for_overload(
     model.offer(1000, 5);
     assert_eq!(model.offer(20_000, 1).0, 20_000);
     assert_eq!(model.offer(1000, 5).0, 1000);
+}
+
+#[test]
+fn a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end() {
+    let mut model = Model::new(200, 4000);
+    model.cx.unix_ms = model.cx.genesis.start_ms(Epoch(1));
+    let mut offer = |per_second, seconds| {
+        let each_second = (0..seconds).map(|_| {
+            let (taken, _) = model.offer(per_second, 1);
+            model.cx.unix_ms += 1000;
+            taken
+        });
+        each_second.sum::<u64>() / seconds
+    };
+    for _ in 0..3 {
+        offer(100, 8);
+        assert_eq!(offer(10_000, 3), 10_000);
+        offer(0, 1);
+    }
+    offer(10_000, 8);
+    assert!(offer(10_000, 4) < 5000);
 }

@@ -1,0 +1,161 @@
+//! Tests of the desk's waiting room, behind a window that a slow parcel has narrowed.
+
+use tidemark_types::BusyReason::{self, TooManyWaiting, WaitedTooLong};
+use tidemark_types::Claim;
+
+use super::*;
+
+/// The narrowest window's width. As many are answered each second.
+const WINDOW: usize = 256;
+const PATIENT: Option<u64> = Some(60_000);
+
+impl Scene {
+    /// It is the start of an epoch of 12 s, and the window is full.
+    fn overloaded() -> Self {
+        let limits = Limits {
+            submitter_quota: 10_000,
+            ..Limits::for_submitters(400_000)
+        };
+        let mut network = Network::of(4);
+        let charter = Charter {
+            limits,
+            epoch_ms: 12_000,
+            ..network.genesis.charter().clone()
+        };
+        network.genesis = Genesis::new(charter).unwrap();
+        let mut scene = Self::of(network);
+        scene.cx.unix_ms = scene.cx.genesis.start_ms(Epoch(0));
+        for submitter in [0, 1] {
+            assert_eq!(scene.offer(submitter, WINDOW, None), None);
+            scene.pass(200);
+        }
+        scene.cx.now += 800;
+        scene.land(0);
+        scene
+    }
+
+    fn pass(&mut self, ms: u64) {
+        self.cx.unix_ms += ms;
+        self.run(ms);
+    }
+
+    /// Sends new submissions. Returns why they were refused at once, if they were.
+    fn offer(&mut self, submitter: u32, count: usize, wait_ms: Option<u64>) -> Option<BusyReason> {
+        let request = self.votes(submitter, count, wait_ms);
+        self.offer_request(request)
+    }
+
+    fn votes(&self, submitter: u32, count: usize, wait_ms: Option<u64>) -> Request {
+        let vote = |number: usize| {
+            let hash = Hash::tagged("vote", &(number as u64));
+            self.network.bundle(&[Claim {
+                hash,
+                ..claim(submitter, 0, 0)
+            }])
+        };
+        Request {
+            ticket: Ticket(submitter.into()),
+            submissions: (0..count).flat_map(vote).collect(),
+            sole: true,
+            crowd: ValidatorSet::EMPTY,
+            wait_ms,
+        }
+    }
+
+    fn offer_request(&mut self, request: Request) -> Option<BusyReason> {
+        self.cx.out.replies.clear();
+        self.desk
+            .admit(&mut self.cx, &self.epochs, request, None, true);
+        self.cx.out.replies.pop()?.answers[0].as_ref().err()?.busy
+    }
+
+    /// Certifies one of our parcels. Returns whose submissions are packed next.
+    fn land(&mut self, height: u32) -> Vec<Ticket> {
+        self.cx.out.packed.clear();
+        self.ack(LANE, height, true);
+        self.ack(HONEST, height, true);
+        self.run(0);
+        self.pass(80);
+        self.cx.out.packed.drain(..).map(|it| it.0).collect()
+    }
+}
+
+#[test]
+fn a_request_is_admitted_if_the_queue_clears_within_its_wait_and_before_its_cutoff() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, 3 * WINDOW, PATIENT), None);
+    assert_eq!(scene.offer(3, 1, Some(2_900)), Some(TooManyWaiting));
+    assert_eq!(scene.offer(3, 1, Some(3_100)), None);
+    scene.cx.unix_ms = 8_900;
+    assert_eq!(scene.offer(4, 1, PATIENT), None);
+    scene.cx.unix_ms += 200;
+    assert_eq!(scene.offer(5, 1, PATIENT), Some(TooManyWaiting));
+
+    let mut with_a_later_cutoff = scene.votes(5, 2, PATIENT);
+    with_a_later_cutoff.submissions[1].claim.epoch = Epoch(100);
+    assert_eq!(
+        scene.offer_request(with_a_later_cutoff),
+        Some(TooManyWaiting)
+    );
+}
+
+#[test]
+fn patient_keys_that_fill_the_room_leave_half_the_window_to_clients_that_state_no_wait() {
+    let mut scene = Scene::overloaded();
+    for submitter in 2..12 {
+        assert_eq!(scene.offer(submitter, WINDOW, PATIENT), None);
+    }
+    assert_eq!(scene.offer(12, WINDOW, None), None);
+    let packed = scene.land(1);
+    let theirs = packed.iter().filter(|it| **it == Ticket(12)).count();
+    assert_eq!((packed.len(), theirs), (WINDOW, WINDOW / 2));
+}
+
+#[test]
+fn in_an_overload_one_more_window_is_packed_at_the_cutoff_and_the_room_is_emptied() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, WINDOW, PATIENT), None);
+    assert_eq!(scene.offer(3, WINDOW, PATIENT), None);
+    scene.cx.out.packed.clear();
+    scene.cx.unix_ms = scene.cx.genesis.cutoff_ms(Epoch(0));
+    scene.pass(200);
+    assert_eq!(scene.cx.out.packed, [(Ticket(2), 1); WINDOW]);
+    let reply = scene.cx.out.replies.pop().unwrap();
+    let mut refusals = reply.answers.into_iter().map(Result::unwrap_err);
+    assert!(reply.ticket == Ticket(3) && refusals.all(|it| it.busy == Some(WaitedTooLong)));
+}
+
+#[test]
+fn forgeries_that_fill_the_room_are_gone_in_a_few_beats() {
+    let mut scene = Scene::overloaded();
+    let mut flood = scene.votes(2, 4 * WINDOW, PATIENT);
+    flood
+        .submissions
+        .iter_mut()
+        .for_each(|it| it.claim.hash.0[0] ^= 1);
+    assert_eq!(scene.offer_request(flood), None);
+    scene.land(1);
+    (0..4).for_each(|_| scene.pass(80));
+    assert_eq!(scene.offer(3, 1, Some(0)), None);
+}
+
+#[test]
+fn requests_that_have_timed_out_are_no_queue_and_are_not_packed() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, 2 * WINDOW, PATIENT), None);
+    scene.run(scene.cx.tuning.request_ms);
+    assert_eq!(scene.offer(3, 1, Some(0)), None);
+    assert_eq!(scene.land(1), [Ticket(3)]);
+}
+
+#[test]
+fn orphans_pass_a_full_room() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, 3 * WINDOW, None), None);
+    let (ticket, request) = (Ticket::ORPHANS, scene.votes(3, 1, None));
+    assert_eq!(scene.offer_request(request.clone()), Some(TooManyWaiting));
+    assert_eq!(scene.offer_request(Request { ticket, ..request }), None);
+    scene.cx.out.packed.clear();
+    scene.pass(80);
+    assert_eq!(scene.cx.out.packed, [(ticket, 1)]);
+}
