@@ -1,5 +1,7 @@
 # The gate
 
+[A window and a waiting room](waiting-room.md) have since replaced it.
+
 ## The problem
 
 The gate of [overload.md](overload.md) shrank a window while acks took 400 ms longer than heartbeats explained. That had three faults.

@@ -2,4 +2,91 @@
 
 ## The problem
 
-[The gate](gate.md) refused votes that the mesh had time to count.
+[The gate](gate.md) refused votes that the mesh had time to count. On 25 four-core machines, a tenfold wave had 97.6% counted, and every loss
+was a `busy`. The gate had one number for two purposes: how much may queue at the bottleneck, which delays the batch, and how many clients may
+wait, which delays nothing. The door guessed that number from the gate's refusals, and the jams signed it.
+
+## The design
+
+[The manual](../docs/overload.md) describes it. **The losing side is commit `5a3d98a`**, which has the gate, the door and the validators' jams.
+Commit `3a4b3a5` also has the clients that believed a jam. The room came in `272f40c`.
+
+## The gate against the room
+
+These are single simulated runs. Twenty-five validators, 32 times slower than usual, get 26,700 votes an epoch, and 66,600 in one epoch.
+"Earlier" clients state no wait. "Patient" ones [spread and state one](spreading.md).
+
+| validators | clients | counted in the overload | next epoch | the one after | worst lag | asks a request | no receipt, in two epochs |
+|---|---|---|---|---|---|---|---|
+| gate and jams | earlier | 74.3% | 87.5% | 100% | 5.3 s | 5.5 | 20,035 |
+| room | earlier | **70.1%** | 94.6% | 100% | 3.7 s | **10.7** | 9,515 |
+| room, first draft | patient | 76.7% | 96.8% | 100% | 2.9 s | 9.7 | 6,959 |
+| room, with the cheaper beat | patient | 78.1% | 100% | 100% | 2.8 s | 8.8 | 5,919 |
+
+We did not run the gate with the final patient clients. With a draft of them it counted 76.5, 73.7 and 94.9%.
+
+So in a lasting overload the earlier clients lose four points, and ask twice as often, since no jam stops them. We chose the room for its lag, its
+recovery and its waves. With it and the other changes up to `69184c0`, the tenfold wave was all counted, with a lag of 0.8 s and 837 MB a validator.
+
+Next, seven validators with uplinks of 2 Mbit/s, and patient clients. The most that we saw them count in an epoch was 27,500.
+
+| load, for two epochs | counted, as a share of that | worst lag | the next epoch, at 0.4 times |
+|---|---|---|---|
+| 2 times | 100 and 96% | 1.6 s | all counted; p99 2.1 s |
+| 4 times | 100 and 84% | 2.2 s | all counted; p99 2.9 s |
+
+At 0.8 times they counted only 98.5%, and at 1.0 times 88.6%. We guess that small parcels cost more on such links.
+
+## What each part gained
+
+The first draft narrowed the window by each slow parcel's share. These rows are the first overload above, with the earlier clients.
+
+| default wait | other | the three epochs |
+|---|---|---|
+| 2,400 ms | admitted until one flight past the cutoff | 62.7, 77.8, 97.4% |
+| 700 | the same | 69.0, 90.1, 98.3% |
+| 700 | admitted until the cutoff | 69.1, 92.3, 99.0% |
+| 700 | and nobody is turned out at the cutoff | 68.4, 94.2, 99.0% |
+| 1,300 | the same | 65.2, 90.5, 97.5% |
+| 2,400 | the same | 62.6, 79.0, 98.2% |
+| 700 | the same, with a narrowest window of 256, not 64 | 69.3, 96.1, 99.9% |
+
+- **A short default is better in an overload,** since fewer copies queue. We kept 2.4 s all the same, because the gate queued a burst for that long.
+- **Emptying the room at the cutoff** gained nothing here. It bounds the harm of a wrong estimate.
+- **Little's law at each certificate** replaced the gradual rule, which took 4 s to narrow and meanwhile admitted 30 s of work. On the narrow links
+  the first epoch went from 17.1 to 22.9% of the load, and its lag from 2.3 s to 1.3.
+- **Waiting for a quarter of the window.** A full window sent parcels of five submissions, and carried 150 a second where large parcels carried 320.
+  The rule changed little in the overload, but the next epoch went from 88.8 to 99.96%.
+- **Staying open in the last third.** *Wrong guess: a double window at the cutoff would do.* A late wave then had 96.9% counted, with a lag of 2.3 s.
+  Now it is all counted, with 3.3 s.
+- **Two lines.** In one, patient clients would hold the queue over 2.4 s, and all others would be refused. New connections use the shorter line
+  too, since they hold a loan from the ration while they wait. Only unit tests show this gain.
+
+## Bounds at ten times the load
+
+A quarter of the largest wave is 420,000 submissions in three seconds. These are computed.
+
+| bound | at 400,000 submitters | enough? |
+|---|---|---|
+| a lane; its lead; the open window | 2,000,000; 125,000; 500,000 | yes |
+| submissions that await receipts | 400,000 | yes, as many are answered meanwhile |
+| the queue for the driver | 65,536 | unless the driver stalls for a quarter of a second |
+| the API's memory | about 35,000 open requests | for fleets, but not if lone clients all choose one validator |
+| the ration's fund | 4,096, with a wait of 1 s | not for many new connections behind a queue |
+
+## Open
+
+- **If the lead is the bottleneck, the queue is underestimated.** A flight is timed from packing, so the wait for the lane is not seen. With
+  `lead_submissions` at 32, requests that would wait 1 s were held for over 6 s, and past their cutoff. Timing from the room's exit is untried.
+- **A processor-bound overload misses the aim.** Seven real validators shared one core of a busy machine, in the test build, with epochs of 6 s
+  and fleets. At best they counted 31,500 in an epoch. Two epochs at twice that counted 100 and 52% of it, and two at four times 83 and 66%.
+  The lag stayed under 1.2 s, but **the next two epochs, at 0.4 times, had only 32% counted.** Most losses were unanswered, so we guess that the
+  queue was in the sockets, where an old request is served for a whole epoch if the room is empty. Refusing it once its wait is over is untried.
+  This is one run, and we have none of the gate beside it. A run at three times that load counted nothing, but its load ran a minute late.
+- Seven simulated validators, 100 times slower than usual, collapsed at about three times their capacity, with a lag of 21 s. The simulator refuses
+  on the voting thread, where the real API does not. The gate collapsed too in a similar run of 25.
+- A late vote is refused by any queue, even a brief one after a fault.
+- Keys that fill a line keep others out of that line, and a flood that states no wait slows new connections too.
+- An admitted request is served even if its client hangs up. Its vote still counts.
+- A slow ack that no heartbeat explains is taken for a queue, so the window may fall to 256. The gate left room for 500 a second.
+- The core lost only 91 lines and four timers.
