@@ -85,7 +85,8 @@ A quarter of the largest wave is 420,000 submissions in three seconds. These are
   This is one run, and we have none of the gate beside it. A run at three times that load counted nothing, but its load ran a minute late.
 - Seven simulated validators, 100 times slower than usual, collapsed at about three times their capacity, with a lag of 21 s. The simulator refuses
   on the voting thread, where the real API does not. The gate collapsed too in a similar run of 25.
-- A late vote is refused by any queue, even a brief one after a fault.
+- **Faults alone can bring refusals.** A check that only an overload may fill a room failed in both of its runs, with up to 358 refusals a validator.
+  We guess that they were late votes, which any queue refuses. That check is not among the tests, and nothing has replaced the like check of jams.
 - Keys that fill a line keep others out of that line, and a flood that states no wait slows new connections too.
 - An admitted request is served even if its client hangs up. Its vote still counts.
 - A slow ack that no heartbeat explains is taken for a queue, so the window may fall to 256. The gate left room for 500 a second.

@@ -450,12 +450,6 @@ def final_busy(facts: Facts) -> Doctored:
     yield "no retry time", swap(facts, sent, status=503, body=busy)
 
 
-@against(pace.rooms_fill_only_in_an_overload)
-def idle_queue(facts: Facts) -> Doctored:
-    page = b'tidemark_busy_total{reason="too_many_waiting"} 1\n'
-    yield "a full room", swap(facts, first(facts.replies("metrics")), body=page.hex())
-
-
 def observing(facts: Facts, doctored: Record) -> Record:
     """The record in which the observers answered as they do in a doctored copy of their part."""
     return replace(facts.record, observed=[e for e in doctored.exchanges if e.server != ANCHOR])
