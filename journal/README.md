@@ -59,7 +59,7 @@ won, and our wrong guesses.
 | [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |
 | [waves.md](waves.md) | waves and fleets in the benchmark |
 | [merging.md](merging.md) | joining many callers' requests |
-| [spreading.md](spreading.md) | clients that spread and wait, and why they are not adopted yet |
+| [spreading.md](spreading.md) | clients that spread, and share what they learn |
 | [python-binding.md](python-binding.md) | Python on the Rust client |
 | [typescript.md](typescript.md) | a client with few rules, for browsers |
 | [relay.md](relay.md) | posting batches to a chain |
@@ -67,6 +67,8 @@ won, and our wrong guesses.
 | [package.md](package.md) | one command for a release |
 | [beat.md](beat.md) | fewer parcels in a quiet lane |
 | [work-per-submission.md](work-per-submission.md) | what every validator does for every submission |
+| [request-cost.md](request-cost.md) | what a request costs at both ends of HTTP |
+| [tails.md](tails.md) | flat tails against earned ones, which we kept |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
 | [scores.md](scores.md) | a key's score that no server can change |
 | [scheduled-upgrades.md](scheduled-upgrades.md) | switching programs at an agreed epoch, and going back |
@@ -95,8 +97,12 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 | [When every link is slow, each submission is sent round several times](bug-slow-links-multiply-copies.md) | the simulator |
 | [A client that asks nine validators without naming them has its first submissions sent round many times](bug-unnamed-crowd-multiplies-copies.md) | the simulator |
 
+Four scenes of [the outside checker](../tests/outside/README.md) fail: behind a short lead or a thin link, requests queue past their wait.
+
 These have no test yet:
 
+- With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
+- At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A scheduled upgrade can lose a few votes, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
 - No client uses `HTTPS_PROXY`.
 - A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
@@ -306,6 +312,7 @@ Each page proves that no fix can keep the five promises, so [faults.md](../docs/
 | [Validators that had been paused gave up entries that an observer was offering](bug-pause-counts-as-the-wait-for-entries.md) | a tester on real processes |
 | [After a power cut, a server with nobody in reach withholds anchored batches](bug-power-cut-loses-the-anchored-mark.md) | a tester on real processes |
 | [A key could be registered although its secret had been published by mistake](bug-published-secret-is-registered.md) | a review |
+| [A key that was assigned 2,000 projects could put only 64 claims in a lane](bug-publisher-is-over-quota.md) | a trace with keys like a price publisher's |
 | [A lagging log and one liar turned Python's final refusals into `Unavailable`](bug-python-counts-the-lagging-log.md) | a tester on real processes |
 | [Python let the liars of a larger next committee refuse a vote for good](bug-python-counts-the-wrong-committee.md) | a tester on real processes |
 | [Python took the word of validators that had left, if it was given their URLs without names](bug-python-counts-unnamed-leavers.md) | a tester on real processes |
