@@ -101,6 +101,7 @@ Four scenes of [the outside checker](../tests/outside/README.md) fail: behind a 
 
 These have no test yet:
 
+- [The waiting room](waiting-room.md#open) recovers slowly from an overload of the processors, and faults alone can make it refuse votes.
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A scheduled upgrade can lose a few votes, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
