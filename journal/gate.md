@@ -27,7 +27,7 @@ wait over 1 s. The floor is now one request, 256 submissions.
 
 ## On separate machines
 
-[performance.md](../docs/performance.md#on-the-real-internet) describes the machines, and has the latest figures. These are single runs of 5 to 8 epochs.
+[figures-with-the-gate.md](figures-with-the-gate.md#on-the-real-internet) describes the machines, and has the latest figures. These are single runs of 5 to 8 epochs.
 
 The gate first opened after any round that refused nobody. That failed in two ways. The API's door refuses on the gate's behalf, so in the
 middle of an overload the gate saw no refusal, opened, and let 16,000 wait. And on a narrow link it was open again for each cutoff's rush.

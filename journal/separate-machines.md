@@ -69,11 +69,11 @@ had ended. Then it caught up by itself, and every receipt was honoured. Validato
 but only once hundreds of thousands of submissions were waiting at the busiest. [overload.md](overload.md) has the cure.
 
 At `01d4994`, with QUIC between validators, the highest rate that held was again 100,000, and 125,000 no longer did. At 250,000, 41% were
-receipted and batches kept coming, with a worst lag of 3,677. [performance.md](../docs/performance.md#the-highest-rate) has those runs.
+receipted and batches kept coming, with a worst lag of 3,677. [figures-with-the-gate.md](figures-with-the-gate.md#the-highest-rate) has those runs.
 
 ## Lossy links and overload, then and now
 
-[performance.md](../docs/performance.md#on-the-real-internet) describes these machines, and has the latest figures in full.
+[figures-with-the-gate.md](figures-with-the-gate.md#on-the-real-internet) describes these machines, and has the latest figures in full.
 Each figure here is from one run. The earlier runs were on other machines, so small differences mean little.
 
 | condition | worst lag, receipt p99 at `998e38b` or `1886f72` | at `46af45f` or `01d4994` |
