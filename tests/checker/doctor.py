@@ -450,6 +450,13 @@ def final_busy(facts: Facts) -> Doctored:
     yield "no retry time", swap(facts, sent, status=503, body=busy)
 
 
+@against(pace.a_quorum_is_busy_only_in_an_overload)
+def needless_busy(facts: Facts) -> Doctored:
+    sent, busy = first(facts.receipts).exchange, {"code": "busy", "status": 503}
+    refused = [sent._replace(server=v, status=503, body=busy) for v in range(facts.genesis.quorum)]
+    yield "a busy quorum", replace(facts.record, exchanges=facts.record.exchanges + refused)
+
+
 def observing(facts: Facts, doctored: Record) -> Record:
     """The record in which the observers answered as they do in a doctored copy of their part."""
     return replace(facts.record, observed=[e for e in doctored.exchanges if e.server != ANCHOR])
