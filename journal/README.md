@@ -73,6 +73,7 @@ won, and our wrong guesses.
 | [scores.md](scores.md) | a key's score that no server can change |
 | [scheduled-upgrades.md](scheduled-upgrades.md) | switching programs at an agreed epoch, and going back |
 | [field.md](field.md) | the trial on separate machines |
+| [figures-with-the-gate.md](figures-with-the-gate.md) | all figures from before bundles and the waiting room |
 | [bugs.md](bugs.md) | the earlier bugs, and what found each. Later ones have a page each, and are listed below |
 
 ## Open bugs

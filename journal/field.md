@@ -53,3 +53,15 @@ their receipts. We think that its own parcels do not wait behind its backlog of 
 
 **The field found a panic that one machine had not.** The client read each validator's count of tries twice, and another thread changed it in
 between. Six of the 11 loads ended, and that run gave no figures. `4b9e03c` fixes it.
+
+## Counting our own backlog
+
+`ec7a92a` takes a parcel's flight to be at least the time that the others' parcels queue for our workers, so that a slow validator narrows its
+own window. These two runs, with 8 frozen, were on one set of machines. It had none as slow as the one above.
+
+| | counted | receipt p50, p99 | worst lag | asks | no receipt |
+|---|---|---|---|---|---|
+| `be5d3e5` | 99.54% | 1,960, 6,560 | 1,686 | 2.42 | 4,027 |
+| `ec7a92a` | 99.84% | 1,857, 6,703 | 1,997 | 2.21 | 829 |
+
+**It is not adopted yet.** One run of each shows little, and it has been through no test. It needs a simulated test with one slow validator.
