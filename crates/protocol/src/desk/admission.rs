@@ -98,7 +98,9 @@ impl Desk {
                 .map(|it| it.waiter.in_flight)
                 .max()
                 .unwrap_or(0),
-            flight_ms: cx.now - party.since,
+            // Our own parcels pass the other lanes' that queue here. If we are the bottleneck, that
+            // would hide it from us alone, and we would take more clients than anyone.
+            flight_ms: (cx.now - party.since).max(peers.distance_ms() + peers.backlog_ms()),
             distance_ms: peers.distance_ms(),
             farthest_ms: round_trips.max().unwrap_or(0),
         };
