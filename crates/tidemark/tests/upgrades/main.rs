@@ -68,14 +68,28 @@ async fn if_only_16_are_ready_they_go_back_and_every_receipt_is_honoured() {
     stage.clear_away();
 }
 
-/// The liars say that they are ready, and back out just before the switch.
+/// Eight say that they are ready, beside these honest ones, and back out just before the switch.
+async fn with_8_liars(name: &str, honest: usize) -> (Stage, Figures) {
+    let stage = twenty_five(name).await;
+    let epoch = stage.schedule(0..honest + 8).await;
+    stage.assert_status_says(&format!("{} of 25 ready: ", honest + 8));
+    stage.upgrade(honest..honest + 8, "--cancel");
+    let figures = stage.load(epoch, 2).await;
+    (stage, figures)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn eight_who_lie_about_being_ready_cannot_stop_the_other_17() {
+    let (stage, figures) = with_8_liars("liars", 17).await;
+    assert_no_vote_lost_and_no_batch_an_epoch_late(&figures);
+    stage.until_upgraded(0..17).await;
+    stage.assert_label(17..25, FORMAT);
+    stage.clear_away();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nine_whom_8_liars_lure_into_switching_go_back() {
-    let stage = twenty_five("lured").await;
-    let epoch = stage.schedule(0..17).await;
-    stage.assert_status_says("17 of 25 ready: ");
-    stage.upgrade(9..17, "--cancel");
-    stage.load(epoch, 2).await;
+    let (stage, _) = with_8_liars("lured", 9).await;
     try_and_go_back(&stage, 0..9).await;
     stage.clear_away();
 }
