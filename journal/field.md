@@ -65,3 +65,8 @@ own window. These two runs, with 8 frozen, were on one set of machines. It had n
 | `ec7a92a` | 99.84% | 1,857, 6,703 | 1,997 | 2.21 | 829 |
 
 **It is not adopted yet.** One run of each shows little, and it has been through no test. It needs a simulated test with one slow validator.
+
+## The same changes on one machine
+
+`3a4b3a5` took turns with the runs of `wave` in [performance.md](../docs/performance.md#on-one-machine). Its receipt p99 was 1,199, 7,191 and 3,682, with
+1.16, 3.77 and 2.06 asks. Only the first compares fairly: in the others the load ran late, and in the second the host was starved and 88.6% were counted.

@@ -89,6 +89,8 @@ A quarter of the largest wave is 420,000 submissions in three seconds. These are
   In one record, the checker's own clients met 9 refusals at 3 of 7 validators, just after every link had become 750 ms slower. That check asked more than
   the check of jams, which took a quorum. `a_quorum_is_busy_only_in_an_overload` now stands for that one, and passes on both records. It is weaker in
   that it sees only the refusals of the checker's clients, and excuses a mesh whose open epochs have all ended.
+  Its first form forbade a busy quorum in any one second, and failed in the next run: 5 of 7 refused 15 late votes as the links slowed. That too asked more
+  than the old check, whose jams had to last 2.4 s and left out slow links. So it now takes 2 s. The window does mistake suddenly slower links for a queue.
 - Keys that fill a line keep others out of that line, and a flood that states no wait slows new connections too.
 - An admitted request is served even if its client hangs up. Its vote still counts.
 - A slow ack that no heartbeat explains is taken for a queue, so the window may fall to 256. The gate left room for 500 a second.

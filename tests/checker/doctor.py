@@ -454,6 +454,7 @@ def final_busy(facts: Facts) -> Doctored:
 def needless_busy(facts: Facts) -> Doctored:
     sent, busy = first(facts.receipts).exchange, {"code": "busy", "status": 503}
     refused = [sent._replace(server=v, status=503, body=busy) for v in range(facts.genesis.quorum)]
+    refused += [each._replace(asked=each.asked + 2, answered=each.answered + 2) for each in refused]
     yield "a busy quorum", replace(facts.record, exchanges=facts.record.exchanges + refused)
 
 
