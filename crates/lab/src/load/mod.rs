@@ -4,15 +4,14 @@
 //! the scheduled time.
 //!
 //! ```text
-//!                  ┌→ senders for ordinary submitters ─┐
-//! trace → planner ─┼→ senders for those that flood ────┼→ recorder     reader ← anchor log, validators
-//!                  └→ a sender for each collector ─────┘
+//! trace → planner ─┬→ senders for ordinary submitters ─┬→ recorder     reader ← anchor log, validators
+//!                  └→ senders for those that flood ────┘
 //! ```
 //!
 //! Real submitters run on separate machines, so one simulated submitter must not delay another.
 //! Lone submitters are divided among senders, each a thread with its own connections, which opens
 //! more before they fill up. A submitter that exceeds its quota (a *flood*) is moved to senders that
-//! the others don't use. A collector is a sender with one client, and collectors share their threads.
+//! the others don't use. A collector is one client, which runs on as many senders as it needs.
 //!
 //! Requests are planned and signed a few seconds early, so that a crest leaves only the sending to do.
 
@@ -38,7 +37,6 @@ pub use shard::Shard;
 use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, Genesis, SubmitterId};
-use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
@@ -48,7 +46,7 @@ use self::recorder::{Recorded, SendTotals};
 use self::sender::Sender;
 use self::signer::Signer;
 use crate::record::{Manifest, SendLog};
-use crate::workload::{Manners, Trace, submitter_key};
+use crate::workload::{Collector, Manners, Trace, submitter_key};
 
 /// A sending thread is not worth having for fewer submitters than this.
 const SUBMITTERS_PER_SENDER: u32 = 5000;
@@ -163,13 +161,13 @@ impl Plan {
         self.first_epoch..Epoch(self.first_epoch.0.saturating_add(self.trace.spec.epochs))
     }
 
-    fn collectors(&self) -> usize {
+    fn collectors(&self) -> impl Iterator<Item = Collector> {
         self.manners.collectors(self.genesis.committee().size())
     }
 
     /// Whether some clients have connections of their own, which no pool limits.
     fn has_private_connections(&self) -> bool {
-        self.trace.spec.await_outcomes || self.collectors() > 0
+        self.trace.spec.await_outcomes || self.collectors().next().is_some()
     }
 
     /// How many sending threads to use. It depends on the number of submitters and not on the
@@ -274,40 +272,35 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
 
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
-    let mut queues = Vec::new();
-    let mut start_sender = |queue_ms: u64, most_clients, merges, threads: &Handle| {
-        let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
-        queues.push(queue);
-        let pool = |directory| ClientPool::new(&client.merging(merges), directory, most_clients);
-        let sender = Sender {
-            signer: signer.clone(),
-            pools: plan.directories.iter().map(pool).collect::<Result<_>>()?,
-            manners: plan.manners,
-            await_outcomes: plan.trace.spec.await_outcomes,
-            recorder: to_recorder.clone(),
-        };
-        threads.spawn(sender.run(slices));
-        anyhow::Ok(())
+    let collector = |collector: Collector| {
+        let region = collector.beside.index() % plan.directories.len();
+        let client = client.sibling(&plan.directories[region])?;
+        Ok((Arc::new(client), Arc::default()))
     };
+    let collectors: Arc<[_]> = plan.collectors().map(collector).collect::<Result<_>>()?;
     // A client may have a connection to every validator.
     let clients = |connections: usize| connections / plan.genesis.committee().size();
-    let ordinary = (
-        AHEAD_MS,
-        clients(ORDINARY_CONNECTIONS).saturating_sub(plan.collectors()),
-    );
-    let flooding = (AHEAD_MS + FLOOD_BEHIND_MS, clients(FLOOD_CONNECTIONS));
-    for (queue_ms, clients) in [ordinary, flooding] {
+    let ordinary = clients(ORDINARY_CONNECTIONS).saturating_sub(collectors.len());
+    let mut queues = Vec::new();
+    for (queue_ms, clients) in [
+        (AHEAD_MS, ordinary),
+        (AHEAD_MS + FLOOD_BEHIND_MS, clients(FLOOD_CONNECTIONS)),
+    ] {
         for _ in 0..plan.senders() {
-            let thread = sender::start(&mut Builder::new_current_thread(), stopped.clone())?;
-            start_sender(queue_ms, clients / pools, false, &thread)?;
+            let pool =
+                |directory| ClientPool::new(&client.merging(false), directory, clients / pools);
+            let sender = Sender {
+                signer: signer.clone(),
+                pools: plan.directories.iter().map(pool).collect::<Result<_>>()?,
+                collectors: collectors.clone(),
+                manners: plan.manners,
+                await_outcomes: plan.trace.spec.await_outcomes,
+                recorder: to_recorder.clone(),
+            };
+            let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
+            sender.start(slices, stopped.clone())?;
+            queues.push(queue);
         }
-    }
-    if plan.collectors() > 0 {
-        // The largest collector may need several cores, and the smallest is not worth a thread.
-        let mut threads = Builder::new_multi_thread();
-        let threads = sender::start(threads.worker_threads(plan.cores.max(1)), stopped)?;
-        // A collector is a sender with one client, which merges its submitters' requests.
-        (0..plan.collectors()).try_for_each(|_| start_sender(AHEAD_MS, 1, true, &threads))?;
     }
     drop(to_recorder);
 

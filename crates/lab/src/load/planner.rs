@@ -16,6 +16,8 @@ use crate::workload::{Collector, Row, content_hash};
 /// A sender signs a whole slice at once, which must be too brief to hold up the answers that it
 /// awaits.
 pub(super) const SLICE_MS: u64 = 20;
+/// How many of a collector's requests in one slice go to one sender, before the next is used too.
+const COLLECTED_PER_SLICE: usize = 64;
 
 /// What one submitter sends at one moment, to one validator or to several at once.
 #[derive(Debug, PartialEq, Eq)]
@@ -39,18 +41,33 @@ pub(super) type SenderQueue = mpsc::Sender<Vec<PlannedRequest>>;
 /// Tells ordinary submitters from those that flood, and gives each its sender.
 struct Dealer<'a> {
     plan: &'a Plan,
-    /// Some for ordinary submitters, as many for those that flood, and one for each collector.
+    /// Some for ordinary submitters, and as many for those that flood.
     senders: &'a [SenderQueue],
     /// The trace's epoch in progress, and how many submissions each submitter has sent in it.
     epoch: u64,
     sent: HashMap<SubmitterId, usize>,
     /// Those that have ever sent more in an epoch than their quota, numbered as they were found.
     flooders: HashMap<SubmitterId, usize>,
+    /// The collectors, numbered likewise, and how many requests each has in this slice.
+    collectors: HashMap<Collector, (usize, usize)>,
 }
 
-impl Dealer<'_> {
+impl<'a> Dealer<'a> {
+    fn new(plan: &'a Plan, senders: &'a [SenderQueue]) -> Self {
+        let (sent, flooders, collectors) = Default::default();
+        Self {
+            plan,
+            senders,
+            epoch: 0,
+            sent,
+            flooders,
+            collectors,
+        }
+    }
+
     fn deal(&mut self, mut rows: Vec<Row>) -> Result<()> {
         let mut hands: Vec<_> = self.senders.iter().map(|_| Vec::new()).collect();
+        self.collectors.values_mut().for_each(|it| it.1 = 0);
         rows.sort_by_key(|row| (row.at_ms, row.submitter));
         for own in rows.chunk_by(|a, b| (a.at_ms, a.submitter) == (b.at_ms, b.submitter)) {
             // Every shard reads the whole trace, so the other shards' rows must cost little.
@@ -114,26 +131,24 @@ impl Dealer<'_> {
     }
 
     /// Which sender takes a request. A flood leaves its collector, so as not to delay the others.
-    fn sender_for(&self, request: &PlannedRequest) -> usize {
-        let each = (self.senders.len() - self.plan.collectors()) / 2;
-        match (self.flooders.get(&request.submitter), request.collector) {
-            (None, None) => (request.submitter.0 / self.plan.shard.stride()) as usize % each,
-            (Some(nth), _) => each + nth % each,
-            (None, Some(collector)) => 2 * each + collector.index(),
+    fn sender_for(&mut self, request: &PlannedRequest) -> usize {
+        let each = self.senders.len() / 2;
+        if let Some(nth) = self.flooders.get(&request.submitter) {
+            return each + nth % each;
         }
+        let Some(collector) = request.collector else {
+            return (request.submitter.0 / self.plan.shard.stride()) as usize % each;
+        };
+        let found = self.collectors.len();
+        let (nth, dealt) = self.collectors.entry(collector).or_insert((found, 0));
+        *dealt += 1;
+        (*nth + *dealt / COLLECTED_PER_SLICE) % each
     }
 }
 
 /// Deals out the whole trace, to senders that are in the order which a [`Dealer`] expects.
 pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
-    let (sent, flooders) = Default::default();
-    let mut dealer = Dealer {
-        plan,
-        senders,
-        epoch: 0,
-        sent,
-        flooders,
-    };
+    let mut dealer = Dealer::new(plan, senders);
     let mut slice: Vec<Row> = Vec::new();
     for row in plan.trace.rows()? {
         let row = row?;
@@ -296,14 +311,7 @@ mod tests {
     fn a_submitter_that_floods_is_moved_away_from_the_others_for_good() {
         let plan = plan(Workload::Quarry);
         let (senders, mut hands): (Vec<_>, Vec<_>) = (0..4).map(|_| mpsc::channel(9)).unzip();
-        let (sent, flooders) = Default::default();
-        let mut dealer = Dealer {
-            plan: &plan,
-            senders: &senders,
-            epoch: 0,
-            sent,
-            flooders,
-        };
+        let mut dealer = Dealer::new(&plan, &senders);
         let mut send = |at_ms, submitter, count| {
             let row = |variant| Row {
                 at_ms,
@@ -343,22 +351,40 @@ mod tests {
     }
 
     #[test]
-    fn a_collector_has_one_sender_to_itself_in_one_of_its_regions_shards() {
+    fn a_collector_is_whole_in_one_of_its_regions_shards() {
         let mut whole = plan(Workload::Wave);
         whole.manners.fleets = 0.75;
-        let mut seen = Vec::new();
+        let mut shards = HashMap::default();
         for (index, region) in [(0, 0), (1, 0), (2, 1)] {
-            let senders = Vec::from_iter(dealt(&whole, index, &[2, 1]));
-            assert!(senders.iter().flatten().all(|it| it.first.0 % 2 == region));
-            assert!(!senders[0].is_empty() && senders[0].iter().all(|it| it.collector.is_none()));
-            for requests in senders[2..].iter().filter(|it| !it.is_empty()) {
-                let collector = requests[0].collector.unwrap();
-                assert!(requests.iter().all(|it| it.collector == Some(collector)));
-                assert!(!seen.contains(&collector));
-                seen.push(collector);
+            let requests = Vec::from_iter(dealt(&whole, index, &[2, 1]).flatten());
+            assert!(requests.iter().all(|it| it.first.0 % 2 == region));
+            assert!(requests.iter().any(|it| it.collector.is_none()));
+            for collector in requests.iter().filter_map(|it| it.collector) {
+                assert_eq!(*shards.entry(collector).or_insert(index), index);
             }
         }
-        assert!(seen.len() > 12);
+        assert!(shards.len() > 12);
+        assert!(whole.collectors().map(Collector::index).eq(0..16));
+    }
+
+    #[test]
+    fn a_collector_uses_one_sender_until_it_is_busy() {
+        let mut plan = plan(Workload::Wave);
+        plan.manners.fleets = 1.0;
+        let (senders, mut hands): (Vec<_>, Vec<_>) = (0..16).map(|_| mpsc::channel(9)).unzip();
+        let mut dealer = Dealer::new(&plan, &senders);
+        let mut senders_of_the_largest = |submitters| {
+            let rows = (0..submitters).map(|submitter| Row { submitter, ..ROW });
+            dealer.deal(rows.collect()).unwrap();
+            let hands = hands.iter_mut().filter_map(|it| it.try_recv().ok());
+            hands
+                .filter(|hand| hand.iter().any(|it| it.collector.unwrap().rank == 0))
+                .count()
+        };
+        assert_eq!(
+            [100, 2_000, 100].map(&mut senders_of_the_largest),
+            [1, 8, 1]
+        );
     }
 
     /// What each sender of one shard is dealt.
@@ -371,7 +397,7 @@ mod tests {
         let shard: Shard = format!("{index}/{count}").parse().unwrap();
         let shard = shard.in_regions(per_region.into()).unwrap();
         assert_eq!(shard.index(), u32::from(index));
-        let queues = (0..2 + whole.collectors()).map(|_| mpsc::channel(1 << 16));
+        let queues = (0..2).map(|_| mpsc::channel(1 << 16));
         let (senders, hands): (Vec<_>, Vec<_>) = queues.unzip();
         run(
             &Plan {

@@ -1,6 +1,7 @@
 //! Signs each request, hands it to the client library when it is due, and times the answer.
 //!
-//! A sender has its own connections, so that it never waits for another's.
+//! A sender is a thread with its own connections, so that it never waits for another's. A request stays
+//! on its thread, since moving its memory between cores costs as much as the work.
 
 use std::sync::Arc;
 use std::thread;
@@ -10,7 +11,7 @@ use anyhow::Result;
 use foldhash::HashMap;
 use tidemark_client::{Answers, Client, Failure, First, Suspects};
 use tidemark_types::{Receipt, Submission, SubmitterId};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Builder;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -22,10 +23,14 @@ use super::signer::Signer;
 use crate::record::{SendOutcome, Sent};
 use crate::workload::Manners;
 
+/// Each collector's client, which merges its submitters' requests, and what it has learned.
+type Collectors = Arc<[(Arc<Client>, Arc<Suspects>)]>;
+
 pub(super) struct Sender {
     pub signer: Arc<Signer>,
     /// The connections of each region's clients.
     pub pools: Vec<ClientPool>,
+    pub collectors: Collectors,
     pub manners: Manners,
     /// Whether submitters wait for their outcomes, and each lone one has its own connections.
     pub await_outcomes: bool,
@@ -37,23 +42,15 @@ struct Prepared {
     request: PlannedRequest,
     submissions: Vec<Submission>,
     signer: Arc<Signer>,
-    /// What its submitter, and nobody else, has learned of the validators.
+    /// What its submitter or its collector, and nobody else, has learned of the validators.
     suspects: Arc<Suspects>,
-}
-
-/// Starts threads for senders, which run until the other end of `stopped` is dropped.
-pub(super) fn start(threads: &mut Builder, mut stopped: watch::Receiver<()>) -> Result<Handle> {
-    let runtime = threads.thread_name("sender").enable_all().build()?;
-    let handle = runtime.handle().clone();
-    let thread = thread::Builder::new().name("sender".to_owned());
-    thread.spawn(move || runtime.block_on(stopped.changed()))?;
-    Ok(handle)
 }
 
 /// Signs each slice as soon as it comes, which is seconds before it is due.
 async fn prepare(
     signer: Arc<Signer>,
     singles: bool,
+    collectors: Collectors,
     mut slices: mpsc::Receiver<Vec<PlannedRequest>>,
     prepared: mpsc::Sender<Vec<Prepared>>,
 ) {
@@ -72,7 +69,10 @@ async fn prepare(
         let prepare = |request: PlannedRequest| Prepared {
             submissions: signed.by_ref().take(request.claims.len()).collect(),
             signer: signer.clone(),
-            suspects: suspects.entry(request.submitter).or_default().clone(),
+            suspects: match request.collector {
+                Some(collector) => collectors[collector.index()].1.clone(),
+                None => suspects.entry(request.submitter).or_default().clone(),
+            },
             request,
         };
         let slice = slice.into_iter().map(prepare).collect();
@@ -84,12 +84,29 @@ async fn prepare(
 }
 
 impl Sender {
+    /// Starts the thread, which runs until the other end of `stopped` is dropped.
+    pub(super) fn start(
+        self,
+        slices: mpsc::Receiver<Vec<PlannedRequest>>,
+        mut stopped: watch::Receiver<()>,
+    ) -> Result<()> {
+        let runtime = Builder::new_current_thread()
+            .thread_name("sender")
+            .enable_all()
+            .build()?;
+        runtime.spawn(self.run(slices));
+        let thread = thread::Builder::new().name("sender".to_owned());
+        thread.spawn(move || runtime.block_on(stopped.changed()))?;
+        Ok(())
+    }
+
     /// Sends each request when it is due, until the planner has no more.
-    pub(super) async fn run(mut self, slices: mpsc::Receiver<Vec<PlannedRequest>>) {
+    async fn run(mut self, slices: mpsc::Receiver<Vec<PlannedRequest>>) {
         let (queue, mut prepared) = mpsc::channel(slices.max_capacity());
         tokio::spawn(prepare(
             self.signer.clone(),
             self.manners.singles,
+            self.collectors.clone(),
             slices,
             queue,
         ));
@@ -115,7 +132,9 @@ impl Sender {
         let (pool, await_outcomes) = (&mut self.pools[region], self.await_outcomes);
         let is_collected = request.collector.is_some();
         let first = self.manners.first(request.validators, is_collected);
-        let client = if await_outcomes && !is_collected {
+        let client = if let Some(collector) = request.collector {
+            self.collectors[collector.index()].0.clone()
+        } else if await_outcomes {
             let own = own_clients.entry(request.submitter);
             own.or_insert_with(|| pool.private_client()).clone()
         } else {

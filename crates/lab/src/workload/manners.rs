@@ -39,9 +39,9 @@ pub struct Manners {
 const CLIENTS: &str = "How clients behave";
 
 /// One client that sends for many submitters, all of which are next to the same validator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Collector {
-    beside: ValidatorId,
+    pub beside: ValidatorId,
     /// Its place by size among the collectors there, from 0.
     pub rank: usize,
 }
@@ -73,9 +73,13 @@ impl Manners {
             .chain([format!("--fleets={fleets}")])
     }
 
-    /// How many collectors a mesh of this size has.
-    pub(crate) fn collectors(&self, validators: usize) -> usize {
-        usize::from(self.fleets > 0.0) * validators * COLLECTOR_SIZES.len()
+    /// The collectors of a mesh of this size, in the order of their indexes.
+    pub(crate) fn collectors(&self, validators: usize) -> impl Iterator<Item = Collector> {
+        let validators =
+            (0..usize::from(self.fleets > 0.0) * validators).map(|it| ValidatorId(it as u8));
+        validators.flat_map(|beside| {
+            (0..COLLECTOR_SIZES.len()).map(move |rank| Collector { beside, rank })
+        })
     }
 
     /// The collector of a submitter that is next to this validator, unless it sends for itself.
