@@ -9,18 +9,20 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use foldhash::HashMap;
 use tidemark_types::Epoch;
 use tokio::time::sleep;
 
 use super::Args;
 use crate::load::Shard;
 use crate::mesh::{Mesh, Process};
-use crate::workload::Trace;
+use crate::workload::{Row, Spec, Trace};
 
-/// A process may be limited to 20,000 sockets. A connection through a link takes three, and a
-/// submitter keeps a connection to each validator that it has lately had to ask. This allows for
-/// five.
-const SUBMITTERS_PER_PROCESS: u32 = 1_250;
+/// A process may be limited to 20,000 sockets, and a connection through a link takes three.
+const CONNECTIONS_PER_PROCESS: usize = 6_250;
+/// A submitter keeps a connection to each validator that it has lately had to ask. This many are
+/// allowed for, unless it sends more often than this in an epoch.
+const USUAL_CONNECTIONS: usize = 5;
 /// Time for the processes to start and read the genesis, beyond what one load needs.
 const NOTICE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
@@ -38,12 +40,10 @@ pub(super) struct Running(Vec<(String, Process)>);
 impl Shards {
     /// Divides a trace, and leaves it in `folder` if other processes will need it.
     pub(super) fn of(trace: &Trace, folder: PathBuf) -> Result<Self> {
-        let connected = if trace.spec.await_outcomes {
-            trace.spec.submitters
-        } else {
-            1
+        let count = match trace.spec.await_outcomes {
+            true => processes_for(&connections(trace.rows()?, &trace.spec)?),
+            false => 1,
         };
-        let count = connected.div_ceil(SUBMITTERS_PER_PROCESS).try_into()?;
         if count > 1 {
             trace.save(&folder)?;
         }
@@ -105,6 +105,42 @@ impl Shards {
     }
 }
 
+/// How many connections each submitter of these rows may come to hold.
+fn connections(
+    rows: impl Iterator<Item = Result<Row>>,
+    spec: &Spec,
+) -> Result<HashMap<u32, usize>> {
+    let (mut connections, mut sends) = (HashMap::default(), HashMap::default());
+    for row in rows {
+        let Row {
+            at_ms, submitter, ..
+        } = row?;
+        let (last_ms, count) = sends.entry(submitter).or_insert((at_ms, 1));
+        if *last_ms / spec.epoch_ms != at_ms / spec.epoch_ms {
+            *count = 0;
+        }
+        *count += usize::from(std::mem::replace(last_ms, at_ms) != at_ms);
+        let held = connections.entry(submitter).or_insert(USUAL_CONNECTIONS);
+        if *count > USUAL_CONNECTIONS {
+            // It soon meets every validator, and does so again if it is moved for flooding.
+            *held = 2 * spec.validators;
+        }
+    }
+    Ok(connections)
+}
+
+/// The fewest processes of which none has too many connections. They take the submitters in turn.
+fn processes_for(connections: &HashMap<u32, usize>) -> u16 {
+    let are_enough = |&count: &u16| {
+        let mut sums = vec![0; count.into()];
+        for (submitter, held) in connections {
+            sums[(submitter % u32::from(count)) as usize] += held;
+        }
+        sums.iter().all(|&sum| sum <= CONNECTIONS_PER_PROCESS)
+    };
+    (1..u16::MAX).find(are_enough).unwrap_or(u16::MAX)
+}
+
 impl Running {
     /// The operating system's numbers for them.
     pub(super) fn process_ids(&self) -> Vec<u32> {
@@ -126,5 +162,35 @@ impl Running {
             }
             sleep(POLL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Workload;
+
+    /// The processes for 1,250 submitters, of which every third sends at this interval.
+    fn processes(interval_ms: usize) -> u16 {
+        let row = |at_ms, submitter| {
+            Ok(Row {
+                at_ms,
+                submitter,
+                project: 0,
+                epoch: 0,
+                variant: 0,
+                validator: 0,
+                forged: 0,
+            })
+        };
+        let senders = |at_ms| (0..1_250).step_by(if at_ms == 0 { 1 } else { 3 });
+        let moments = (0..120_000).step_by(interval_ms);
+        let rows = moments.flat_map(|at_ms| senders(at_ms).map(move |it| row(at_ms, it)));
+        processes_for(&connections(rows, &Workload::Outcomes.spec(25, 10)).unwrap())
+    }
+
+    #[test]
+    fn submitters_that_send_often_are_given_sockets_for_every_validator() {
+        assert_eq!([12_000, 4_000, 400].map(processes), [1, 1, 5]);
     }
 }
