@@ -38,7 +38,7 @@ use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, Genesis, SubmitterId};
 use tokio::sync::{mpsc, watch};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use self::pool::ClientPool;
 use self::reader::{LoadReader, Seen};
@@ -259,6 +259,19 @@ async fn until_out_of_sockets() -> anyhow::Error {
     }
 }
 
+/// A client for each region. Its siblings share its survey, as if each had made its own before the run.
+async fn regional_clients(plan: &Plan, client: &Client) -> Result<Vec<Client>> {
+    let regions = plan.directories.iter().map(|it| client.sibling(it));
+    let regions = regions.collect::<Result<Vec<_>, _>>()?;
+    if plan.manners.spread || plan.manners.fleets > 0.0 {
+        let survey = |client: Client| async move { client.survey().await };
+        JoinSet::from_iter(regions.iter().cloned().map(survey))
+            .join_all()
+            .await;
+    }
+    Ok(regions)
+}
+
 /// Runs the threads until every request has had its answer.
 async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) -> Result<Recorded> {
     let log = plan
@@ -272,9 +285,10 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
 
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
+    let regions = regional_clients(plan, client).await?;
     let collector = |collector: Collector| {
         let region = collector.beside.index() % plan.directories.len();
-        let client = client.sibling(&plan.directories[region])?;
+        let client = regions[region].sibling(&plan.directories[region])?;
         Ok((Arc::new(client), Arc::default()))
     };
     let collectors: Arc<[_]> = plan.collectors().map(collector).collect::<Result<_>>()?;
@@ -287,11 +301,16 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
         (AHEAD_MS + FLOOD_BEHIND_MS, clients(FLOOD_CONNECTIONS)),
     ] {
         for _ in 0..plan.senders() {
-            let pool =
-                |directory| ClientPool::new(&client.merging(false), directory, clients / pools);
+            let pool = |(client, directory): (&Client, _)| {
+                ClientPool::new(&client.merging(false), directory, clients / pools)
+            };
             let sender = Sender {
                 signer: signer.clone(),
-                pools: plan.directories.iter().map(pool).collect::<Result<_>>()?,
+                pools: regions
+                    .iter()
+                    .zip(&plan.directories)
+                    .map(pool)
+                    .collect::<Result<_>>()?,
                 collectors: collectors.clone(),
                 manners: plan.manners,
                 await_outcomes: plan.trace.spec.await_outcomes,

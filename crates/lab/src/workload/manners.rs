@@ -19,8 +19,8 @@ pub struct Manners {
     pub fleets: f64,
     // Off by default, because clients that all prefer a few validators are the harder case. Turn it
     // on to measure clients that leave the choice to the library. See journal/waves.md.
-    /// The library chooses whom a lone client asks first, and the client stays in its region. At
-    /// present the library draws one of all the validators for each submitter.
+    /// A lone client stays in its region, and the library chooses one of the nearest validators for
+    /// it to ask first.
     #[arg(long, help_heading = CLIENTS)]
     pub spread: bool,
     // Off by default, so that the load signs as the library does. Turn it on to measure submitters
