@@ -2,13 +2,15 @@
 
 use tidemark_lab::workload::Action;
 
-use crate::harness::Scenario;
+use crate::harness::{Scenario, WORLD};
 
 #[test]
 fn fleets_get_their_receipts_while_two_validators_are_down_from_one_crest_to_another() {
     let options = "--fleets 0.75 --spread --limit submitter_quota=48 \
                    --faulty 2:crashed --faulty-validators 0,1 --at-crest 1 --back-at-crest 3";
-    let run = Scenario::calm("crests", 5).run(&Vec::from_iter(options.split(' ')));
+    // Clients ask their nearest validators. Without distances, those might not include the two.
+    let options = Vec::from_iter(options.split(' ').chain(["--rtt", WORLD]));
+    let run = Scenario::calm("crests", 5).run(&options);
     run.assert_all_but_a_thousandth_receipted();
 
     let (genesis, sends) = (&run.record.genesis, &run.record.sends);
