@@ -1,5 +1,7 @@
 # Clients that retry from a budget, and believe only f + 1
 
+[Spreading](spreading.md) has since changed whom clients ask, and when.
+
 ## The problem
 
 A client must get past eight validators that hang or lie within 2 s, so it must be ready to ask nine. But

@@ -6,7 +6,7 @@ With one committee, the promises had survived all that we tried. Around handover
 `2cfd7f3` revived a finished era, stranded a sleeper for good, and stopped a mesh long after its rescue, and 21 of a million seeds stalled. Yet
 512,000 seeds with handovers had passed, because the code at fault was in the shell, where the simulator never ran it.
 
-[bugs.md](bugs.md) lists the faults. They had four causes, and we removed each cause in place of adding a rule for each fault.
+[early.md](bugs/early.md) lists the faults. They had four causes, and we removed each cause in place of adding a rule for each fault.
 
 ## 1. A validator got past a batch that it could not serve
 

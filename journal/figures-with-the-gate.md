@@ -48,9 +48,9 @@ We then ran `af774ce` and `b6c8181` in turn, two or three times each, for two to
 | `fanout`, its first two epochs | before | 824 to 879 | 1,751 | 1,038 to 1,594 | 100% | 102 to 113 | 313 |
 | | after | 800 to 824 | 1,219 | 888 to 914 | 100% | **41 to 47** (30) | 208 |
 
-So [counting a late wave](bug-gate-refuses-a-late-wave.md) costs a second of lag, and half as many copies again. After one epoch at five times
+So [counting a late wave](bugs/load/gate-refuses-a-late-wave.md) costs a second of lag, and half as many copies again. After one epoch at five times
 the rated load, both programs receipted at least 99% of the next epoch, and all of the one after.
-That `fanout` still misses its aim is [an open bug](bug-named-crowd-on-slow-validators.md).
+That `fanout` still misses its aim is [an open bug](bugs/load/named-crowd-on-slow-validators.md).
 
 Last, we ran `b358a96`, from before the fixes, and `bdb53ab` in turn, three times each. The machine was a 32-core AMD EPYC without AVX-512, with
 worldwide round trips and seed 7. Each cell lists the three runs in order. No run broke a promise. During the third run of `bdb53ab`, the machine waited
@@ -80,7 +80,7 @@ for its host's processors over three times as long as in any other. That may be 
 - **With 8 crashed,** lag and receipts are about the same, but for that third run. The fixes may cost some processor time: the median rose by 5%.
   Both programs missed the aim for the worst lag in two runs of three, each time in the first epoch.
 - **A late wave's batch comes about a second later,** and more of the wave is counted. But the third run left 229 submissions without a receipt, so
-  [a wave can still lose votes](bug-late-wave-loses-votes.md). The load itself ran late in the first run of each program, and in that third run.
+  [a wave can still lose votes](bugs/load/late-wave-loses-votes.md). The load itself ran late in the first run of each program, and in that third run.
 - **An overload gets fewer receipts while it lasts, and the mesh recovers sooner.** Yet 2 to 4% of the next epoch got none, which is worse than in the
   runs of `b6c8181` above. The load ran late in all six runs, by up to 4.3 s at the p99 before and 1.0 s after, so these figures are rough.
 
@@ -114,7 +114,7 @@ that epoch.
 
 - **`fanout` has become worse.** Validators should notice which of them a client sends to, and let only one pass its
   submissions on. That gave 28 deliveries a submission at `eee0d08`. In this run it worked badly, and the copies filled the
-  machine at each cutoff. [The cause has since been fixed](bug-fanout-multiplies-copies.md), and our clients now [name the validators that they ask](bug-first-fanout-multiplies-copies.md).
+  machine at each cutoff. [The cause has since been fixed](bugs/load/fanout-multiplies-copies.md), and our clients now [name the validators that they ask](bugs/load/first-fanout-multiplies-copies.md).
 - **`--scale 5` held for 16 epochs, and then collapsed.** Until then it took 15 cores, with a lag of 356 to 481 and a
   p99 of about 230. In the 17th the load fell behind its schedule, for a reason that we have not found. It then ran up
   to 13 s late, as retries filled the machine, and had not fully recovered eight epochs later. Batches kept coming.

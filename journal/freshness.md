@@ -3,13 +3,13 @@
 ## The problem
 
 A server can prove that a batch is final, and cannot prove that it is not. Each time that a server had wrongly denied a batch, we added a
-rule: for [signers](bug-signer-denies-the-last-batch.md), [slow peers](bug-slow-peers-word-is-old.md), [a lagging log](bug-slow-quorum-and-a-lagging-log.md),
-[old heartbeats](bug-old-heartbeats-show-a-pause.md) and [newcomers](bug-newcomers-vouch-for-each-other.md). That made about ten predicates in the
+rule: for [signers](bugs/freshness/signer-denies-the-last-batch.md), [slow peers](bugs/freshness/slow-peers-word-is-old.md), [a lagging log](bugs/freshness/slow-quorum-and-a-lagging-log.md),
+[old heartbeats](bugs/freshness/old-heartbeats-show-a-pause.md) and [newcomers](bugs/freshness/newcomers-vouch-for-each-other.md). That made about ten predicates in the
 follower, three flags and two timers in the shell, and a third and a fourth copy of how they combine, in the simulator and in the tests of eras.
 The shell's rules for pauses, leavers and hearsay were in neither copy, so no simulated run could test them.
 
-Three wrong answers were still open: [a liar feigns a pause](bug-liar-feigns-a-pause.md), [leavers are believed](bug-leavers-are-believed-for-twenty-seconds.md),
-and [old answers pass for new after a pause](bug-old-answers-outlast-a-pause.md). They had two causes. Some rules accepted less than a quorum's word, and all
+Three wrong answers were still open: [a liar feigns a pause](bugs/freshness/liar-feigns-a-pause.md), [leavers are believed](bugs/handovers/leavers-are-believed-for-twenty-seconds.md),
+and [old answers pass for new after a pause](bugs/freshness/old-answers-outlast-a-pause.md). They had two causes. Some rules accepted less than a quorum's word, and all
 dated a word by its arrival.
 
 ## What we chose

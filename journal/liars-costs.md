@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review that read the code halted the mesh in three ways and slowed every epoch in four more ([bugs.md](bugs.md)). None
+A review that read the code halted the mesh in three ways and slowed every epoch in four more ([early.md](bugs/early.md)). None
 touched the agreement's logic. Each used work that nobody paid for, a bad message that muted its sender for only some kinds
 of message, or a wait that a liar could extend. We cured each habit in one place: [docs/protocol.md](../docs/protocol.md),
 section 8. Three fetchers, two backoffs and four kinds of muting went.

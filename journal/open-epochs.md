@@ -39,4 +39,4 @@ it said. Two things came out simpler than planned:
   whose signatures only it collected, and withhold the batch. After a whole-mesh restart every honest validator
   would wait for it, and none would vote. Only the batch before it is sure to be had.
 - *Damage in the archive is a kind of forgetting.* Rot gathers unseen, so one reader of old history could make more
-  than f validators forget at once. See [bugs.md](bugs.md).
+  than f validators forget at once. See [early.md](bugs/early.md).

@@ -1,5 +1,7 @@
 # Outcomes: one waiting request, and a binary reply
 
+[The waiting room](waiting-room.md) has since replaced refusing at the door.
+
 ## The problem
 
 A real snapshotter wants to know what became of each submission. With 40,000 of them that is 120,000 proofs an epoch,

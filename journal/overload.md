@@ -1,5 +1,7 @@
 # Overload: refuse early, pull once, and leave floods in their sockets
 
+[A window and a waiting room](waiting-room.md) have since replaced its gate.
+
 ## The problem
 
 At 200,000 submissions a second the mesh [collapsed](separate-machines.md#the-highest-rate). A desk refused only

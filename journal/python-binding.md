@@ -3,7 +3,7 @@
 ## The problem
 
 The Python package had its own failover, transport and verification, so each rule was written twice. The pages named
-`bug-python-…` show the cost. The package also hung in the child of a `fork()`, which lacks its event loop's thread. It handled
+`python-…` [among the bugs](bugs/clients) show the cost. The package also hung in the child of a `fork()`, which lacks its event loop's thread. It handled
 790 submissions a core-second from signing to outcome, where Rust handled 50,000. The goal was 20,000.
 
 ## What was built

@@ -21,7 +21,7 @@ The last one won. A batch that ended less than 20 s ago can only have been repla
 Asking more often would buy little: a batch that is not anchored can be replaced a moment after it is read, whatever the reader does.
 [The API's page](../docs/api.md#after-a-rescue) lists what remains.
 
-The same goes for a receipt that answers a submission, by the epoch that it names. [Those were once left out](bug-replayed-receipt-after-a-rescue.md).
+The same goes for a receipt that answers a submission, by the epoch that it names. [Those were once left out](bugs/rescues/replayed-receipt-after-a-rescue.md).
 
 ## Wrong guesses
 

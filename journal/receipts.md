@@ -34,4 +34,4 @@ subsets, of f+1 digests, which would lose receipts.
 ## Wrong guess
 
 That one digest falling short of a parcel, and a long wait, shows that the parcel has missed its quorum. A liar
-can send its digest as the epoch opens, and over slow links that denied every receipt. See [bugs.md](bugs.md).
+can send its digest as the epoch opens, and over slow links that denied every receipt. See [early.md](bugs/early.md).

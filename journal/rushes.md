@@ -1,5 +1,7 @@
 # Counting a rush at the cutoff
 
+[Tails](tails.md) have since come to count bytes.
+
 ## The problem
 
 The `cutoff` workload sends 30,000 submissions in the last 200 ms of each epoch. Only about half of them were counted in

@@ -1,5 +1,7 @@
 # Separate machines
 
+[A later trial](field.md) supersedes these figures.
+
 ## The problem
 
 On one machine, validators share a clock, a disk and a kernel, and a killed process keeps its page
@@ -149,7 +151,7 @@ A power loss here drops unsynced writes and closes no connection. All runs had 2
 | the same with `--scale 0.25 --seed 2` | `69d9aee` | 155 | 35 episodes | 0 | 6,313 ms |
 
 The scripted run broke no promise, but showed that clients blamed live validators for dead connections
-([bugs.md](bugs.md)). The later scripted run also had a machine for each.
+([early.md](bugs/early.md)). The later scripted run also had a machine for each.
 
 ## An hour of random faults
 

@@ -1,5 +1,7 @@
 # Everyone checks every signature, against sharing the work
 
+[Sharing the checks](shared-checks.md) has since reversed this decision.
+
 ## The problem
 
 25 validators check 10,000 signatures a second each. That looked like most of the mesh's CPU, and it is on the

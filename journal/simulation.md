@@ -78,7 +78,7 @@ Before there were eras, we ran seeds 0 to 999,999 five times:
 | `c535e37` | none | though review then found two stalls under congestion, which the simulator's short lanes are unlikely to reach |
 | `76b3c25`, with those mended | none | |
 
-Both faults are in [bugs.md](bugs.md). The stall was there in the first million too, which missed it, so
+Both faults are in [early.md](bugs/early.md). The stall was there in the first million too, which missed it, so
 a clean million is evidence and not proof. The last one made 33,892,967 receipts and 8,025,077 batches,
 and this many of its runs reached each path:
 
@@ -121,7 +121,7 @@ have voted in the rescue's era already, and its key folder may be from a backup.
 The last made 42,656,444 receipts, 9,878,760 batches, 432,786 handovers and 135,428 rescues. Of those, 24,989 replaced a final batch and 9,484 a handover.
 It took about 35 core-hours. No run gave a wrong answer or halted.
 
-**The halt** (123611 at n = 7) is in [bugs.md](bugs.md). The first 812,500 seeds had missed it.
+**The halt** (123611 at n = 7) is in [early.md](bugs/early.md). The first 812,500 seeds had missed it.
 
 **The broken receipt** (120069 at n = 4). A twin forked its lane, and one honest disk kept the side that had a receipt. After the rescue the others pulled the
 rival, and their digests were agreed. A digest names one tip for each lane, so we found no small cure, and refusing to pull from a lane's owner fails against its accomplice.
@@ -238,6 +238,6 @@ whenever the protocol or the simulator changes.
 - **Sitting out one epoch too few** was caught by no test at all. It matters only to a validator that
   loses a batch that nobody else has yet. There is now a scenario for that, and a rule that a validator
   sits out every epoch that was open on the disk it lost.
-- **The first-round 0** was a real deadlock ([bugs.md](bugs.md)), met once in 4,000 seeds, and not again in
+- **The first-round 0** was a real deadlock ([early.md](bugs/early.md)), met once in 4,000 seeds, and not again in
   3,000 when planted. It needs a liar that helps two validators to different decisions and then falls
   silent. A scenario with just that liar finds it at its 56th seed.

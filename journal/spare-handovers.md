@@ -1,8 +1,8 @@
 # The anchor log keeps spare handovers beside its genesis
 
 **Problem.** A log that lost its data folder knew only the founders. Whoever had their retired keys could
-[fill or stop it](bug-retired-keys-answer-the-roll-call.md), unless the operator gave `--handovers`. That file had to be saved by hand
-after every change, and [an old one did harm](bug-old-handovers-let-in-replaced-batches.md). A validator has no such trouble, since its key folder outlasts its data.
+[fill or stop it](bugs/handovers/retired-keys-answer-the-roll-call.md), unless the operator gave `--handovers`. That file had to be saved by hand
+after every change, and [an old one did harm](bugs/rescues/old-handovers-let-in-replaced-batches.md). A validator has no such trouble, since its key folder outlasts its data.
 
 **Decision.** Before the log shows anyone a new era, it syncs that handover or rescue to `network-1a2b3c4d.handovers/era-N.json`, beside its genesis.
 At each start it joins these *spares* with its data folder's handovers, and each mends the other. There is no setting.
@@ -28,6 +28,6 @@ Once the folder has been found writable, a failed write stops the log, as on its
 So does a folder of spares that is there but cannot be read, as after a change of user. At first the log took that for no spares at all.
 
 **A wrong guess.** We expected the spares to be pure gain. But a log that remembers a handover refused any rescue from before it, so
-[a rare bug](bug-rescue-cannot-give-up-a-handover.md) became the default after the loss of every data folder. That had to be fixed with them.
+[a rare bug](bugs/rescues/rescue-cannot-give-up-a-handover.md) became the default after the loss of every data folder. That had to be fixed with them.
 
 **Tests.** `crates/anchor/tests/anchor_log/spares.rs`.

@@ -79,5 +79,5 @@ needs Linux and a program that is linked dynamically.
 
 Damage deep in the archive is found only when that batch is read. That batch alone is then fetched
 from a peer into a second, small archive. Cutting the first one there was simpler, and could stop the
-mesh: see [bugs.md](bugs.md).
+mesh: see [early.md](bugs/early.md).
 Until the first segments are freed, a few epochs after each start, syncs cost what appends do.

@@ -44,7 +44,7 @@ That commit's wait is a later guess than the one that was measured, and has not 
 | gluts for one validator, 500 and 20 ms before the cutoff: lag | 1,030; 1,045 | 1,173; 1,068 | |
 | gluts for 11 and for 16, which liars say they have too: lag | 1,023; 877 | 1,274; 1,163 | |
 | `earned-glut`: lag, and the worst | 975; 1,265 | 1,125; 1,151 | |
-| `replay-as-client`: lag | [780 to 870](bug-replays-at-the-cutoff.md) | 1,037 | |
+| `replay-as-client`: lag | [780 to 870](bugs/load/replays-at-the-cutoff.md) | 1,037 | |
 
 The last column also has [quiet lanes that rest](beat.md). With lone signatures, as in these attacks, its limits are those of the first.
 

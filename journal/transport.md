@@ -83,7 +83,7 @@ The same machines, with `quarry` and the transport that we kept.
 
 - We expected sixteen connections to be enough at 2% loss. On average they are, but the receiver needs the chunks in order, so it
   waits for whichever connection was last unlucky.
-- We took a returning acknowledgement for proof that a connection had recovered. It had not ([bugs.md](bugs.md)).
+- We took a returning acknowledgement for proof that a connection had recovered. It had not ([early.md](bugs/early.md)).
 
 ## The test
 

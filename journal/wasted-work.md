@@ -112,8 +112,8 @@ A submission that relies on another lane's copy still holds its loan until its r
 
 ## Left open
 
-- Small requests go first in the line, from any address. [A second line](bug-small-flood-keeps-out-large-requests.md) now lets
-  large ones pass a flood from one address, but [not one from many](bug-many-addresses-keep-out-large-requests.md).
+- Small requests go first in the line, from any address. [A second line](bugs/bounds/small-flood-keeps-out-large-requests.md) now lets
+  large ones pass a flood from one address, but [not one from many](bugs/bounds/many-addresses-keep-out-large-requests.md).
 - A newcomer that shares its address with such a flood waits in line with it: a median of 404 ms, against 157 ms with
   no ration. By arithmetic it is refused once the line is over a second long, which takes 5,000 tiny requests at once. The
   same goes for everyone behind a proxy that lets that many through.

@@ -27,7 +27,7 @@ pub struct Config {
     /// `handovers` lacks no rescue. The log then needs no quorum to take batches. It holds for one
     /// start, so the file cannot give it.
     // Off by default, because a false word lets in batches that a rescue replaced. Turn it on to fill
-    // a log that no quorum can reach. See journal/bug-old-handovers-let-in-replaced-batches.md.
+    // a log that no quorum can reach. See journal/bugs/rescues/old-handovers-let-in-replaced-batches.md.
     #[serde(skip)]
     pub trust_folder: bool,
 }

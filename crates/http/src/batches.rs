@@ -276,7 +276,7 @@ pub struct Doubt {
     // Off by default, because the reader could be given a batch that a rescue has replaced. Turn it
     // on only in a reader that checks for rescues itself, as validators and `rescue sign` do. It
     // gets batches from a server that is cut off from the rest. The gain was not measured. See
-    // journal/bug-sleepers-serve-replaced-batches.md.
+    // journal/bugs/freshness/sleepers-serve-replaced-batches.md.
     /// Give the batch even if this server cannot tell whether a rescue has replaced it.
     unconfirmed: Option<bool>,
 }

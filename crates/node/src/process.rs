@@ -263,7 +263,7 @@ mod tests {
     }
 
     /// A copy of this test is told to stop after its last look for the signal, and then replaces itself
-    /// with `echo`. See journal/bug-sigterm-lost-at-the-last-instant.md.
+    /// with `echo`. See journal/bugs/operating/sigterm-lost-at-the-last-instant.md.
     #[tokio::test]
     #[should_panic(expected = "it started afresh")]
     async fn nor_does_one_that_is_told_at_the_last_instant() {
@@ -286,7 +286,7 @@ mod tests {
     }
 
     /// The test runs a copy of itself, whose `exec` fails. That leaves it as its other threads are
-    /// just before an `exec` succeeds. See journal/bug-restart-dies-of-a-broken-pipe.md.
+    /// just before an `exec` succeeds. See journal/bugs/operating/restart-dies-of-a-broken-pipe.md.
     #[test]
     #[should_panic(expected = "it died of a signal")]
     fn a_process_that_is_starting_afresh_does_not_die_of_a_broken_pipe() {

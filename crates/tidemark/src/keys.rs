@@ -58,7 +58,7 @@ impl Keygen {
 pub struct KeyArgs {
     // Off by default, because bare hex may be an old secret key file, which would be published for
     // ever. Turn it on if a program computed the keys, which then need not be changed to mark them.
-    // See journal/bug-old-key-file-passes-for-a-public-key.md.
+    // See journal/bugs/secrets/old-key-file-passes-for-a-public-key.md.
     /// Also take public keys as bare hex, without tidemark-public- before it. Only for keys that a
     /// program computed: what a person sends may be an old secret key file.
     #[arg(long, env = "TIDEMARK_UNMARKED_KEYS", value_parser = BoolishValueParser::new())]

@@ -306,7 +306,7 @@ async fn nor_have_they_if_their_first_answers_come_last() {
 
 /// The log has lost its spare handovers as well as its data folder. All that it sees is what it would
 /// see if the founders had never retired.
-// A limit, with its proof: journal/bug-retired-keys-answer-the-roll-call.md
+// A limit, with its proof: journal/bugs/handovers/retired-keys-answer-the-roll-call.md
 #[tokio::test]
 #[should_panic(expected = "the log took a forged batch")]
 async fn retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing() {

@@ -196,7 +196,7 @@ async fn a_receipt_is_not_called_replaced_on_the_word_of_a_log_that_one_validato
 }
 
 /// The client cannot know that the batch is good either. See
-/// journal/bug-named-log-tells-of-a-called-off-rescue.md.
+/// journal/bugs/rescues/named-log-tells-of-a-called-off-rescue.md.
 #[tokio::test]
 async fn a_log_that_one_validator_names_cannot_void_a_batch_with_a_rescue_that_was_called_off() {
     let own_url = Arc::new(OnceLock::<String>::new());

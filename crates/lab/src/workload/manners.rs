@@ -29,7 +29,7 @@ pub struct Manners {
     #[arg(long, help_heading = CLIENTS)]
     pub singles: bool,
     // Off by default, because our clients name their crowds, which saves the mesh many copies. Turn
-    // it on to measure clients that don't. See journal/bug-unnamed-crowd-multiplies-copies.md.
+    // it on to measure clients that don't. See journal/bugs/load/unnamed-crowd-multiplies-copies.md.
     /// A client that sends to several validators at once, as under `fanout`, does not say whom else
     /// it asks.
     #[arg(long, help_heading = CLIENTS)]

@@ -47,7 +47,7 @@ pub enum Amend {
         copies: Copies,
         // Off by default, because each benched validator uses up one of the f faults that the mesh
         // can bear. Turn it on if the change cannot wait for an operator who is away. The gain was
-        // not measured. See journal/bugs.md, on submitting with the fewest signatures.
+        // not measured. See journal/bugs/early.md, on submitting with the fewest signatures.
         /// Go on although some validators of the next committee could not take their seats, for want
         /// of their disk, their new coin share or a newer program, or do not answer.
         #[arg(long)]

@@ -102,7 +102,7 @@ async fn an_offer_waits_until_the_one_before_it_has_been_checked() {
     assert!(matches!(&news[..], [Offer(_), OfferTurnedAway, Offer(last)] if last[0] == [3]));
 }
 
-/// An open bug: see journal/bug-one-stranger-holds-validators-at-voting.md.
+/// An open bug: see journal/bugs/history/one-stranger-holds-validators-at-voting.md.
 #[tokio::test]
 #[should_panic(expected = "junk began the wait for entries again")]
 async fn junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries() {

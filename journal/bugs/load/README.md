@@ -1,0 +1,18 @@
+# Our own rules cost votes or multiplied work
+
+A defence against overload or liars also met honest waves and slow links. See [the waiting room](../../waiting-room.md).
+
+These are fixed. [The index](../../README.md#open-bugs) lists the others.
+
+| bug | found by |
+|---|---|
+| [After one overloaded epoch the mesh stayed collapsed](collapse-outlasts-overload.md) | the simulator |
+| [Clients that always asked nine validators had each submission delivered over 100 times](fanout-multiplies-copies.md) | a tester on real processes |
+| [The first submissions of a client that asked nine validators were sent round many times](first-fanout-multiplies-copies.md) | the simulator |
+| [A fleet that fired through one validator was refused although the mesh could carry it](fleet-is-refused-at-one-validator.md) | a tester on real processes |
+| [The gate took a wave before the cutoff for an overload, and refused votes that the mesh could carry](gate-refuses-a-late-wave.md) | a tester on real processes |
+| [A few submissions from each of many keys made honest votes late](many-keys-make-votes-late.md) | the simulator |
+| [An overload came back a few seconds after the flood had gone](overload-comes-back.md) | the project's independent checker |
+| [A key that was assigned 2,000 projects could put only 64 claims in a lane](publisher-is-over-quota.md) | a trace with keys like a price publisher's |
+| [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](refused-wave-is-given-up.md) | the simulator |
+| [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](vote-does-not-come-back.md) | a review |

@@ -1,0 +1,55 @@
+# A rescue lost, repeated or revived something
+
+A rescue gathers what survives on many disks, among liars, and voids the rest. Each of these was one more order in which that could happen. See [the design](../../rescue.md).
+
+These are fixed. [The index](../../README.md#open-bugs) lists the others.
+
+| bug | found by |
+|---|---|
+| [A validator that came back soon after a rescue dropped the submissions that only its disk held](absent-disk-breaks-receipts.md) | the outside check |
+| [A disk that was away for two rescues dropped its submissions, although it came back within their window](absent-disk-misses-two-rescues.md) | a review |
+| [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
+| [A rescue that was called off could be given to an anchor log that was being refilled](called-off-rescue.md) | a review |
+| [Damage to a disk brought back two things that a rescue had voided](damage-revives-what-a-rescue-voided.md) | a review |
+| [Signing a rescue again did not mend a deposit that the anchor log's disk had damaged](damaged-deposit-stays-damaged.md) | a tester on real processes |
+| [A rescue is refused if the anchor log's last batch is damaged and no server has the next one](damaged-last-batch-blocks-a-rescue.md) | a tester on real processes, and a review |
+| [While the anchor log's last batch was damaged, `rescue sign` copied nothing from an observer](damaged-last-batch-stops-the-copying.md) | a tester on real processes |
+| [Validators that were one batch behind at a rescue listed old submissions again](disks-one-batch-behind-list-again.md) | the simulator, and a tester on real processes |
+| [A rescue broke a receipt that a signer had kept, if the anchor log lost its disk before the mesh started](emptied-log-loses-signers-parcels.md) | a tester on real processes |
+| [An anchor log on an empty folder took batches that a rescue had replaced](empty-log-takes-replaced-batches.md) | the outside check |
+| [A liar's fork broke a receipt after a rescue](fork-breaks-receipt-in-rescue.md) | the simulator |
+| [Forks that liars had left on honest disks could crowd a receipt's branch out of a rescue](forks-crowd-out-a-receipt.md) | a review |
+| [After a restart of the anchor log, a rescue replaced batches that signers or their observer still held](give-up-before-the-log-can-take-copies.md) | a tester on real processes |
+| [A rescue lost the entries of an anchored batch that the intact disks had only signed](last-entries-lost-in-a-rescue.md) | a tester on real processes |
+| [A rescue broke a receipt that its last signer had kept, if the anchor log lost its disk before the mesh started](last-signers-parcels.md) | a review |
+| [A rescue broke the receipts that an intact disk held, if that disk started late](late-disk-breaks-receipts.md) | the outside check |
+| [One liar could hold up `rescue sign` for over a minute, or make it take hundreds of megabytes](liar-holds-up-a-rescue.md) | a review |
+| [An anchor log that knew its batches to be replaced served them again after each restart](log-forgets-that-it-holds-replaced-batches.md) | a tester on real processes |
+| [The anchor log went on after it had failed to write a signer's parcels](log-goes-on-after-failing-to-keep-parcels.md) | a review |
+| [A liar's endless lane on the anchor log made a rescue lose honest lanes' receipts](long-lane-spoils-a-rescue.md) | a tester on real processes |
+| [A liar whose URL is all that a reader knows can show it a rescue that was called off](named-log-tells-of-a-called-off-rescue.md) | a review |
+| [In a rescue, a newcomer that had lost its disk was told that it had nothing to sign](newcomer-is-told-not-to-sign.md) | a tester on real processes |
+| [A rescue during a change of committee counted a copy that could never be listed](newcomers-copy-counts-in-a-rescue.md) | a tester on real processes |
+| [An emptied anchor log with handovers from before a rescue anchors replaced batches](old-handovers-let-in-replaced-batches.md) | a tester on real processes |
+| [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](one-copy-is-not-enough-in-a-rescue.md) | a review |
+| [After a rescue, a validator's own orphans made its first client wait a whole beat](orphans-take-the-first-beat.md) | a review |
+| [A committee that a rescue had replaced went on giving receipts, although it could reach the rescued mesh](replaced-committee-ignores-the-old-one.md) | the outside check |
+| [A validator that held a replaced handover could learn of the rescue only from the anchor log](replaced-handover-needs-the-log.md) | a review |
+| [After a rescue, a liar could answer a resent submission with a void receipt](replayed-receipt-after-a-rescue.md) | a tester on real processes |
+| [A rescue that must give up a change of committee can be refused for ever](rescue-cannot-give-up-a-handover.md) | a tester on real processes |
+| [A rescue's signers began its era a second time when their data was put back to just after they signed](rescue-era-begun-twice.md) | the outside check |
+| [A rescued mesh was stuck for want of an amendment](rescue-lacks-amendment.md) | a review |
+| [A rescue replaced final batches in silence, though a copy was left](rescue-replaces-final-batches.md) | a review |
+| [Operators could sign a rescue again after it had happened, if the log was put back to before it](rescue-signed-twice-on-old-log.md) | a review |
+| [A submission that was sent again after a rescue was listed twice](resent-after-a-rescue.md) | the outside check |
+| [Just after a rescue, each restart waited an epoch for an anchor log that was down](restart-waits-for-the-logs-parcels.md) | a tester on real processes |
+| [A liar could break its own receipt in a rescue, if the one disk that kept it signed but did not start](rival-parcel-at-the-log.md) | a review |
+| [The anchor log's roll call could wait for ever during a rescue](roll-call-never-ends.md) | a tester on real processes |
+| [`rescue sign` told the operator of a good disk to move it aside, though an observer could fill the log](sign-tells-a-pruned-disk-to-move-aside.md) | a tester on real processes |
+| [An operator who had signed a rescue with an older release was told to refill a sound log](signed-before-the-upgrade.md) | a tester on real processes |
+| [`rescue sign` succeeded although it could not copy the earlier signers' submissions](signer-copies-nothing.md) | a tester on real processes |
+| [After signing a rescue twice, a validator no longer recorded its final batches in its key folder](signing-twice-turns-off-final-before.md) | a tester on real processes |
+| [The first receipt after a rescue took over two epochs](slow-receipts-after-a-rescue.md) | the simulator |
+| [An anchor log that was put back to before a rescue could take the batches that the rescue replaced](snapshot-of-the-log-misses-a-rescue.md) | a review |
+| [A copy that survived a rescue in a parcel was listed a second time](survivor-listed-twice.md) | a review |
+| [After a quick rescue, a submission was called too late an epoch early](too-late-too-early.md) | the outside check |

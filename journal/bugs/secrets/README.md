@@ -1,0 +1,14 @@
+# A secret could leak
+
+Secret and public keys looked alike, and errors repeated their input.
+
+These are fixed. [The index](../../README.md#open-bugs) lists the others.
+
+| bug | found by |
+|---|---|
+| [A core dump held the key](core-dump-holds-the-key.md) | a review |
+| [One in sixteen old key files passed for a public key](old-key-file-passes-for-a-public-key.md) | a review |
+| [A password in a URL was shown everywhere, and sent nowhere](password-in-a-url.md) | a review, with the anchor log behind a proxy that wanted a password |
+| [A key could be registered although its secret had been published by mistake](published-secret-is-registered.md) | a review |
+| [A secret that was given in the wrong place was printed](secret-is-printed.md) | a review |
+| [A secret key was taken for a public one, and published](secret-taken-for-public-key.md) | a review |
