@@ -28,7 +28,7 @@ TEST_ITEM = re.compile(r"^( *)#\[cfg\(test\)\]\n(?:[^{;]*;|.*?^\1}$)", re.MULTIL
 def read_modules(root: Path, module: RustPath = ()) -> dict[RustPath, str]:
     """The code of a module and of all the modules in it."""
     stem = root.joinpath(*module)
-    files = [stem / "lib.rs", stem / "mod.rs", stem.with_suffix(".rs")]
+    files = [stem / "lib.rs", stem / "main.rs", stem / "mod.rs", stem.with_suffix(".rs")]
     text = next(file for file in files if file.exists()).read_text()
     modules = {module: TEST_ITEM.sub("", COMMENT.sub("", text))}
     for child in re.findall(r"\bmod (\w+);", modules[module]):

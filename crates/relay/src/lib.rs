@@ -12,14 +12,12 @@ mod wallet;
 
 use std::convert::Infallible;
 use std::num::NonZeroU64;
-use std::path::PathBuf;
 use std::time::Duration;
 
 pub use alloy::primitives::Address;
 use anyhow::{Context, Result, bail};
 use tidemark_client::Client;
 use tidemark_types::Epoch;
-use tidemark_types::api::Url;
 use tidemark_types::attestation::Statement;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -27,20 +25,11 @@ use tracing::{info, warn};
 use self::backlog::Backlog;
 use self::contract::Contract;
 use self::endpoint::{Block, Endpoint};
+pub use self::wallet::Chain;
 use self::wallet::Wallet;
 
 /// How many epochs a batch may go without an attestation before the operator is told.
 const USUAL_EPOCHS: u64 = 10;
-
-/// A chain, and how to pay for transactions on it.
-pub struct Chain {
-    /// A JSON-RPC endpoint. No part of it is ever shown.
-    pub rpc: Url,
-    /// The file with the secret key of the account that pays.
-    pub key: PathBuf,
-    /// The most wei to pay for a unit of gas.
-    pub max_fee: u128,
-}
 
 /// Which batches to post. A handover to another key is always posted.
 pub struct Choice {

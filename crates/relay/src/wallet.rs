@@ -4,6 +4,7 @@
 //! run left in the pool is either mined or outbid, and no node's error has to be understood.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use alloy::consensus::crypto::secp256k1::{recover_signer, sign_message};
@@ -12,10 +13,10 @@ use alloy::eips::Encodable2718;
 use alloy::primitives::{Address, B256, Bytes, TxKind, U64, U256};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tidemark_types::api::Url;
 use tidemark_types::{Epoch, Genesis, files};
 use tracing::{debug, info};
 
-use crate::Chain;
 use crate::endpoint::{Block, Endpoint};
 use crate::fees::Fees;
 
@@ -26,6 +27,16 @@ const STUCK_BLOCKS: u64 = 3;
 /// One that has waited this long is sent again as it is, in case the node has dropped it.
 const RESEND_AFTER: Duration = Duration::from_secs(10);
 const NO_PARAMS: [(); 0] = [];
+
+/// A chain, and how to pay for transactions on it.
+pub struct Chain {
+    /// A JSON-RPC endpoint. No part of it is ever shown.
+    pub rpc: Url,
+    /// The file with the secret key of the account that pays.
+    pub key: PathBuf,
+    /// The most wei to pay for a unit of gas.
+    pub max_fee: u128,
+}
 
 /// What a transaction does.
 pub struct Call {

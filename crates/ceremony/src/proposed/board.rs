@@ -15,7 +15,7 @@ use tidemark_types::{
     SignedAmendment, decode,
 };
 
-use super::dealing::Cards;
+use super::letter::Cards;
 use super::pieces::{Pieces, Recipients};
 use super::{Body, Dealing, Kind, Letter, Proposal, Transcript};
 use crate::{CeremonySecret, Error, fingerprint, fingerprint_for};

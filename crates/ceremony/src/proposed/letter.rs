@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidemark_types::{Hash, PublicKey, SecretKey, Signature};
 
-use super::Dealing;
+use super::pieces::Pieces;
 use crate::secrets;
 
 const TAG: &str = "tidemark/v1/letter";
@@ -49,6 +49,18 @@ pub enum Body {
     Deserialize,
 )]
 pub struct Transcript(pub Vec<Hash>);
+
+/// One operator's part of the coin. It carries its cards, so operators need not agree on whose
+/// card came in time, or on which of a cheat's two cards counts.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Dealing {
+    pub(super) cards: Cards,
+    pub(super) pieces: Pieces,
+}
+
+/// The key and the signature on each member's card, if the dealer had one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Cards(pub Vec<Option<(PublicKey, Signature)>>);
 
 /// The kinds of [`Body`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,14 +23,13 @@
 //! key can compute its share again for ever, which is true of at most f keys.
 
 mod board;
-mod dealing;
+mod cards;
 mod letter;
 mod pieces;
 mod progress;
 mod proposal;
 
 pub use board::{Board, Outcome, Refusal};
-pub use dealing::Dealing;
-pub use letter::{Body, Kind, Letter, Transcript};
+pub use letter::{Body, Dealing, Kind, Letter, Transcript};
 pub use progress::{Progress, Stage};
 pub use proposal::{Enrolment, Proposal, Succession};

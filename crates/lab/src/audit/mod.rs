@@ -18,6 +18,7 @@ mod figures;
 mod history;
 mod listing;
 mod outage;
+mod spread;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -26,7 +27,8 @@ mod violation;
 
 pub use args::Args;
 pub use by_epoch::EpochClients;
-pub use figures::{ClientFigures, EpochLag, Figures, Spread};
+pub use figures::{ClientFigures, EpochLag, Figures};
+pub use spread::Spread;
 use timeline::Timeline;
 use violation::Findings;
 pub use violation::{Kind, Violation};

@@ -7,10 +7,12 @@ mod report;
 mod shards;
 
 use std::fs;
+use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidemark_types::{Epoch, SubmitterId, ValidatorId, ValidatorSet};
 use tokio::sync::mpsc;
 
@@ -18,16 +20,35 @@ pub use self::args::Args;
 use self::meter::Meter;
 use self::report::BenchReport;
 use self::shards::Shards;
-use crate::audit;
 use crate::faults::{self, Chaos, Culprits, How, Player, Spell};
 use crate::load::{self, Plan, Progress};
 use crate::mesh::{Liars, Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
 use crate::record::{self, RunConditions, RunRecord};
 use crate::workload::{Action, PlannedFault, Spec, Trace};
+use crate::{audit, interrupt};
 
 /// Random faults end this many epochs before the load does, so that the recovery from the last one
 /// is tested too.
 const CALM_EPOCHS: u64 = 3;
+
+impl Args {
+    /// Runs the benchmark and prints its report.
+    pub fn run(self) -> Result<ExitCode> {
+        let Some(report) = interrupt::run(run(&self))? else {
+            bail!("interrupted")
+        };
+        if self.json {
+            writeln!(stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
+        } else {
+            write!(stdout(), "{report}")?;
+        }
+        Ok(if report.is_clean() {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
+    }
+}
 
 async fn run(args: &Args) -> Result<BenchReport> {
     let trace = args.trace()?;

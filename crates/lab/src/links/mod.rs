@@ -7,6 +7,7 @@
 
 mod conditions;
 mod datagrams;
+mod regions;
 mod relay;
 mod rtt;
 
@@ -19,6 +20,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{oneshot, watch};
 
 pub use conditions::{Conditions, LinkEnd};
+pub(crate) use regions::{NO_LINK, seen_from_regions};
 pub use rtt::RoundTrips;
 
 /// Every link of one mesh. Dropping it closes them all.

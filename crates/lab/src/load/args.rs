@@ -12,8 +12,7 @@ use tidemark_types::{Epoch, Genesis};
 use tokio::sync::mpsc;
 
 use super::{Plan, Progress, Shard};
-use crate::links::{Conditions, Links, RoundTrips};
-use crate::mesh::seen_from_regions;
+use crate::links::{Conditions, Links, RoundTrips, seen_from_regions};
 use crate::workload::{self, Manners, Trace, Workload};
 
 /// The least time before the first epoch begins, which is enough to make and sign the first
@@ -213,7 +212,7 @@ impl Args {
             manners: self.manners,
             connections: self.connections,
             patience: Duration::from_millis(self.patience_ms),
-            cores: super::all_cores(),
+            cores: super::plan::all_cores(),
             ..plan
         })
     }

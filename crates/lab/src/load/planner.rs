@@ -10,9 +10,11 @@ use tidemark_client::unix_ms;
 use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId, ValidatorId, ValidatorSet};
 use tokio::sync::mpsc;
 
-use super::{AHEAD_MS, Plan};
+use super::Plan;
 use crate::workload::{Collector, Row, content_hash};
 
+/// How far the planner runs ahead of the senders.
+pub(super) const AHEAD_MS: u64 = 5_000;
 /// A sender signs a whole slice at once, which must be too brief to hold up the answers that it
 /// awaits.
 pub(super) const SLICE_MS: u64 = 20;

@@ -8,18 +8,33 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use parking_lot::Mutex;
 use tidemark_client::{Client, Error, unix_ms};
-use tidemark_types::api::State;
+use tidemark_types::api::{BatchReply, State};
 use tidemark_types::{Epoch, Genesis, ValidatorId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use super::Plan;
 use super::recorder::SendTotals;
-use super::{Plan, Progress};
 use crate::record::{EpochReport, RecoveryReport, Sighting};
 
 /// Short, since the lag of an epoch in which the anchor log restarts includes it.
 const RECONNECT: Duration = Duration::from_millis(50);
 const POLL: Duration = Duration::from_secs(1);
+
+/// News of one anchored epoch.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// The batch, as the anchor log served it.
+    pub batch: BatchReply,
+    /// From its cutoff until the reader had it.
+    pub lag_ms: i64,
+    /// Genuine submissions that clients have finished with so far, retries included.
+    pub sent: u64,
+    /// Those that got a receipt.
+    pub receipted: u64,
+    /// The furthest behind its schedule that a request was sent, of those finished since the last news.
+    pub lateness_ms: u32,
+}
 
 pub(super) struct LoadReader<'a> {
     plan: &'a Plan,

@@ -30,7 +30,6 @@ pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
 pub use self::ports::Ports;
 pub use self::process::{Process, Tether};
-pub(crate) use self::wiring::seen_from_regions;
 use crate::links::{Conditions, Links};
 use crate::load::Plan;
 use crate::workload::{Spec, Trace};

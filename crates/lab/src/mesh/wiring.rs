@@ -7,11 +7,9 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use tidemark_client::Directory;
 
-use super::network::{Addresses, Network, url};
+use super::network::{Addresses, Network};
 use super::ports::Ports;
-use crate::links::{Conditions, LinkEnd, Links};
-
-const NO_LINK: &str = "can't open a link; is the limit on open files too low?";
+use crate::links::{Conditions, LinkEnd, Links, NO_LINK, seen_from_regions};
 
 pub(super) struct Wiring {
     pub directory: Directory,
@@ -81,29 +79,4 @@ pub(super) fn wire(
         regions,
         links,
     })
-}
-
-/// Opens a link from each region's clients to each validator, and returns each region's URLs. The
-/// anchor log's reader is taken to be next to the log, so only the validators' URLs differ.
-pub(crate) fn seen_from_regions(
-    directory: &Directory,
-    links: &Links,
-    regions: usize,
-) -> Result<Vec<Directory>> {
-    let seen_from = |region| {
-        let reach = |(index, base): (usize, &String)| {
-            let target = base
-                .strip_prefix("http://")
-                .and_then(|address| address.parse().ok());
-            let target = target.with_context(|| format!("a link can't lead to {base}"))?;
-            let near_end = links.route(LinkEnd::Clients(region), LinkEnd::Validator(index), target);
-            Ok(url(near_end.context(NO_LINK)?))
-        };
-        let validators = directory.validators.iter().enumerate().map(reach);
-        Ok(Directory {
-            validators: validators.collect::<Result<_>>()?,
-            ..directory.clone()
-        })
-    };
-    (0..regions).map(seen_from).collect()
 }

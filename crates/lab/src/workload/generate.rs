@@ -8,9 +8,10 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
 use tidemark_types::ProjectId;
 
-use super::{Row, Spec, Workload};
+use super::{Spec, Workload};
 
 const MOST_PROJECTS: usize = 5;
 const FANOUT: usize = 9;
@@ -40,6 +41,25 @@ const FORGED: f64 = 0.005;
 const DISSENTING_VARIANTS: std::ops::Range<u64> = 2..5;
 const CONFLICTING_VARIANT: u64 = 5;
 const FORGED_VARIANT: u64 = 6;
+
+/// One submission sent to one validator: a line of `trace.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+pub struct Row {
+    /// When it is sent, since the start of the trace's epoch 0.
+    pub at_ms: u64,
+    /// Who signs it.
+    pub submitter: u32,
+    /// The project that it names.
+    pub project: u32,
+    /// The epoch that it names, which is negative if it is from before the trace.
+    pub epoch: i64,
+    /// Equal project, epoch and variant mean an equal content hash.
+    pub variant: u64,
+    /// The validator to try first.
+    pub validator: usize,
+    /// 1 for a signature that parses and fails, otherwise 0.
+    pub forged: u8,
+}
 
 /// The projects that each submitter in turn is assigned to.
 pub type Assignments = Arc<[Arc<[ProjectId]>]>;

@@ -12,11 +12,11 @@ mod spec;
 mod tests;
 mod trace;
 
-pub use generate::Assignments;
+pub use generate::{Assignments, Row};
 pub(crate) use keys::submitter_seed;
 pub use keys::{DEFAULT_SEED, content_hash, registry, submitter_key};
 pub(crate) use manners::Collector;
 pub use manners::Manners;
 pub(crate) use spec::scale;
 pub use spec::{Action, PlannedFault, Spec, Workload};
-pub use trace::{Row, Trace};
+pub use trace::Trace;

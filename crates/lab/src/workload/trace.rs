@@ -6,11 +6,10 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
 use tidemark_types::Charter;
 use tidemark_types::files::read_text;
 
-use super::generate::{Assignments, Generator};
+use super::generate::{Assignments, Generator, Row};
 use super::{Spec, Workload};
 use crate::sheet::Sheet;
 
@@ -25,25 +24,6 @@ const COLUMNS: [&str; 7] = [
     "validator",
     "forged",
 ];
-
-/// One submission sent to one validator: a line of `trace.csv`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
-pub struct Row {
-    /// When it is sent, since the start of the trace's epoch 0.
-    pub at_ms: u64,
-    /// Who signs it.
-    pub submitter: u32,
-    /// The project that it names.
-    pub project: u32,
-    /// The epoch that it names, which is negative if it is from before the trace.
-    pub epoch: i64,
-    /// Equal project, epoch and variant mean an equal content hash.
-    pub variant: u64,
-    /// The validator to try first.
-    pub validator: usize,
-    /// 1 for a signature that parses and fails, otherwise 0.
-    pub forged: u8,
-}
 
 /// Traffic to replay.
 #[derive(Clone, Debug)]

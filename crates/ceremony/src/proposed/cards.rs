@@ -1,22 +1,10 @@
-//! A dealing: one operator's part of the coin, with the cards to which it was encrypted.
+//! Checks the cards to which a dealing was encrypted.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidemark_types::{Hash, Member, PublicKey, Signature};
+use tidemark_types::{Hash, Member, PublicKey};
 
-use super::pieces::{Pieces, Recipients};
+use super::letter::Cards;
+use super::pieces::Recipients;
 use super::{Body, Letter};
-
-/// One operator's part of the coin. It carries its cards, so operators need not agree on whose
-/// card came in time, or on which of a cheat's two cards counts.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Dealing {
-    pub(super) cards: Cards,
-    pub(super) pieces: Pieces,
-}
-
-/// The key and the signature on each member's card, if the dealer had one.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Cards(pub Vec<Option<(PublicKey, Signature)>>);
 
 impl Cards {
     /// The key for each member's piece: its card's, or else its validator's. Returns `None` unless
