@@ -112,6 +112,26 @@ impl Client {
                 .map_err(raised)
         })
     }
+
+    /// Looks a project up, and then reads with the time that is left.
+    fn read_project<T: Value, F>(
+        &self,
+        project: Project,
+        timeout: Seconds,
+        read: impl FnOnce(rust::Client, ProjectId) -> F + Send + 'static,
+    ) -> PyResult<Call>
+    where
+        F: Future<Output = Result<T, Error>> + Send,
+    {
+        self.call(|session| async move {
+            let give_up_at = tokio::time::Instant::now() + timeout.0;
+            let project = session.project(project, timeout.0).await?;
+            let left = give_up_at - tokio::time::Instant::now();
+            read(session.client.with_patience(left), project)
+                .await
+                .map_err(raised)
+        })
+    }
 }
 
 #[pymethods]
@@ -247,17 +267,31 @@ impl Client {
     }
 
     fn result(&self, epoch: u64, project: Project, timeout: Seconds) -> PyResult<Call> {
-        self.call(|session| async move {
-            let give_up_at = tokio::time::Instant::now() + timeout.0;
-            let project = session.project(project, timeout.0).await?;
-            let client = session
-                .client
-                .with_patience(give_up_at - tokio::time::Instant::now());
+        self.read_project(project, timeout, move |client, project| async move {
             client
                 .final_result(Epoch(epoch), project)
                 .await
                 .map(result_row)
-                .map_err(raised)
+        })
+    }
+
+    fn last_agreed(
+        &self,
+        project: Project,
+        backers: u32,
+        since: u64,
+        timeout: Seconds,
+    ) -> PyResult<Call> {
+        self.read_project(project, timeout, move |client, project| async move {
+            Ok(to_json(
+                &client.last_agreed(project, backers, Epoch(since)).await?,
+            ))
+        })
+    }
+
+    fn projects(&self, timeout: Seconds) -> PyResult<Call> {
+        self.read(timeout, |client| async move {
+            Ok(to_json(&client.projects().await?))
         })
     }
 

@@ -10,6 +10,7 @@ mod found;
 mod keys;
 mod mesh;
 mod output;
+mod projects;
 mod registry;
 #[cfg(feature = "relay")]
 mod relay;
@@ -49,6 +50,8 @@ enum Command {
     Submit(submit::Submit),
     Verify(verify::Verify),
     Score(score::ScoreCommand),
+    Projects(projects::ProjectsCommand),
+    Agreed(projects::AgreedCommand),
     Batch(batch::BatchCommand),
     Status(status::StatusCommand),
 
@@ -90,6 +93,8 @@ impl Command {
             Self::Submit(args) => args.run(),
             Self::Verify(args) => mesh::block_on(args.run()),
             Self::Score(args) => mesh::block_on(args.run()),
+            Self::Projects(args) => mesh::block_on(args.run()).map(success),
+            Self::Agreed(args) => mesh::block_on(args.run()),
             Self::Batch(args) => mesh::block_on(args.run()),
             Self::Status(args) => mesh::block_on(args.run()),
             Self::Registry(command) => mesh::block_on(command.run()),

@@ -12,6 +12,7 @@ from .errors import Invalid, Refused, Replaced, SecondHash, Unavailable
 from .fleet import AsyncFleet, AsyncVoting, Fleet, Outcome, Voted, Voting
 from .genesis import Genesis
 from .hashes import parse_hash, to_cid
+from .projects import LastAgreed, ListedProject, ProvedResult
 from .shapes import (
     AckedReceipt,
     Batch,
@@ -41,10 +42,13 @@ __all__ = [
     "Fleet",
     "Genesis",
     "Invalid",
+    "LastAgreed",
+    "ListedProject",
     "ListedReceipt",
     "Listing",
     "Outcome",
     "ProjectResult",
+    "ProvedResult",
     "Receipt",
     "Refused",
     "Replaced",

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from .codec import Hex, load
 from .errors import Refused, Unavailable
+from .projects import LastAgreed, ListedProject
 from .shapes import (
     AckedParcel,
     AckedReceipt,
@@ -50,6 +51,14 @@ def submission(row: SubmissionRow) -> Submission:
 
 def result(row: ResultRow) -> ProjectResult:
     return ProjectResult(row[0], row[1] and Hex(row[1]), row[2], row[3])
+
+
+def last_agreed(text: str) -> LastAgreed:
+    return load(LastAgreed, json.loads(text))
+
+
+def projects(text: str) -> list[ListedProject]:
+    return load(list[ListedProject], json.loads(text))
 
 
 def batch(rows: BatchRows) -> Batch:

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use flate2::read::GzDecoder;
-use tidemark_types::api::{BatchReply, RequestCode, ResultReply};
+use tidemark_types::api::{BatchReply, Code, ProjectsReply, RequestCode, ResultReply};
 use tidemark_types::{Charter, Epoch, ProjectId, ProjectResult, RefusalCode};
 
 use crate::fixture::{Client, Network};
@@ -258,4 +258,61 @@ async fn a_large_reply_is_compressed_only_for_a_client_that_accepts_it() {
         let response = log.request_encoded("/v1/batches/0", refusal).await;
         assert_eq!(response.bytes().await.unwrap(), plain);
     }
+}
+
+#[tokio::test]
+async fn the_last_agreed_hash_is_found_behind_quiet_epochs_until_a_later_one_comes() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let mut chain = network.chain(3, 2);
+    for (epochs, projects) in [(3..200, 0), (200..201, 1)] {
+        let previous = chain.last().unwrap().batch.header.hash();
+        chain.extend(network.chain_in(&network.genesis, previous, epochs, projects));
+    }
+    let last = async |project: u32, query: &str| {
+        let reply = log
+            .get::<ResultReply>(&format!("/v1/projects/{project}/agreed?{query}"))
+            .await;
+        let ResultReply {
+            result,
+            batch,
+            proof,
+        } = reply.map_err(|it| it.code)?;
+        batch.verify(&network.genesis).unwrap();
+        assert_eq!(batch.header.result(ProjectId(project), &proof), Ok(result));
+        Ok(batch.header.epoch.0)
+    };
+    assert_eq!(last(0, "").await, Err(RequestCode::NotFinal.into()));
+    log.offer(&chain[..200]).await.unwrap();
+    for (project, query, expected) in [
+        (0, "", Ok(2)),
+        (0, "backers=2&from=2&seen=199", Ok(2)),
+        (0, "backers=3", Err(Code::from(RequestCode::NotAgreed))),
+        (0, "from=3", Err(RequestCode::NotAgreed.into())),
+        (1, "", Err(RequestCode::NotAgreed.into())),
+        (0, "seen=200", Err(RequestCode::NotFinal.into())),
+        (0, "backers=0", Err(RefusalCode::Malformed.into())),
+        (100, "", Err(RefusalCode::UnknownProject.into())),
+    ] {
+        assert_eq!(last(project, query).await, expected, "{project} {query}");
+    }
+    log.offer(&chain[200..]).await.unwrap();
+    assert_eq!((last(0, "").await, last(2, "").await), (Ok(200), Ok(2)));
+}
+
+#[tokio::test]
+async fn projects_are_listed_a_page_at_a_time() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    for (query, numbers) in [
+        ("", 0..100),
+        ("from=7&limit=2", 7..9),
+        ("from=99&limit=4294967295", 99..100),
+    ] {
+        let reply: ProjectsReply = log.get(&format!("/v1/projects?{query}")).await.unwrap();
+        assert_eq!(reply.total, 100);
+        assert!(reply.projects.iter().map(|it| it.project.0).eq(numbers));
+    }
+    let beyond = log.get::<ProjectsReply>("/v1/projects?from=100").await;
+    assert!(beyond.unwrap_err().is(RefusalCode::UnknownProject));
 }

@@ -47,7 +47,7 @@ fn fate(network: &Network, chain: &[FinalBatch]) -> FateReply {
     }
 }
 
-fn result(batch: &FinalBatch) -> ResultReply {
+pub fn result(batch: &FinalBatch) -> ResultReply {
     let proof = batch.prove_result(CLAIM.project);
     let result = batch.header().result(CLAIM.project, &proof).unwrap();
     ResultReply {

@@ -8,6 +8,7 @@ mod compact;
 mod deposit;
 mod outcomes;
 mod problem;
+mod projects;
 mod read;
 mod registry;
 mod roll_call;
@@ -20,6 +21,7 @@ pub use compact::CompactReply;
 pub use deposit::Deposit;
 pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 pub use problem::{Code, Problem, RequestCode};
+pub use projects::{ListedProject, ProjectsReply};
 pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, Piece, ResultReply,
     Rival, Wanted,

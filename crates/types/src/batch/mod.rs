@@ -66,6 +66,11 @@ impl ProjectResult {
             submitters: 0,
         }
     }
+
+    /// Whether a hash won, with at least this many backers.
+    pub fn is_agreed_by(&self, backers: u32) -> bool {
+        self.hash.is_some() && self.backers >= backers
+    }
 }
 
 /// A batch that has yet to be signed.

@@ -1,0 +1,108 @@
+//! Lists the projects, and finds one's last agreed hash.
+//!
+//! A proof shows that a hash was agreed, but not that no later one was. So unless it is in the latest
+//! batch, f + 1 validators are asked, of whom one is honest, and the newest proved answer wins.
+
+use parking_lot::Mutex;
+use tidemark_types::api::{ListedProject, RequestCode, ResultReply};
+use tidemark_types::{Epoch, Invalid, ProjectId};
+
+use crate::{Client, Error, Server};
+
+/// What a search for a project's last agreed hash has found.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct LastAgreed {
+    /// The verified result, with its batch's header and its proof. `None` if there is none.
+    pub agreed: Option<ResultReply>,
+    /// Whether no server can have withheld a later one, up to the [latest](Client::latest) batch. It is
+    /// false if that needs the word of f + 1 validators, and either fewer keep such old batches, or one
+    /// validator gave us all the URLs.
+    pub confirmed: bool,
+}
+
+impl Client {
+    /// Every project with its number of voters, from the verified [registry](Self::membership).
+    pub async fn projects(&self) -> Result<Vec<ListedProject>, Error> {
+        let membership = self.membership().await?;
+        let voters = ListedProject::count_voters(membership.registry());
+        Ok(ListedProject::list(
+            membership.registry(),
+            &voters,
+            0..u32::MAX,
+        ))
+    }
+
+    /// A project's last result that has a hash with at least this many backers, in epoch `from` or
+    /// later. It keeps trying for as long as our [patience](crate::Options::patience) lasts.
+    pub async fn last_agreed(
+        &self,
+        project: ProjectId,
+        backers: u32,
+        from: Epoch,
+    ) -> Result<LastAgreed, Error> {
+        self.keep_trying(|| self.look_for_agreed(project, backers.max(1), from))
+            .await
+    }
+
+    async fn look_for_agreed(
+        &self,
+        project: ProjectId,
+        backers: u32,
+        from: Epoch,
+    ) -> Result<LastAgreed, Error> {
+        let will_do =
+            |it: &ResultReply| it.result.is_agreed_by(backers) && it.batch.header.epoch >= from;
+        let certain = |agreed| {
+            Ok(LastAgreed {
+                agreed,
+                confirmed: true,
+            })
+        };
+        let now = self.current_epoch();
+        let Some(first) = self.result_at(None, project).await? else {
+            return certain(None);
+        };
+        let seen = self.latest_epoch(first.batch.header.epoch, now).await?;
+        if first.batch.header.epoch == seen && (will_do(&first) || from >= seen) {
+            return certain(Some(first).filter(will_do));
+        }
+
+        let route = &format!("projects/{project}/agreed?backers={backers}&from={from}&seen={seen}");
+        let proved = &Mutex::new(Vec::new());
+        // Each good answer counts as that server's word that it has nothing later.
+        let ask = |server: Server| async move {
+            match server.get_json::<ResultReply>(route).await {
+                Ok(reply) if will_do(&reply) => {
+                    self.verify_result(&reply, project).await?;
+                    proved.lock().push(reply);
+                }
+                Ok(_) => return Err(Invalid::Coverage.into()),
+                Err(Error::Problem(it)) if it.is(RequestCode::NotAgreed) => {}
+                Err(error) => return Err(error),
+            }
+            Ok(None::<()>)
+        };
+        let roster = self.roster();
+        let log_and_enough = 1 + roster.committee().faults() + 1;
+        let confirmed = match self
+            .first_answer_of(log_and_enough, self.all_servers(), ask)
+            .await
+        {
+            Ok(_) if self.urls_are_hearsay => false,
+            Ok(_) if self.can_believe(&roster).await => true,
+            Ok(_) => return Err(Error::NotInOffice),
+            Err(Error::Unconfirmed(why)) if why.is_for_good() => false,
+            Err(Error::Unconfirmed(why)) => return Err(*why),
+            Err(error) => return Err(error),
+        };
+        let agreed = proved
+            .lock()
+            .drain(..)
+            .max_by_key(|it| it.batch.header.epoch);
+        // A later reply may have told of a rescue that replaced it.
+        if let Some(agreed) = &agreed {
+            self.verify_header(&agreed.batch).await?;
+        }
+        Ok(LastAgreed { agreed, confirmed })
+    }
+}

@@ -1,0 +1,97 @@
+//! `tidemark projects` and `tidemark agreed`: what there is to read, and its last agreed hash.
+
+use std::num::NonZeroU32;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use tidemark_client::LastAgreed;
+use tidemark_types::api::ListedProject;
+use tidemark_types::{Access, Epoch};
+
+use crate::batch;
+use crate::mesh::MeshArgs;
+use crate::output::OutputArgs;
+use crate::verify::PENDING;
+
+/// List the projects, and how many submitters may vote on each, from the verified registry.
+#[derive(clap::Args)]
+pub struct ProjectsCommand {
+    #[command(flatten)]
+    mesh: MeshArgs,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+impl ProjectsCommand {
+    pub async fn run(self) -> Result<()> {
+        for listed in self.mesh.light_client().await?.projects().await? {
+            let ListedProject {
+                project,
+                name,
+                access,
+                voters,
+            } = &listed;
+            let access = match access {
+                Access::Open => "open",
+                Access::Restricted => "restricted",
+                Access::Retired => "retired",
+            };
+            let name = name.as_deref().unwrap_or("no name");
+            let line = format!("Project {project} ({name}) is {access}: {voters} may vote");
+            self.output.show(&listed, line)?;
+        }
+        Ok(())
+    }
+}
+
+/// Show a project's last agreed hash and its epoch, after checking its proof.
+///
+/// Exits with 1 if there is none, and with 3 if too few validators can confirm that there is no later one.
+#[derive(clap::Args)]
+pub struct AgreedCommand {
+    /// The project's name or number.
+    project: String,
+    /// Pass over any hash that had fewer backers than this.
+    #[arg(long, value_name = "K", default_value = "1")]
+    backers: NonZeroU32,
+    /// Look no further back than this epoch.
+    #[arg(long, value_name = "EPOCH", default_value = "0")]
+    from: Epoch,
+    #[command(flatten)]
+    mesh: MeshArgs,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+impl AgreedCommand {
+    pub async fn run(self) -> Result<ExitCode> {
+        let Self {
+            project,
+            backers,
+            from,
+            ..
+        } = &self;
+        let client = self.mesh.light_client().await?;
+        let number = client.existing_project(project).await?;
+        let LastAgreed { agreed, confirmed } =
+            client.last_agreed(number, backers.get(), *from).await?;
+        match &agreed {
+            Some(it) => {
+                let (epoch, result) = (it.batch.header.epoch, batch::result(&it.result));
+                self.output.show(it, format!("Epoch {epoch}, {result}"))?;
+            }
+            None => eprintln!(
+                "Project {project} has no hash with {backers} or more backers from epoch {from} on."
+            ),
+        }
+        if !confirmed {
+            let cause = match client.urls_are_hearsay() {
+                true => "one validator named all the servers: try a mesh.json",
+                false => "too few validators keep such old batches",
+            };
+            eprintln!("A later hash may have been withheld, since {cause}.");
+            return Ok(PENDING.into());
+        }
+        Ok(agreed.map_or(ExitCode::FAILURE, |_| ExitCode::SUCCESS))
+    }
+}
