@@ -1,3 +1,4 @@
+import { type AgreedOptions, type LastAgreed, lastAgreed } from "./agreed.js";
 import { ensure, ensureInput, explained, TidemarkError } from "./errors.js";
 import { type FollowOptions, follow } from "./follow.js";
 import { field } from "./formats.js";
@@ -5,10 +6,13 @@ import { getJson, Problem } from "./http.js";
 import { checkEpoch, parseHash } from "./input.js";
 import { checkOptions, DEFAULTS, Mesh, type MeshOptions, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
-import { Registry } from "./registry.js";
+import { type ListedProject, Registry } from "./registry.js";
 import { search } from "./search.js";
 import { Signed, type Submitter, submitterOf } from "./submitter.js";
 import type { Batch, Claim, Fate, FateProof, ProvedResult, SignedHeader } from "./types.js";
+
+/** A download of the genesis that is at least this fast uses up no patience. */
+const LEAST_BYTES_A_MS = 16;
 
 /** Reads from a network and submits to it. It trusts the genesis and the clock, and verifies all else. */
 export class Client {
@@ -27,9 +31,14 @@ export class Client {
   /** Fetches the genesis that has this hash from any of the servers. `tidemark genesis` prints the hash. */
   static async connect(options: MeshOptions & { genesisHash: string; signal?: AbortSignal }): Promise<Client> {
     const [hash, urls] = [parseHash(options?.genesisHash, "`genesisHash`"), checkOptions(options)];
+    const startMs = Date.now();
+    let earnedMs = 0;
+    const earn = (bytes: number) => {
+      earnedMs = Math.max(earnedMs, bytes / LEAST_BYTES_A_MS);
+    };
     const ask = async (url: string, signal: AbortSignal) => {
       const network = new Network(
-        Object(await getJson(url, "genesis", signal, options.maxReplyBytes ?? DEFAULTS.maxReplyBytes)),
+        Object(await getJson(url, "genesis", signal, options.maxReplyBytes ?? DEFAULTS.maxReplyBytes, earn)),
       );
       ensure(network.hash === hash, `Its genesis has the hash ${network.hash}.`);
       return network;
@@ -39,7 +48,9 @@ export class Client {
       ask,
       failure: (reasons) => explained("unavailable", `No server has the genesis ${hash}.`, reasons),
       patienceMs: options.patienceMs ?? DEFAULTS.patienceMs,
+      dueMs: () => Math.min(Date.now(), startMs + earnedMs),
       once: true,
+      waitsIfBusy: true,
       // A genesis takes megabytes, so on a slow link each further download would only delay the first.
       hedgeMs: 5000,
       signal: options.signal,
@@ -50,6 +61,19 @@ export class Client {
   /** The number of the project with this name or number. */
   project(project: number | string, options: ReadOptions = {}): Promise<number> {
     return this.#registry.project(project, options);
+  }
+
+  /** Every project, with how many submitters may vote on it, as of the latest batch. */
+  projects(options: ReadOptions = {}): Promise<ListedProject[]> {
+    return this.#registry.projects(options);
+  }
+
+  /** A project's last result that has a hash with enough backers. */
+  async lastAgreed(project: number | string, options: AgreedOptions = {}): Promise<LastAgreed> {
+    ensureInput(typeof options === "object", "Give the number of backers as in `{ backers: 3 }`.");
+    const number = await this.project(project, options);
+    const found = await lastAgreed(this.#mesh, () => this.result(number, "latest", options), options);
+    return (await this.project(project, options)) === number ? found : this.lastAgreed(project, options);
   }
 
   /** A batch with all its results. */

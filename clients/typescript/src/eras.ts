@@ -8,6 +8,7 @@ import type { BatchHeader, Charter, Council, Handover, Quorum, SignedHeader, Sig
 
 /** A rescue's era has the next multiple of this as its number. */
 const STRIDE = 1_000_000;
+export const SMALLEST_COMMITTEE = 4;
 
 /** The epochs under one council. */
 export interface Era {
@@ -51,7 +52,7 @@ export class Eras {
   private constructor(all: readonly Era[]) {
     this.all = all as [Era, ...Era[]];
     const size = this.newest.council.validators.length;
-    ensure(size >= 4 && size <= 100, `A committee has 4 to 100 validators, not ${size}.`);
+    ensure(size >= SMALLEST_COMMITTEE && size <= 100, `A committee has 4 to 100 validators, not ${size}.`);
   }
 
   static founding({ validators, coin, limits, registrar }: Charter, hash: string): Eras {

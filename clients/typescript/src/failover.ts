@@ -26,6 +26,7 @@ export class Failover {
 
   async send(submission: Submission, signal?: AbortSignal): Promise<Receipted> {
     const giveUpMs = Date.now() + this.#mesh.patienceMs;
+    if (this.#mesh.validators().length === 0) await this.#mesh.hearNews();
     let outcome: Receipted | Era = this.#mesh.era;
     while ("council" in outcome) outcome = await this.#sendTo(outcome, submission, giveUpMs, signal);
     this.#credit = Math.min(this.#credit + 1, MOST_RETRIES * RECEIPTS_PER_RETRY);

@@ -52,9 +52,9 @@ export class Exchange {
     return response;
   }
 
-  /** The whole body. */
-  async json(mostBytes: number): Promise<unknown> {
-    while ((await this.#more(mostBytes)) !== undefined);
+  /** The whole body. `onProgress` is told how much of it has come. */
+  async json(mostBytes: number, onProgress?: (bytes: number) => void): Promise<unknown> {
+    while ((await this.#more(mostBytes)) !== undefined) onProgress?.(this.#unread.length);
     return parseJson(this.#unread);
   }
 
@@ -77,9 +77,13 @@ export class Exchange {
   async problem(status: number): Promise<Problem> {
     const json = await this.json(16 << 10).catch(() => undefined);
     const [code, message] = [field(json, "code"), field(json, "message")];
+    const isOverloaded = [429, 502, 503, 504].includes(status);
     return typeof code === "string" && typeof message === "string"
       ? new Problem(code, message, typeof field(json, "retry_after_ms") !== "number")
-      : new Problem("unreachable", `The reply has the status ${status}, and is not from Tidemark.`);
+      : new Problem(
+          isOverloaded ? "busy" : "unreachable",
+          `The reply has the status ${status}, and is not from Tidemark.`,
+        );
   }
 
   close(): void {
@@ -117,12 +121,13 @@ export async function getJson(
   route: string,
   signal: AbortSignal,
   mostBytes = SMALL_BYTES,
+  onProgress?: (bytes: number) => void,
 ): Promise<unknown> {
   const exchange = new Exchange(signal);
   try {
     const { ok, status } = await exchange.send(url, route);
     if (!ok) throw await exchange.problem(status);
-    return await exchange.json(mostBytes);
+    return await exchange.json(mostBytes, onProgress);
   } finally {
     exchange.close();
   }

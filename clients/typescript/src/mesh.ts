@@ -1,6 +1,6 @@
 // Where the servers are, and the news of handovers and rescues that they bring.
 
-import type { Era } from "./eras.js";
+import { type Era, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensureInput, explained, type Reason } from "./errors.js";
 import { field } from "./formats.js";
 import { Exchange, getJson, Problem, SMALL_BYTES } from "./http.js";
@@ -9,15 +9,15 @@ import type { Network } from "./network.js";
 import { type Search, search } from "./search.js";
 import type { BatchHeader, Member } from "./types.js";
 
-/** The longest wait for news of a rescue. */
-const QUICK_LOOK_MS = 2000;
+/** The longest wait for an answer that the client can do without, such as news of a rescue. */
+export const QUICK_LOOK_MS = 2000;
 /** For how long after its cutoff a batch is believed without asking for such news, and how long the news lasts. */
 const FRESH_MS = 20_000;
 const LATEST_HEADER = "batches/latest?results=false";
 export const DEFAULTS = { patienceMs: 30_000, maxLagMs: 0, maxReplyBytes: 16 << 20 };
 
 export interface MeshOptions {
-  /** The URLs of the genesis's validators, in its order or by name, as in `mesh.json`. Submitting needs them. */
+  /** As in `mesh.json`: the founders' URLs in the genesis's order, or any committee's by name. Submitting needs them. */
   validators?: readonly string[] | Readonly<Record<string, string>>;
   /** The anchor log's URL. The log is trusted to say which rescue happened, so reach it over TLS. */
   anchor?: string;
@@ -39,7 +39,7 @@ export interface ReadOptions {
 
 /** A read's options, with the epoch whose batch must be final before it can succeed. */
 type Read = ReadOptions & { needs?: () => number } & Partial<
-    Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs">
+    Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs" | "width">
   >;
 
 /** Checks the options, and gives every URL in them. */
@@ -63,11 +63,15 @@ export class Mesh {
   readonly network: Network;
   readonly patienceMs: number;
   readonly maxReplyBytes: number;
+  /** Whether it was given validators. If not, it stays with the servers that it was given. */
+  readonly hasValidators: boolean;
   readonly #maxLagMs: number;
   readonly #anchor?: string;
   readonly #others: (string | undefined)[];
   /** The URL of each validator of the genesis, by its key. */
   readonly #founders = new Map<string, string>();
+  /** The URLs of later validators. They can tell of the handovers, which then say where they are. */
+  readonly #newcomers: string[] = [];
   /** Where in the committee this client starts, so that clients spread over it. */
   readonly #offset = Math.random();
   /** When each server last named an era that it could not prove. */
@@ -86,17 +90,19 @@ export class Mesh {
     this.#maxLagMs = options.maxLagMs ?? DEFAULTS.maxLagMs;
     this.#anchor = anchor && baseUrl(anchor);
     this.#others = servers.map(baseUrl);
+    this.hasValidators = Boolean(validators);
     if (!validators) return;
-    const [members, given] = [network.genesis.validators, new Map(Object.entries(validators))];
+    const [members, isList] = [network.genesis.validators, Array.isArray(validators)];
+    const wanted = isList ? `each of the genesis's ${members.length}` : "each validator";
     ensureInput(
-      given.size >= members.length,
-      `Give \`validators\` a URL for each of the genesis's ${members.length}. To read from fewer, use \`servers\`.`,
+      Object.keys(validators).length >= (isList ? members.length : SMALLEST_COMMITTEE),
+      `Give \`validators\` a URL for ${wanted}. To read from fewer, use \`servers\`.`,
     );
-    for (const [at, { name, key }] of members.entries()) {
-      this.#founders.set(
-        key,
-        parseUrl(given.get(Array.isArray(validators) ? `${at}` : name) ?? "", `Validator ${name}`),
-      );
+    for (const [name, text] of Object.entries(validators)) {
+      const founder = isList ? members[Number(name)] : members.find((it) => it.name === name);
+      const url = parseUrl(text, `Validator ${name}`);
+      if (founder) this.#founders.set(founder.key, url);
+      else this.#newcomers.push(url);
     }
   }
 
@@ -105,9 +111,9 @@ export class Mesh {
     return this.network.eras.at(this.network.epochAt());
   }
 
-  /** The URLs of an era's validators. A client that was given no validators stays with the servers that it was given. */
+  /** The URLs of an era's validators. */
   validators({ council }: Era = this.era): string[] {
-    if (this.#founders.size === 0) return [];
+    if (!this.hasValidators) return [];
     const urlOf = ({ name, key }: Member) =>
       council.contacts.find((it) => it.name === name)?.api ?? this.#founders.get(key);
     const urls = [...new Set(council.validators.flatMap((it) => baseUrl(urlOf(it) ?? "") ?? []))];
@@ -116,7 +122,7 @@ export class Mesh {
 
   /** Every server. The one that answered last comes early, so that one that hangs does not delay read after read. */
   urls(first?: string): string[] {
-    const urls = [first, this.#lastServer, ...this.#others, this.#anchor, ...this.validators()];
+    const urls = [first, this.#lastServer, ...this.#others, this.#anchor, ...this.validators(), ...this.#newcomers];
     return [...new Set(urls.filter((url) => url !== undefined))];
   }
 

@@ -1,11 +1,14 @@
-// The numbers of projects and submitters, from the genesis and the amendments that a final header commits to.
+// Projects and submitters, from the genesis and the amendments that a final header commits to.
 
 import { ensure, ensureInput, TidemarkError } from "./errors.js";
 import * as F from "./formats.js";
 import type { Mesh, ReadOptions } from "./mesh.js";
 import type { BatchHeader, Project } from "./types.js";
 
-type Change = { projects: Project[]; submitters: { submitter: number; key: string | null }[] };
+type Change = { projects: Project[]; submitters: { submitter: number; key: string | null; projects: number[] }[] };
+
+/** `voters` is how many submitters may vote on it, leaving out the revoked. */
+export type ListedProject = Project & { voters: number };
 
 /** `epoch` is the one for which the number must hold, if that is not the present one. */
 type Lookup = ReadOptions & { epoch?: number };
@@ -36,6 +39,26 @@ export class Registry {
     const founding = this.#mesh.network.genesis.submitters.indexOf(key);
     const find = (change: Change) => change.submitters.find((it) => it.key === key)?.submitter;
     return founding >= 0 ? founding : this.#amended(find, "submitter", key, options);
+  }
+
+  async projects(options: ReadOptions): Promise<ListedProject[]> {
+    const [mesh, startMs, changes] = [this.#mesh, Date.now(), [] as Change[]];
+    const latest = await mesh.headerThat((it) => mesh.checkLatest(it, startMs), options);
+    await this.#findUnder(latest, (change) => void changes.push(change), options);
+
+    const { projects: length, described, submitters: keys, assignments } = mesh.network.genesis;
+    const projects = Array.from({ length }, (_, project): Project => ({ project, name: null, access: "open" }));
+    const submitters = keys.map((key: string | null, at) => ({ key, projects: assignments[at] ?? [] }));
+    for (const change of [{ projects: described, submitters: [] }, ...changes.reverse()]) {
+      for (const it of change.projects) projects[it.project] = it;
+      for (const it of change.submitters) submitters[it.submitter] = it;
+    }
+    const [voters, assigned] = [submitters.filter((it) => it.key !== null), projects.map(() => 0)];
+    for (const project of voters.flatMap((it) => it.projects)) assigned[project] = (assigned[project] ?? 0) + 1;
+    return projects.map((it) => ({
+      ...it,
+      voters: { open: voters.length, restricted: assigned[it.project] ?? 0, retired: 0 }[it.access],
+    }));
   }
 
   async #amended(

@@ -57,6 +57,10 @@ export interface Search<V> {
   patienceMs: number;
   /** Whether to give up when each server has failed once. */
   once?: boolean;
+  /** Whether a server that says `busy` is asked again even so. */
+  waitsIfBusy?: boolean;
+  /** How many servers to ask at the start, if more than one. */
+  width?: number;
   /** How long to wait before each doubling of the number of servers that are being asked. */
   hedgeMs?: number;
   /** How long the first server has to itself, if that is more than usual. */
@@ -74,6 +78,7 @@ export function search<V>(plan: Search<V>): Promise<V> {
   const { hedgeMs = HEDGE_MS } = plan;
   const [race, startMs] = [new Race<V>(plan.signal), Date.now()];
   const [reasons, failed] = [new Map<string, Reason>(), new Set<string>()];
+  let dropped = 0;
   const untilDue = () => Math.max(startMs, plan.dueMs?.() ?? 0) - Date.now();
   const giveUp = () => race.fail(plan.failure([...reasons.values()]));
 
@@ -93,8 +98,8 @@ export function search<V>(plan: Search<V>): Promise<V> {
       reasons.set(url, reasonOf(url, error));
       if (!failed.has(url) && untilDue() <= 0) enlist(1);
       failed.add(url);
-      if (!plan.once) askAgain(url, pauseMs);
-      else if (failed.size === reasons.size) giveUp();
+      if (!plan.once || (plan.waitsIfBusy && reasons.get(url)?.code === "busy")) askAgain(url, pauseMs);
+      else if (++dropped === reasons.size) giveUp();
     }
   }
 
@@ -113,7 +118,7 @@ export function search<V>(plan: Search<V>): Promise<V> {
     race.after(hedgeMs + Math.max(0, -lateMs), widen);
   }
 
-  enlist(1);
+  enlist(plan.width ?? 1);
   race.after(Math.max(hedgeMs, plan.headStartMs ?? 0), widen);
   return race.outcome;
 }

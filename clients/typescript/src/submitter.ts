@@ -68,7 +68,7 @@ export class Signed {
 export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Registry, signed: Signed): Submitter {
   const [{ network }, seed, failover] = [mesh, parseSecretKey(key), new Failover(mesh)];
   const publicKey = bytesToHex(ed25519.getPublicKey(seed));
-  ensureInput(mesh.validators().length > 0, "To submit, give the client the URLs of the `validators`.");
+  ensureInput(mesh.hasValidators, "To submit, give the client the URLs of the `validators`.");
 
   async function submit({ project, hash, time, allowSecondHash, signal }: Vote): Promise<Receipted> {
     const epoch = epochOf(network, time);

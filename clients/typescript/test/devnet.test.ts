@@ -13,8 +13,8 @@ import { serve } from "./servers.js";
 const devnet = new Devnet();
 const outside = createRequire(devnet.path("../index.js"));
 const { Client, Network } = outside("tidemark-client");
-const example = (language: string): string =>
-  readFileSync("README.md", "utf8").split(`\`\`\`${language}\n`)[1].split("```")[0];
+const example = (language: string, page = "README.md"): string =>
+  readFileSync(page, "utf8").split(`\`\`\`${language}\n`)[1].split("```")[0];
 const options = () => ({
   ...JSON.parse(devnet.read("mesh.json")),
   genesis: devnet.read("genesis.json"),
@@ -135,6 +135,27 @@ test("a project and a key from an amendment can be used", async () => {
   await expect(client.result("stale")).rejects.toMatchObject({ code: "unknown_project" });
 });
 
+test("the readers' guide finds a hash behind a quiet epoch, and so does a page", async () => {
+  const client = new Client(options());
+  const agree = async (): Promise<number> => {
+    const sent = vote(0);
+    const [{ claim }] = await Promise.all([0, 1, 2].map((it) => client.submitter(key(it)).submit(sent)));
+    return (await client.result(0, claim.epoch)).backers === 3 ? claim.epoch : agree();
+  };
+  const epoch = await agree();
+  await client.batch(epoch + 1);
+  writeFileSync(devnet.path("reader.mjs"), example("js", "../../docs/readers.md"));
+  const { stdout } = await execute(process.execPath, ["reader.mjs"], { cwd: devnet.path() });
+  const listed = (await devnet.run("projects --json"))
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
+  expect(stdout).toBe(`${listed[0].voters} may vote\nepoch ${epoch} ${HASH}\n`);
+  expect(await client.projects()).toEqual(listed);
+  const found = await (await openClient()).evaluate(() => window.client.lastAgreed(0, { backers: 3 }));
+  expect(found).toMatchObject({ agreed: { epoch }, confirmed: true });
+});
+
 test("readers and submitters carry on through a handover and a rescue", { timeout: 300_000 }, async () => {
   const [client, stop, read] = [new Client(options()), new AbortController(), []];
   // With no log to ask, a page learns of new eras from the validators alone.
@@ -158,6 +179,9 @@ test("readers and submitters carry on through a handover and a rescue", { timeou
   expect(await submitFrom(page, vote(0))).toMatch(LISTED);
   const eraAt = async (url: string) => (await fetch(`${url}/v1/status`)).headers.get("tidemark-era");
   expect(await page.evaluate(eraAt, options().validators[1])).toBe("1");
+  const { committee } = await (await fetch(`${options().validators[1]}/v1/directory`)).json();
+  const present = new Client({ ...options(), validators: committee });
+  expect(await present.lastAgreed(0, { backers: 3 })).toMatchObject({ agreed: { hash: HASH }, confirmed: true });
 
   await devnet.loseTwoDisksAndRescue();
   const resumed = client.network.epochAt() + 1;

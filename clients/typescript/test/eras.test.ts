@@ -135,3 +135,10 @@ test("a submitter that has been idle does not sign with a number that may have b
   skipAhead(2 * genesis.epoch_ms);
   expect(await numberSigned()).toBe(4);
 });
+
+test("a client that is given only the present validators, by name, submits and reads", async () => {
+  const { contacts } = (await handedOver()).network.eras.newest.council;
+  const options = { genesis, validators: Object.fromEntries(contacts.map((it) => [it.name, it.api])) };
+  expect(await new Client(options).submitter(SEED).submit(vote)).toMatchObject({ claim: { hash: HASH } });
+  expect(await new Client(options).result(1)).toMatchObject({ epoch: 5, hash: HASH });
+});

@@ -1,6 +1,6 @@
 // Waiting, giving up, and what callers may pass in.
 
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { Client, Network, parseHash } from "../src/index.js";
 import { charter, HASH, History, OTHER } from "./forge.js";
 import { down, serve, serveAll, telling } from "./servers.js";
@@ -85,7 +85,8 @@ test.each([
   [{ genesis: { ...genesis, epoch_ms: "12" } }, "epoch_ms"],
   [{ validators: undefined }, "at least one URL"],
   [{ validators: validators.slice(1) }, "for each of the genesis's 4"],
-  [{ validators: Object.fromEntries(validators.map((url, at) => [`v${at + 1}`, url])) }, "Validator v0 needs a URL"],
+  [{ validators: { ...validators.slice(1) } }, "a URL for each validator"],
+  [{ validators: { ...validators, v0: "" } }, "Validator v0 needs a URL"],
   [{ anchor: "127.0.0.1:7402" }, "starts with http://"],
   [{ anchor: "http://me:hunter2@127.0.0.1" }, "no password"],
   [{ servers: "http://127.0.0.1" }, "as lists"],
@@ -101,4 +102,29 @@ test("a genesis that takes a second to arrive is not fetched from other servers 
   const [slow, other] = await serveAll((...call) => setTimeout(telling(history), 1000, ...call), down);
   await Client.connect({ genesisHash: history.network.hash, servers: [slow.url, other.url] });
   expect(other.asked).toEqual([]);
+});
+
+test.each([429, 502, 503])("a start goes on after a proxy's page with the status %i", async (status) => {
+  const history = new History(genesis);
+  const proxy = await serve((_, response) => {
+    proxy.handle = telling(history);
+    response.writeHead(status).end("<html>");
+  });
+  const { network } = await Client.connect({ genesisHash: history.network.hash, servers: [proxy.url] });
+  expect([network.hash, proxy.asked.length]).toEqual([history.network.hash, 2]);
+});
+
+test("a genesis may take longer than the client's patience, while it keeps coming", async () => {
+  vi.useFakeTimers({ toFake: ["Date"] });
+  onTestFinished(() => vi.useRealTimers());
+  const decoded = vi.spyOn(TextDecoder.prototype, "decode");
+  onTestFinished(() => decoded.mockRestore());
+  const server = await serve(async (_, response) => {
+    response.write(" ".repeat(4 << 20));
+    await vi.waitUntil(() => decoded.mock.calls.reduce((sum, [it]) => sum + (it?.length ?? 0), 0) >= 4 << 20, 60_000);
+    vi.setSystemTime(Date.now() + 60_000);
+    setTimeout(() => response.end(JSON.stringify(genesis)), 5100);
+  });
+  const { hash } = new Network(genesis);
+  expect((await Client.connect({ genesisHash: hash, servers: [server.url] })).network.hash).toBe(hash);
 });

@@ -1,0 +1,84 @@
+// A project's last agreed hash. A proof shows that a hash was agreed, but not that no later one was. So unless it is
+// in the latest batch, f + 1 validators are asked, of whom one is honest, and the newest proved answer wins.
+
+import { faults } from "./eras.js";
+import { ensure, ensureInput } from "./errors.js";
+import { Problem } from "./http.js";
+import { checkEpoch } from "./input.js";
+import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
+import type { ProvedResult } from "./types.js";
+
+export interface AgreedOptions extends ReadOptions {
+  /** The fewest backers that will do. By default, 1. */
+  backers?: number;
+  /** The earliest epoch that will do. By default, 0. */
+  from?: number;
+}
+
+export interface LastAgreed {
+  /** The verified result, or null if there is none. */
+  agreed: (ProvedResult & { hash: string }) | null;
+  /**
+   * Whether no server can have withheld a later one. It is false if that needs the word of f + 1 validators, and
+   * either the client was given no `validators`, or too few keep such old batches.
+   */
+  confirmed: boolean;
+}
+
+export async function lastAgreed(
+  mesh: Mesh,
+  readLatest: () => Promise<ProvedResult>,
+  { backers = 1, from = 0, ...options }: AgreedOptions,
+): Promise<LastAgreed> {
+  ensureInput(backers === backers >>> 0 && backers > 0, "`backers` must be a whole number from 1.");
+  checkEpoch(from);
+  const willDo = (it: ProvedResult): it is ProvedResult & { hash: string } =>
+    it.hash !== null && it.backers >= backers && it.epoch >= from;
+  const latest = await readLatest();
+  if (willDo(latest)) return { agreed: latest, confirmed: true };
+  if (from >= latest.epoch) return { agreed: null, confirmed: true };
+
+  const [{ network }, { project }] = [mesh, latest];
+  const route = `projects/${project}/agreed?backers=${backers}&from=${from}&seen=${latest.epoch}`;
+  const [answered, pruned, proved] = [new Set<string>(), new Set<string>(), [] as ProvedResult[]];
+  const areEnough = (urls: Set<string>) => mesh.validators().filter((it) => urls.has(it)).length > faults(mesh.era);
+  const isAllThereIs = () => answered.size > 0 && (!mesh.hasValidators || areEnough(pruned));
+
+  const hear = async (url: string, signal: AbortSignal) => {
+    try {
+      const json = await mesh.get(url, route, signal);
+      const result = await mesh.unlessReplaced(
+        () => network.verifyResult(project, json),
+        (it) => it.epoch,
+      );
+      ensure(willDo(result), "That is not a result of the kind that was asked for.");
+      proved.push(result);
+    } catch (error) {
+      const code = error instanceof Problem && error.code;
+      if (code === "not_kept") pruned.add(url);
+      if (code !== "not_agreed") throw error;
+    }
+    answered.add(url);
+  };
+  const askUntil = (isDone: () => boolean, more = {}) => {
+    const ask = async (url: string, signal: AbortSignal) => {
+      if (!answered.has(url)) await hear(url, signal);
+      if (!isDone()) throw new Problem("unconfirmed", "It answered, but too few validators did.");
+    };
+    return mesh.read("which hash was agreed last", ask, { ...options, width: faults(mesh.era) + 2, ...more });
+  };
+
+  const { eras } = network;
+  // Every server has one chance to answer, before less than the word of f + 1 will do.
+  const firstRound = options.wait === false ? {} : { wait: false, patienceMs: QUICK_LOOK_MS };
+  await askUntil(() => areEnough(answered), firstRound).catch((error) => {
+    options.signal?.throwIfAborted();
+    if (isAllThereIs()) return;
+    if (options.wait === false) throw error;
+    return askUntil(() => areEnough(answered) || isAllThereIs());
+  });
+  // A later reply may have told of a rescue that replaced an earlier one.
+  if (eras !== network.eras) return lastAgreed(mesh, readLatest, { backers, from, ...options });
+  const [agreed = null] = proved.filter(willDo).sort((a, b) => b.epoch - a.epoch);
+  return { agreed, confirmed: areEnough(answered) };
+}
