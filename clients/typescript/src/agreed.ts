@@ -3,6 +3,7 @@
 
 import { faults } from "./eras.js";
 import { ensure, ensureInput } from "./errors.js";
+import { field } from "./formats.js";
 import { Problem } from "./http.js";
 import { checkEpoch } from "./input.js";
 import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
@@ -40,19 +41,20 @@ export async function lastAgreed(
 
   const [{ network }, { project }] = [mesh, latest];
   const route = `projects/${project}/agreed?backers=${backers}&from=${from}&seen=${latest.epoch}`;
-  const [answered, pruned, proved] = [new Set<string>(), new Set<string>(), [] as ProvedResult[]];
+  const [answered, pruned] = [new Set<string>(), new Set<string>()];
+  let agreed = null as LastAgreed["agreed"];
   const areEnough = (urls: Set<string>) => mesh.validators().filter((it) => urls.has(it)).length > faults(mesh.era);
   const isAllThereIs = () => answered.size > 0 && (!mesh.hasValidators || areEnough(pruned));
 
   const hear = async (url: string, signal: AbortSignal) => {
     try {
       const json = await mesh.get(url, route, signal);
-      const result = await mesh.unlessReplaced(
-        () => network.verifyResult(project, json),
-        (it) => it.epoch,
-      );
-      ensure(willDo(result), "That is not a result of the kind that was asked for.");
-      proved.push(result);
+      // Most servers name the same epoch, and it need be proved only once.
+      if (agreed === null || field(field(field(json, "batch"), "header"), "epoch") !== agreed.epoch) {
+        const result = network.verifyResult(project, json);
+        ensure(willDo(result), "That is not a result of the kind that was asked for.");
+        if (result.epoch > (agreed?.epoch ?? -1)) agreed = result;
+      }
     } catch (error) {
       const code = error instanceof Problem && error.code;
       if (code === "not_kept") pruned.add(url);
@@ -77,8 +79,8 @@ export async function lastAgreed(
     if (options.wait === false) throw error;
     return askUntil(() => areEnough(answered) || isAllThereIs());
   });
-  // A later reply may have told of a rescue that replaced an earlier one.
+  await mesh.hearNews();
+  // A rescue may have replaced what was verified, or a handover the validators who answered.
   if (eras !== network.eras) return lastAgreed(mesh, readLatest, { backers, from, ...options });
-  const [agreed = null] = proved.filter(willDo).sort((a, b) => b.epoch - a.epoch);
   return { agreed, confirmed: areEnough(answered) };
 }
