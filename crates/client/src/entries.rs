@@ -21,7 +21,7 @@ impl Client {
             return Ok(Some(FinalBatch::hollow(signed.clone(), Vec::new())));
         }
         let ask = |server: Server| async move {
-            whole(signed, &server.bytes_of(signed).await?).map(Some)
+            whole(signed, &server.bytes_in_a_race(signed).await?).map(Some)
         };
         self.ask_validators(ask).await
     }

@@ -6,7 +6,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use tidemark_types::{Epoch, Invalid, Registry, SignedHeader};
@@ -14,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::eras::KnownEras;
-use crate::server::{LEAST_BYTES_A_SECOND, MAX_HEADERS_BYTES};
+use crate::server::{MAX_HEADERS_BYTES, usual_time};
 use crate::timers::TIMEOUT;
 
 /// More than one result takes as JSON.
@@ -93,10 +92,9 @@ impl Room {
                     leisure: budget.leisure.clone().try_acquire_owned().ok(),
                 });
             }
-            let time = TIMEOUT + Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
             *self = Self {
                 bytes,
-                deadline: Instant::now() + time,
+                deadline: Instant::now() + usual_time(bytes),
                 is_enlarged: true,
                 share,
             };

@@ -21,6 +21,10 @@ pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
 
 /// How long a connection attempt, a keep-alive ping or a read may go unanswered.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
+/// The longest that a download may take, however steadily it comes.
+pub(crate) const LONGEST_DOWNLOAD: Duration = Duration::from_mins(10);
+/// How long a client that starts from one URL keeps asking, while that server says it is busy.
+pub(crate) const START_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a read waits before it doubles the number of servers that it is asking.
 pub(crate) const HEDGE: Duration = Duration::from_millis(500);
 /// How long a server has for a short answer that the client can do without.

@@ -8,3 +8,4 @@ mod merging;
 #[path = "../hostile/mesh.rs"]
 mod mesh;
 mod scores;
+mod slow_links;

@@ -1,0 +1,126 @@
+//! Fetches batches and their headers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use tidemark_types::api::BatchReply;
+use tidemark_types::{Epoch, Invalid, ProjectResult, SignedHeader};
+use tokio::task::unconstrained;
+
+use super::pace::Pace;
+use super::{
+    LATEST_HEADER, MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, if_final, parse, usual_time,
+};
+use crate::Error;
+use crate::room::{self, Room};
+use crate::timers::TIMEOUT;
+
+/// The limit on a whole batch whose header is not known.
+const MAX_BATCH_BYTES: usize = 64 << 20;
+
+impl Server {
+    /// A final epoch's batch with its results.
+    pub async fn batch(&self, epoch: Epoch) -> Result<BatchReply, Error> {
+        self.batch_or_latest(Some(epoch)).await
+    }
+
+    /// Fetches the results of a batch whose header has been verified, without checking them. The
+    /// size limit comes from that header.
+    pub async fn results_of(&self, batch: &SignedHeader) -> Result<Vec<ProjectResult>, Error> {
+        let request = self.get_request(&format!("batches/{}", batch.header.epoch))?;
+        let limit = room::bytes_for(batch.header.results.count).max(MAX_REPLY_BYTES);
+        let patience = usual_time(limit);
+        let reply: BatchReply = parse(&self.fetch_within(request, limit, patience).await?)?;
+        Ok(reply.results.ok_or(Invalid::Contents)?)
+    }
+
+    pub(crate) async fn batch_or_latest(&self, epoch: Option<Epoch>) -> Result<BatchReply, Error> {
+        let name = epoch.map_or("latest".into(), |epoch| epoch.to_string());
+        let request = self.get_request(&format!("batches/{name}"))?;
+        let reply = async {
+            let mut pace = self.pace_of_long_reply(TIMEOUT);
+            let mut body = self.in_time(self.exchange(request.clone())).await??;
+            let (mut json, mut room) = (Vec::new(), Room::usual(MAX_REPLY_BYTES));
+            let known = self.0.known.as_deref();
+            loop {
+                pace.deadline = pace.deadline.max(room.deadline);
+                let Some(piece) = self.keeping(&pace, self.piece_of(&mut body)).await?? else {
+                    return parse(&json);
+                };
+                if room.is_in_the_way() {
+                    return Err(self.unreachable("it timed out"));
+                }
+                json.extend_from_slice(&piece);
+                pace.reached(json.len());
+                if let Some(fits) = unconstrained(room.fit(&json, epoch, known)).now_or_never() {
+                    fits?;
+                    continue;
+                }
+                // Other replies have the room, and this one would hold them up while it waits.
+                drop(body);
+                room.fit(&std::mem::take(&mut json), epoch, known).await?;
+                pace = self.pace_of_long_reply(TIMEOUT);
+                body = self.in_time(self.exchange(request.clone())).await??;
+            }
+        };
+        self.renew_if_useless(reply.await)
+    }
+
+    /// An epoch's batch without its results, or none if it is not final here.
+    pub async fn header(&self, epoch: Epoch) -> Result<Option<BatchReply>, Error> {
+        if_final(
+            self.get_within(&format!("batches/{epoch}?results=false"), MAX_HEADERS_BYTES)
+                .await,
+        )
+    }
+
+    /// The latest batch without its results, if there is one.
+    pub async fn latest_header(&self) -> Result<Option<BatchReply>, Error> {
+        if_final(self.get_within(LATEST_HEADER, MAX_HEADERS_BYTES).await)
+    }
+
+    /// The same from a server that calls no batch the latest: the last that it holds.
+    pub(crate) async fn last_header(&self) -> Result<Option<BatchReply>, Error> {
+        /// What every kind of server has in its status.
+        #[derive(serde::Deserialize)]
+        struct Progress {
+            next: Epoch,
+        }
+        match self.get_within("status", MAX_HEADERS_BYTES).await? {
+            Progress { next: Epoch(0) } => Ok(None),
+            Progress { next } => self.header(next.minus(1)).await,
+        }
+    }
+
+    /// A validator's copy of a whole batch, for [`tidemark_types::FinalBatch::from_untrusted`].
+    pub async fn batch_bytes(&self, epoch: Epoch) -> Result<Bytes, Error> {
+        let request = self.get_request(&format!("batches/{epoch}/binary"))?;
+        self.fetch(request, MAX_BATCH_BYTES).await
+    }
+
+    /// Fetches a whole batch whose header has been verified. The size limit comes from that header,
+    /// so the batch may be larger than any other reply.
+    pub async fn bytes_of(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
+        self.bytes_at(Pace::fixed, batch).await
+    }
+
+    /// The same, for a caller that asks other servers too while this one is slow.
+    pub(crate) async fn bytes_in_a_race(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
+        self.bytes_at(Pace::while_it_flows, batch).await
+    }
+
+    async fn bytes_at(
+        &self,
+        pace: fn(Duration) -> Pace,
+        batch: &SignedHeader,
+    ) -> Result<Bytes, Error> {
+        let request = self.get_request(&format!("batches/{}/binary", batch.header.epoch))?;
+        let (body, limit) = (
+            self.in_time(self.exchange(request)).await??,
+            batch.most_bytes(),
+        );
+        self.read_at(&mut pace(usual_time(limit)), body, limit)
+            .await
+    }
+}

@@ -1,0 +1,261 @@
+//! Sends one request, reads its reply within a size and a time, and turns any failure into an [`Error`].
+
+use std::fmt::Display;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request, Response};
+use serde::de::DeserializeOwned;
+use tidemark_types::RefusalCode;
+use tidemark_types::api::{BINARY, ERA_HEADER, Problem};
+use tokio::time::timeout_at;
+
+use super::pace::Pace;
+use super::{MAX_REPLY_BYTES, Server, if_final, parse};
+use crate::connection::{Body, Connection};
+use crate::timers::TIMEOUT;
+use crate::{Error, printable};
+
+/// The limit on an error reply, which holds only a code and a sentence.
+const MAX_PROBLEM_BYTES: usize = 16 << 10;
+
+impl Server {
+    /// Reads something that exists only once its epoch is final.
+    pub(crate) async fn get_final<T: DeserializeOwned>(
+        &self,
+        route: &str,
+    ) -> Result<Option<T>, Error> {
+        if_final(self.get_json(route).await)
+    }
+
+    pub(super) async fn get_within<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        limit: usize,
+    ) -> Result<T, Error> {
+        parse(&self.fetch(self.get_request(route)?, limit).await?)
+    }
+
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, route: &str) -> Result<T, Error> {
+        self.get_within(route, MAX_REPLY_BYTES).await
+    }
+
+    /// The bytes at a route under `/v1/`, which may take a minute to arrive.
+    pub async fn download(&self, route: &str, limit: usize) -> Result<Bytes, Error> {
+        self.fetch_within(self.get_request(route)?, limit, Duration::from_secs(60))
+            .await
+    }
+
+    /// Posts bytes to a route under `/v1/`, and returns the reply's.
+    pub async fn post(&self, route: &str, body: Vec<u8>) -> Result<Bytes, Error> {
+        self.fetch(self.post_request(route, body)?, MAX_REPLY_BYTES)
+            .await
+    }
+
+    pub(super) fn post_request(&self, route: &str, body: Vec<u8>) -> Result<Request<Bytes>, Error> {
+        let mut request = self.get_request(route)?;
+        (*request.method_mut(), *request.body_mut()) = (Method::POST, body.into());
+        request
+            .headers_mut()
+            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        Ok(request)
+    }
+
+    pub(super) async fn fetch(
+        &self,
+        request: Request<Bytes>,
+        limit: usize,
+    ) -> Result<Bytes, Error> {
+        self.fetch_within(request, limit, TIMEOUT).await
+    }
+
+    pub(super) async fn fetch_within(
+        &self,
+        request: Request<Bytes>,
+        limit: usize,
+        patience: Duration,
+    ) -> Result<Bytes, Error> {
+        self.fetch_at(Pace::fixed(patience), request, limit).await
+    }
+
+    pub(super) async fn fetch_at(
+        &self,
+        mut pace: Pace,
+        request: Request<Bytes>,
+        limit: usize,
+    ) -> Result<Bytes, Error> {
+        let reply = async {
+            let body = self.keeping(&pace, self.exchange(request)).await??;
+            self.read_at(&mut pace, body, limit).await
+        };
+        self.renew_if_useless(reply.await)
+    }
+
+    /// The pace for a long reply. A client asks other servers too while one is slow, so it can let
+    /// that one go on. Whoever uses a server without a client waits for it alone.
+    pub(super) fn pace_of_long_reply(&self, time: Duration) -> Pace {
+        match self.0.known {
+            Some(_) => Pace::while_it_flows(time),
+            None => Pace::fixed(time),
+        }
+    }
+
+    pub(super) fn renew_if_useless<T>(&self, reply: Result<T, Error>) -> Result<T, Error> {
+        let is_useless = match &reply {
+            Err(Error::Problem(problem)) => problem.is(RefusalCode::Busy),
+            reply => matches!(reply, Err(Error::Unreachable { .. })),
+        };
+        // The server may have moved, and left a proxy or a hung process behind. A client keeps its
+        // connections even so: it has other servers, and under a flood a new one may have to wait.
+        if is_useless && self.0.known.is_none() {
+            self.0.connections.iter().for_each(Connection::renew);
+        }
+        reply
+    }
+
+    pub(super) fn get_request(&self, route: &str) -> Result<Request<Bytes>, Error> {
+        let mut url = format!("{}/v1/{route}", self.0.url);
+        if self.0.unconfirmed && route.starts_with("batches/") {
+            url.push(if route.contains('?') { '&' } else { '?' });
+            url.push_str("unconfirmed=true");
+        }
+        Request::get(&url)
+            .body(Bytes::new())
+            .map_err(|_| Error::Url(url))
+    }
+
+    pub(super) async fn exchange(&self, request: Request<Bytes>) -> Result<Body, Error> {
+        self.body_of(self.send(request).await?).await
+    }
+
+    /// The body of a successful response, or else its problem as an error. If the response names an
+    /// unknown era, the handovers are fetched first.
+    pub(super) async fn body_of(&self, response: Response<Body>) -> Result<Body, Error> {
+        let named = response
+            .headers()
+            .get(ERA_HEADER)
+            .and_then(|era| era.to_str().ok()?.parse().ok());
+        if let Some((era, known)) = named.zip(self.0.known.as_ref())
+            && known.newest() < era
+        {
+            // The error can be ignored: anything that needs the new era will then fail
+            // verification.
+            let _ = Box::pin(self.in_time(self.learn_up_to(era, known))).await;
+        }
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response.into_body());
+        }
+        let problem = parse::<Problem>(
+            &self
+                .read_all(response.into_body(), MAX_PROBLEM_BYTES)
+                .await?,
+        );
+        let mut problem = problem.map_err(|_| self.unreachable(status))?;
+        problem.message = printable(&problem.message);
+        Err(problem.into())
+    }
+
+    pub(super) async fn send(&self, request: Request<Bytes>) -> Result<Response<Body>, Error> {
+        let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
+        self.send_on(
+            &self.0.connections[turn % self.0.connections.len()],
+            request,
+        )
+        .await
+    }
+
+    pub(super) async fn send_on(
+        &self,
+        connection: &Connection,
+        mut request: Request<Bytes>,
+    ) -> Result<Response<Body>, Error> {
+        if let Some(header) = &self.0.authorization {
+            request.headers_mut().insert(AUTHORIZATION, header.clone());
+        }
+        let response = connection.request(&request).await;
+        response.map_err(|error| self.failed(&*error))
+    }
+
+    /// Sends a request on a new connection, which ends with the reply.
+    pub(super) async fn get_apart(&self, route: &str) -> Result<Response<Body>, Error> {
+        self.send_on(&Connection::new(), self.get_request(route)?)
+            .await
+    }
+
+    /// Reads a reply with no time limit of its own.
+    pub(super) async fn read_all(&self, mut body: Body, limit: usize) -> Result<Bytes, Error> {
+        let mut bytes = Vec::new();
+        while self.read_more(&mut body, &mut bytes, limit).await? {}
+        Ok(bytes.into())
+    }
+
+    pub(super) async fn read_at(
+        &self,
+        pace: &mut Pace,
+        mut body: Body,
+        limit: usize,
+    ) -> Result<Bytes, Error> {
+        let mut bytes = Vec::new();
+        while self
+            .keeping(pace, self.read_more(&mut body, &mut bytes, limit))
+            .await??
+        {
+            pace.reached(bytes.len());
+        }
+        Ok(bytes.into())
+    }
+
+    /// Appends the next piece, and returns whether there was one. It is copied, since it would
+    /// otherwise keep alive the whole buffer that it came in.
+    async fn read_more(
+        &self,
+        body: &mut Body,
+        bytes: &mut Vec<u8>,
+        limit: usize,
+    ) -> Result<bool, Error> {
+        let Some(piece) = self.piece_of(body).await? else {
+            return Ok(false);
+        };
+        if bytes.len() + piece.len() > limit {
+            return Err(self.unreachable("length limit exceeded"));
+        }
+        bytes.extend_from_slice(&piece);
+        Ok(true)
+    }
+
+    pub(super) async fn piece_of(&self, body: &mut Body) -> Result<Option<Bytes>, Error> {
+        body.piece().await.map_err(|error| self.failed(&*error))
+    }
+
+    pub(super) async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        self.keeping(&Pace::fixed(TIMEOUT), work).await
+    }
+
+    pub(super) async fn keeping<T>(
+        &self,
+        pace: &Pace,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Error> {
+        timeout_at(pace.deadline, work)
+            .await
+            .map_err(|_| self.unreachable("it timed out"))
+    }
+
+    /// Reports the innermost cause of an error, which is the useful one, such as "connection
+    /// refused".
+    fn failed(&self, error: &dyn std::error::Error) -> Error {
+        error
+            .source()
+            .map_or_else(|| self.unreachable(error), |cause| self.failed(cause))
+    }
+
+    pub(super) fn unreachable(&self, reason: impl Display) -> Error {
+        Error::Unreachable {
+            url: self.0.url.clone(),
+            reason: reason.to_string(),
+        }
+    }
+}

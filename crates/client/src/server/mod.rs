@@ -1,0 +1,154 @@
+//! The raw HTTP/2 requests to one validator or to the anchor log.
+//!
+//! Replies are bounded in size and in time, but are not verified here. The methods of `Client` do
+//! that.
+//!
+//! The replies on one HTTP/2 connection share a window, which a few unread ones can use up. So
+//! nothing may wait for a reply on a connection where it leaves others unread.
+
+mod batches;
+mod exchange;
+mod news;
+mod pace;
+mod routes;
+mod start;
+mod stream;
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use hyper::Uri;
+use hyper::header::HeaderValue;
+use serde::de::DeserializeOwned;
+use tidemark_types::api::{MAX_HANDOVERS_BYTES, RequestCode, Url};
+use tidemark_types::{Invalid, Registry};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+pub(crate) use self::pace::usual_time;
+pub use self::stream::BatchStream;
+use crate::Error;
+use crate::connection::Connection;
+use crate::eras::KnownEras;
+
+/// The largest reply that is read, which bounds the memory that a hostile server can make us use. A
+/// batch may be larger, if its header [makes room](crate::room).
+const MAX_REPLY_BYTES: usize = 8 << 20;
+/// The most lists and objects in a reply. Each can take seven times its length in memory, and a real
+/// reply has about one for each project at most.
+const MAX_RECORDS: usize = Registry::MOST_PROJECTS as usize + 10_000;
+/// The limit on a reply with a status, one header or a list of handovers, as JSON. It is kept low
+/// because a validator parses these on the thread that serves its peers.
+pub(crate) const MAX_HEADERS_BYTES: usize = 8 * MAX_HANDOVERS_BYTES;
+const LATEST_HEADER: &str = "batches/latest?results=false";
+
+/// One validator or anchor log. What it says is passed on **unverified**.
+#[derive(Clone)]
+pub struct Server(Arc<ServerInner>);
+
+struct ServerInner {
+    given: Url,
+    /// The same without its password, which goes only in `authorization`.
+    url: String,
+    authorization: Option<HeaderValue>,
+    submissions: Uri,
+    connections: Vec<Connection>,
+    turn: AtomicUsize,
+    unconfirmed: bool,
+    /// The eras that the owning client knows. `None` for a server that is used without a client.
+    known: Option<Arc<KnownEras>>,
+    /// A lock that is held while this server's handovers are fetched, so that a thousand replies
+    /// cause only one request. The value is the time of the last such request, if it revealed no
+    /// new era.
+    learning: Mutex<Option<Instant>>,
+}
+
+impl Server {
+    /// The server at this base URL, over one connection. A password in the URL is sent with every
+    /// request, by Basic authentication.
+    pub fn at<'a, U: ?Sized>(url: &'a U) -> Result<Self, Error>
+    where
+        Url: From<&'a U>,
+    {
+        Self::new(url, NonZeroUsize::MIN, None)
+    }
+
+    /// The same, but it is also asked for the batches that it cannot confirm. The caller must find
+    /// out for itself whether a rescue has replaced them.
+    pub fn unconfirmed(url: &str) -> Result<Self, Error> {
+        let mut server = Self::at(url)?;
+        Arc::get_mut(&mut server.0).expect("it is new").unconfirmed = true;
+        Ok(server)
+    }
+
+    /// Stands in for a validator whose URL is unusable. It never answers.
+    pub(crate) fn nowhere() -> Self {
+        // A name with an empty label is sent to no resolver.
+        Self::at("http://unknown..invalid").expect("this is a URL")
+    }
+
+    pub(crate) fn new(
+        url: impl Into<Url>,
+        connections: NonZeroUsize,
+        known: Option<&Arc<KnownEras>>,
+    ) -> Result<Self, Error> {
+        let given: Url = url.into();
+        let url = given.to_string().trim_end_matches('/').to_owned();
+        if given.is_ambiguous() {
+            return Err(Error::AmbiguousUrl(url));
+        }
+        let submissions = (format!("{url}/v1/submissions").parse().ok())
+            .filter(|uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https")))
+            .filter(|uri| uri.query().is_none())
+            .ok_or_else(|| Error::Url(url.clone()))?;
+        let authorization = given.authorization().map(|text| {
+            let mut header = HeaderValue::try_from(text).expect("base64 makes a header");
+            header.set_sensitive(true);
+            header
+        });
+        let connections = (0..connections.get()).map(|_| Connection::new()).collect();
+        let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(None));
+        Ok(Self(Arc::new(ServerInner {
+            given,
+            url,
+            authorization,
+            submissions,
+            connections,
+            turn,
+            unconfirmed: false,
+            known,
+            learning,
+        })))
+    }
+
+    /// Its base URL, without any password.
+    pub fn url(&self) -> &str {
+        &self.0.url
+    }
+
+    /// Its URL as it was given, for calling it by other means.
+    pub fn given_url(&self) -> &Url {
+        &self.0.given
+    }
+
+    /// Whether one is a clone of the other.
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+pub(crate) fn if_final<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
+    match answer {
+        Err(Error::Problem(problem)) if problem.is(RequestCode::NotFinal) => Ok(None),
+        answer => answer.map(Some),
+    }
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    let records = json.iter().filter(|it| matches!(it, b'[' | b'{'));
+    if json.len() > MAX_RECORDS && records.count() > MAX_RECORDS {
+        return Err(Invalid::Encoding.into());
+    }
+    serde_json::from_slice(json).map_err(|_| Invalid::Encoding.into())
+}

@@ -1,0 +1,63 @@
+//! Fetches the handovers from a server whose reply names an era that the client does not know.
+
+use bytes::Bytes;
+use hyper::Response;
+use tidemark_types::api::BatchReply;
+use tidemark_types::{Handover, Teller};
+use tokio::time::{Instant, sleep};
+
+use super::{LATEST_HEADER, MAX_HEADERS_BYTES, Server, parse};
+use crate::Error;
+use crate::connection::Body;
+use crate::eras::KnownEras;
+use crate::timers::{ERA_DISBELIEF, HEDGE};
+
+impl Server {
+    /// Reads the reply from a route that tells of eras. The replies that wait for this news may leave
+    /// it no room on their connection, so if it is slow it is also asked for on another.
+    async fn read_news(&self, route: &str, reply: Response<Body>) -> Result<Bytes, Error> {
+        let read = |reply: Response<_>| self.read_all(reply.into_body(), MAX_HEADERS_BYTES);
+        let again = async {
+            sleep(HEDGE).await;
+            let reply = self.get_apart(route).await.ok();
+            read(reply.filter(|it| it.status().is_success())?)
+                .await
+                .ok()
+        };
+        tokio::select! {
+            news = read(reply) => news,
+            Some(news) = again => Ok(news),
+        }
+    }
+
+    /// Fetches and verifies this server's handovers, until `era` is known or a reply brings no
+    /// progress. The anchor log is then asked, since some rescues are believed only from it.
+    pub(super) async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
+        let mut asked_in_vain = self.0.learning.lock().await;
+        loop {
+            let newest = known.newest();
+            if newest >= era || asked_in_vain.is_some_and(|at| at.elapsed() < ERA_DISBELIEF) {
+                return Ok(());
+            }
+            let route = format!("handovers?after={newest}");
+            let reply = self.send(self.get_request(&route)?).await?;
+            // This does not count against the server. An honest one may be busy, and should be
+            // asked again after its next reply.
+            if !reply.status().is_success() {
+                return Err(self.unreachable(reply.status()));
+            }
+            *asked_in_vain = Some(Instant::now());
+            let reply = self.read_news(&route, reply).await?;
+            let (handovers, mut latest) = (parse::<Vec<Handover>>(&reply)?, None);
+            if let Some(Handover::Rescue(_)) = handovers.last() {
+                let reply = self.send(self.get_request(LATEST_HEADER)?).await?;
+                let reply = self.read_news(LATEST_HEADER, reply).await?;
+                latest = parse(&reply).ok().map(|reply: BatchReply| reply.batch);
+            }
+            if !known.believe(&handovers, Teller::Other(latest.as_ref())) {
+                known.ask_log().await;
+            }
+            asked_in_vain.take_if(|_| known.newest() > newest);
+        }
+    }
+}

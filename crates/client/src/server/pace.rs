@@ -1,0 +1,55 @@
+//! Decides how long a reply may take.
+//!
+//! On a slow link an honest download takes minutes, so its time limit must follow its progress. But a
+//! liar can make a little progress for ever, so the progress must be worth the wait.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::timers::{LONGEST_DOWNLOAD, TIMEOUT};
+
+/// The rate that is expected of a link between servers.
+const USUAL_BYTES_A_SECOND: usize = 2 << 20;
+/// The slowest rate that counts as progress: about 250 kbit/s.
+const LEAST_BYTES_A_SECOND: u32 = 32 << 10;
+
+/// The time for a reply of up to this many bytes, on a link between servers.
+pub(crate) fn usual_time(bytes: usize) -> Duration {
+    TIMEOUT + Duration::from_secs((bytes / USUAL_BYTES_A_SECOND) as u64)
+}
+
+/// The time limit of one reply.
+pub(super) struct Pace {
+    pub deadline: Instant,
+    /// When the request was sent, if progress earns it more time.
+    earning_since: Option<Instant>,
+}
+
+impl Pace {
+    /// The whole reply must come in this time. This is for a short reply, and for a caller that
+    /// would ask no other server meanwhile, although it could.
+    pub fn fixed(time: Duration) -> Self {
+        Self {
+            deadline: Instant::now() + time,
+            earning_since: None,
+        }
+    }
+
+    /// The reply has this time, and more for as long as it keeps coming.
+    pub fn while_it_flows(time: Duration) -> Self {
+        Self {
+            earning_since: Some(Instant::now()),
+            ..Self::fixed(time)
+        }
+    }
+
+    /// Notes that a piece has just come, which makes this many bytes in all.
+    pub fn reached(&mut self, bytes: usize) {
+        if let Some(start) = self.earning_since {
+            let earned = TIMEOUT + Duration::from_secs(bytes as u64) / LEAST_BYTES_A_SECOND;
+            let earned = start + earned.min(LONGEST_DOWNLOAD);
+            self.deadline = self.deadline.max(earned.min(Instant::now() + TIMEOUT));
+        }
+    }
+}

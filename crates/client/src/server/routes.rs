@@ -1,0 +1,252 @@
+//! One method for each route of the API, apart from those for [batches](super::batches).
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request};
+use tidemark_types::api::{
+    AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
+    Deposit, Offer, Piece, RollCallAnswer, Status, WAIT_HEADER, Wanted,
+};
+use tidemark_types::attestation::SignaturePart;
+use tidemark_types::{
+    Epoch, Evidence, Handover, Hash, Invalid, MissingAmendments, Parcel, RefusalCode,
+    SignedAmendment, SignedHeader, SignedRescue, ValidatorId, ValidatorSet, decode, encode,
+};
+use tokio::time::timeout;
+
+use super::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, parse};
+use crate::Error;
+use crate::connection::Connection;
+use crate::timers::{MEBIBYTE_TIME, TIMEOUT};
+
+/// The limit on a reply that lists amendments.
+const MAX_AMENDMENTS_BYTES: usize = 16 * SignedAmendment::MOST_BYTES;
+/// The limit on a reply to submissions, for each submission in it. That is twice the size of a
+/// receipt with 100 signatures.
+const MAX_RECEIPT_BYTES: usize = 64 << 10;
+/// This is room for a deposit of each validator in the largest committee.
+const MAX_DEPOSITS_BYTES: usize = 32 << 10;
+/// The limit on a reply with parts of attestations' signatures, for each part in it.
+const MAX_PART_BYTES: usize = 256;
+
+impl Server {
+    /// A validator's status.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get_within("status", MAX_HEADERS_BYTES).await
+    }
+
+    /// A validator's or an observer's proofs of forks.
+    pub async fn evidence(&self) -> Result<Vec<Evidence>, Error> {
+        self.get_json("evidence").await
+    }
+
+    /// The anchor log's status.
+    pub async fn anchor_status(&self) -> Result<AnchorStatus, Error> {
+        self.get_within("status", MAX_HEADERS_BYTES).await
+    }
+
+    /// The same, if this server is the anchor log of the network with this genesis.
+    pub async fn anchor_status_in(&self, genesis: Hash) -> Result<AnchorStatus, Error> {
+        match self.anchor_status().await {
+            Ok(status) if status.genesis == genesis => Ok(status),
+            Ok(_) | Err(Error::Invalid(_)) => Err(Error::NotTheLog(self.0.url.clone())),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Answers the anchor log's roll call, and returns its status afterwards.
+    pub async fn answer_roll_call(&self, answer: &RollCallAnswer) -> Result<AnchorStatus, Error> {
+        parse(&self.post("roll-call", encode(answer)).await?)
+    }
+
+    /// The first few handovers after the era `after`.
+    pub async fn handovers(&self, after: u64) -> Result<Vec<Handover>, Error> {
+        self.get_within(&format!("handovers?after={after}"), MAX_HEADERS_BYTES)
+            .await
+    }
+
+    /// The same, from a server that may be behind. It then refuses to say that there are no more,
+    /// which here counts as holding none.
+    pub async fn held_handovers(&self, after: u64) -> Result<Vec<Handover>, Error> {
+        match self.handovers(after).await {
+            Err(Error::Problem(problem)) if problem.is(RefusalCode::Recovering) => Ok(Vec::new()),
+            handovers => handovers,
+        }
+    }
+
+    /// Offers the anchor log consecutive batches, and returns the epoch that it needs next. The
+    /// list may be empty.
+    pub async fn offer(&self, offers: &[Offer]) -> Result<Epoch, Error> {
+        let body = encode(&offers);
+        // A slow sender can make a list shorter, but not a batch.
+        let mebibytes = if offers.len() == 1 {
+            body.len() >> 20
+        } else {
+            0
+        };
+        let patience = TIMEOUT + MEBIBYTE_TIME * mebibytes as u32;
+        let request = self.post_request("batches", body)?;
+        let reply = self.fetch_within(request, MAX_REPLY_BYTES, patience);
+        Ok(parse::<AnchorReply>(&reply.await?)?.next)
+    }
+
+    /// Shows the anchor log headers, last first, and returns which it still wants. The list may be empty.
+    pub async fn offer_headers(
+        &self,
+        headers: &[SignedHeader],
+    ) -> Result<AnchorHeadersReply, Error> {
+        parse(&self.post("headers", encode(&headers)).await?)
+    }
+
+    /// Offers the anchor log amendments, newest first, and returns those that it still lacks. The
+    /// list may be empty.
+    pub async fn offer_amendments(
+        &self,
+        offers: &[Arc<SignedAmendment>],
+    ) -> Result<Option<MissingAmendments>, Error> {
+        Ok(
+            parse::<AnchorAmendmentsReply>(&self.post("amendments", encode(&offers)).await?)?
+                .missing,
+        )
+    }
+
+    /// Offers the anchor log a rescue, and returns the epoch that it needs next.
+    pub async fn offer_rescue(&self, signed: &SignedRescue) -> Result<Epoch, Error> {
+        Ok(parse::<AnchorReply>(&self.post("rescues", encode(signed)).await?)?.next)
+    }
+
+    /// The old batches that a validator lacks, and has not been able to fetch.
+    pub async fn wanted(&self) -> Result<Vec<Wanted>, Error> {
+        self.get_within("wanted", MAX_HEADERS_BYTES).await
+    }
+
+    /// What a server has of the signature of each of these epochs' attestations.
+    pub async fn signature_parts(
+        &self,
+        epochs: Range<u64>,
+    ) -> Result<Vec<Option<SignaturePart>>, Error> {
+        let (from, count) = (epochs.start, epochs.count());
+        let route = format!("signature-parts?from={from}&count={count}");
+        self.get_within(&route, (count + 1) * MAX_PART_BYTES).await
+    }
+
+    /// Offers a validator consecutive batches that it wants, in their compact form.
+    pub async fn offer_wanted(&self, batches: &[Vec<u8>]) -> Result<(), Error> {
+        let request = self.post_request("wanted", encode(&batches))?;
+        self.fetch(request, MAX_HEADERS_BYTES).await.map(drop)
+    }
+
+    /// Offers a validator the next piece of a large batch that it wants.
+    pub async fn offer_piece(&self, piece: &Piece) -> Result<(), Error> {
+        let request = self.post_request("wanted/pieces", encode(piece))?;
+        self.fetch(request, MAX_HEADERS_BYTES).await.map(drop)
+    }
+
+    /// Gives the anchor log the start of a lane, to keep for a rescue.
+    pub async fn offer_parcels(
+        &self,
+        chain: &[Arc<Parcel>],
+        deposit: &Deposit,
+    ) -> Result<(), Error> {
+        self.post("parcels", encode(&(chain, deposit)))
+            .await
+            .map(drop)
+    }
+
+    /// What each validator has left of a lane with the anchor log. Nothing is verified.
+    pub async fn deposits(
+        &self,
+        (epoch, lane): (Epoch, ValidatorId),
+    ) -> Result<Vec<Deposit>, Error> {
+        let request = self.get_request(&format!("deposits/{epoch}/{}", lane.0))?;
+        Ok(decode(&self.fetch(request, MAX_DEPOSITS_BYTES).await?)?)
+    }
+
+    /// The parcel with this hash and some of those before it, last first, if the anchor log keeps it.
+    /// Nothing is verified.
+    pub async fn parcels(
+        &self,
+        (epoch, lane): (Epoch, ValidatorId),
+        tip: Hash,
+    ) -> Result<Vec<Parcel>, Error> {
+        let request = self.get_request(&format!("deposits/{epoch}/{}/{tip}", lane.0))?;
+        Ok(decode(&self.fetch(request, MAX_REPLY_BYTES).await?)?)
+    }
+
+    /// Sends an amendment to a validator, which stores it and passes it on.
+    pub async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
+        self.post("amendments", encode(signed)).await.map(drop)
+    }
+
+    /// Some of the missing amendments, newest first. Their hashes are checked, but not their
+    /// signatures.
+    pub async fn amendments(
+        &self,
+        missing: MissingAmendments,
+    ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
+        let MissingAmendments { last, after } = missing;
+        let route = format!("amendments/{last}?after={after}");
+        let (request, pace) = (self.get_request(&route)?, self.pace_of_long_reply(TIMEOUT));
+        let answer: Vec<_> = parse(&self.fetch_at(pace, request, MAX_AMENDMENTS_BYTES).await?)?;
+        Ok(missing
+            .are_met_by(&answer)
+            .then_some(answer)
+            .ok_or(Invalid::Contents)?)
+    }
+
+    /// Posts an encoded `SubmitRequest` with `count` submissions. It has no timeout of its own.
+    pub(crate) async fn submit(
+        &self,
+        body: Bytes,
+        count: usize,
+        crowd: ValidatorSet,
+        wait: Duration,
+    ) -> Result<Bytes, Error> {
+        let mut request = Request::new(body);
+        *request.method_mut() = Method::POST;
+        *request.uri_mut() = self.0.submissions.clone();
+        let wait_ms = u64::try_from(wait.as_millis()).unwrap_or(u64::MAX);
+        request.headers_mut().insert(WAIT_HEADER, wait_ms.into());
+        if !crowd.is_empty() {
+            let indexes = Vec::from_iter(crowd.iter().map(|it| it.0.to_string())).join(",");
+            let indexes = indexes.parse().expect("digits and commas make a header");
+            request.headers_mut().insert(CROWD_HEADER, indexes);
+        }
+        request
+            .headers_mut()
+            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        self.read_all(self.exchange(request).await?, count * MAX_RECEIPT_BYTES)
+            .await
+    }
+
+    /// Whether the server answers on a new connection, which is then closed.
+    pub(crate) async fn greet(&self) -> bool {
+        let Ok(request) = Request::get(format!("{}/livez", self.0.url)).body(Bytes::new()) else {
+            return false;
+        };
+        let reply = self.send_on(&Connection::new(), request).await;
+        reply.is_ok_and(|it| it.status().is_success())
+    }
+
+    /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
+    pub(crate) async fn outcomes(&self, body: Bytes, patience: Duration) -> Result<Bytes, Error> {
+        /// This is more than the proofs for 64 claims take, even with the longest late window.
+        const MAX_PROOF_BYTES: usize = 4 << 20;
+        let mut request = self.get_request("outcomes")?;
+        (*request.method_mut(), *request.body_mut()) = (Method::POST, body);
+        request
+            .headers_mut()
+            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        let reply = async {
+            self.read_all(self.exchange(request).await?, MAX_PROOF_BYTES)
+                .await
+        };
+        timeout(patience, reply)
+            .await
+            .map_err(|_| self.unreachable("it timed out"))?
+    }
+}

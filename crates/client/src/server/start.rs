@@ -1,0 +1,59 @@
+//! Fetches what a client needs in order to start. It knows no other server yet, so it waits for this one.
+
+use bytes::Bytes;
+use hyper::header::RETRY_AFTER;
+use hyper::{Request, Response, StatusCode};
+use tokio::time::{Duration, Instant, sleep};
+
+use super::pace::Pace;
+use super::{MAX_HEADERS_BYTES, Server, parse};
+use crate::Error;
+use crate::connection::Body;
+use crate::timers::{LONGEST_PAUSE, POLL, START_PATIENCE, TIMEOUT};
+
+/// That is five million submitters with three projects each, in the binary encoding.
+const MAX_GENESIS_BYTES: usize = 256 << 20;
+
+impl Server {
+    /// The genesis file.
+    pub(crate) async fn charter(&self) -> Result<tidemark_types::Charter, Error> {
+        let response = self.send_until_admitted(self.get_request("genesis")?);
+        parse(&self.read_slowly(response.await?, MAX_GENESIS_BYTES).await?)
+    }
+
+    /// The URLs that the server publishes.
+    pub(crate) async fn directory(&self) -> Result<tidemark_types::api::Addresses, Error> {
+        let response = self.send_until_admitted(self.get_request("directory")?);
+        parse(&self.read_slowly(response.await?, MAX_HEADERS_BYTES).await?)
+    }
+
+    /// Repeats a request while the server, or a proxy in front of it, says that it has too many.
+    async fn send_until_admitted(&self, request: Request<Bytes>) -> Result<Response<Body>, Error> {
+        let (give_up_at, mut pause) = (Instant::now() + START_PATIENCE, POLL);
+        loop {
+            let response = self.in_time(self.send(request.clone())).await??;
+            let is_busy = matches!(
+                response.status(),
+                StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
+            );
+            let asked = response.headers().get(RETRY_AFTER);
+            let asked = asked.and_then(|it| it.to_str().ok()?.parse::<u32>().ok());
+            // Clients that were refused together must not return together.
+            let wait = Duration::from_secs(asked.unwrap_or(0).into())
+                + pause.mul_f64(rand::random_range(0.5..1.5));
+            if !is_busy || Instant::now() + wait > give_up_at {
+                return Ok(response);
+            }
+            // A server takes many cancellations for an attack, so the refusal is read to its end.
+            _ = self.in_time(self.body_of(response)).await?;
+            sleep(wait).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    async fn read_slowly(&self, response: Response<Body>, limit: usize) -> Result<Bytes, Error> {
+        let mut pace = Pace::while_it_flows(TIMEOUT);
+        let body = self.in_time(self.body_of(response)).await??;
+        self.read_at(&mut pace, body, limit).await
+    }
+}
