@@ -12,11 +12,10 @@ use hyper::Uri;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
-use tidemark_client::{printable, tls};
+use tidemark_client::{Route, connector, in_plain_words, printable};
 use tidemark_types::api::Url;
 use tokio::time::timeout;
 
@@ -36,7 +35,7 @@ pub struct Block {
 }
 
 pub struct Endpoint {
-    http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    http: Client<HttpsConnector<Route>, Full<Bytes>>,
     uri: Uri,
     authorization: Option<String>,
     /// In lower case.
@@ -56,9 +55,8 @@ impl Endpoint {
         let forms = [whole, &decoded, authorization.as_deref().unwrap_or("")];
         let words = forms.iter().flat_map(|it| it.split(ends_a_word));
         let secret_words = words.filter(|it| !it.is_empty()).map(str::to_lowercase);
-        let connector = tls().https_or_http().enable_http1().build();
         Ok(Self {
-            http: Client::builder(TokioExecutor::new()).build(connector),
+            http: Client::builder(TokioExecutor::new()).build(connector("http/1.1")),
             secret_words: secret_words.collect(),
             uri,
             authorization,
@@ -89,7 +87,8 @@ impl Endpoint {
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        let reply = self.http.request(request.body(body.into())?).await?;
+        let reply = self.http.request(request.body(body.into())?).await;
+        let reply = reply.map_err(|it| anyhow!(in_plain_words(&it)))?;
         let (status, body) = (reply.status(), Limited::new(reply.into_body(), MOST_BYTES));
         let body = body.collect().await.map_err(|it| anyhow!(it))?.to_bytes();
         match serde_json::from_slice(&body).map(|it: Response<T>| it.payload) {

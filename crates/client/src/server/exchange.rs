@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response};
+use hyper::{Method, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tidemark_types::RefusalCode;
 use tidemark_types::api::{BINARY, ERA_HEADER, Problem};
@@ -14,7 +14,7 @@ use tokio::time::timeout_at;
 
 use super::pace::Pace;
 use super::{MAX_REPLY_BYTES, Server, if_final, parse};
-use crate::connection::{Body, Connection};
+use crate::connection::{Body, Connection, in_plain_words};
 use crate::timers::TIMEOUT;
 use crate::{Error, printable};
 
@@ -148,12 +148,9 @@ impl Server {
         if status.is_success() {
             return Ok(response.into_body());
         }
-        let problem = parse::<Problem>(
-            &self
-                .read_all(response.into_body(), MAX_PROBLEM_BYTES)
-                .await?,
-        );
-        let mut problem = problem.map_err(|_| self.unreachable(status))?;
+        let page = self.read_all(response.into_body(), MAX_PROBLEM_BYTES).await;
+        let problem = page.and_then(|it| parse::<Problem>(&it));
+        let mut problem = problem.map_err(|_| self.unreachable(about_proxy(status)))?;
         problem.message = printable(&problem.message);
         Err(problem.into())
     }
@@ -244,12 +241,8 @@ impl Server {
             .map_err(|_| self.unreachable("it timed out"))
     }
 
-    /// Reports the innermost cause of an error, which is the useful one, such as "connection
-    /// refused".
-    fn failed(&self, error: &dyn std::error::Error) -> Error {
-        error
-            .source()
-            .map_or_else(|| self.unreachable(error), |cause| self.failed(cause))
+    fn failed(&self, error: &(dyn std::error::Error + 'static)) -> Error {
+        self.unreachable(in_plain_words(error))
     }
 
     pub(super) fn unreachable(&self, reason: impl Display) -> Error {
@@ -258,4 +251,17 @@ impl Server {
             reason: reason.to_string(),
         }
     }
+}
+
+/// Explains an error reply that is not one of ours, such as a proxy's page of HTML.
+fn about_proxy(status: StatusCode) -> String {
+    let meaning = match status.as_u16() {
+        300..=399 => "use the URL that it redirects to",
+        401 | 403 | 407 => "a proxy in front of it refuses us, so check the URL's password",
+        413 => "a proxy in front of it must allow larger requests",
+        429 => "a proxy in front of it limits requests",
+        502..=504 => "a proxy in front of it is overloaded, or cannot reach it",
+        _ => "that is no reply of Tidemark's, so check the URL",
+    };
+    format!("{status}: {meaning}")
 }

@@ -1,7 +1,7 @@
 //! Fetches what a client needs in order to start. It knows no other server yet, so it waits for this one.
 
 use bytes::Bytes;
-use hyper::header::RETRY_AFTER;
+use hyper::header::{CONTENT_TYPE, RETRY_AFTER};
 use hyper::{Request, Response, StatusCode};
 use tokio::time::{Duration, Instant, sleep};
 
@@ -52,6 +52,12 @@ impl Server {
     }
 
     async fn read_slowly(&self, response: Response<Body>, limit: usize) -> Result<Bytes, Error> {
+        let kind = response.headers().get(CONTENT_TYPE);
+        if response.status().is_success()
+            && kind.is_some_and(|it| it.as_bytes().starts_with(b"text/html"))
+        {
+            return Err(self.unreachable("it gave a web page, so check the URL"));
+        }
         let mut pace = Pace::while_it_flows(TIMEOUT);
         let body = self.in_time(self.body_of(response)).await??;
         self.read_at(&mut pace, body, limit).await

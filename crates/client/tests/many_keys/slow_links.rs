@@ -174,3 +174,16 @@ async fn a_proxy_that_limits_requests_only_delays_a_start() {
         start_behind_proxy(status, &[0, 2]).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn any_other_page_of_a_proxy_is_explained() {
+    let error = start_behind_proxy(502, &[0])
+        .await
+        .err()
+        .unwrap()
+        .to_string();
+    assert!(
+        error.contains("502 Bad Gateway: a proxy in front of it"),
+        "{error}"
+    );
+}

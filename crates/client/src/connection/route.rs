@@ -1,0 +1,113 @@
+//! Opens the way to a server: directly, or through the proxy that `HTTPS_PROXY` names.
+//!
+//! Only `https` URLs go through it. Few proxies pass HTTP/2 without TLS, and such URLs are mostly
+//! those of a private network. See journal/starting.md.
+
+use std::net::IpAddr;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll};
+
+use futures_util::future::BoxFuture;
+use hyper::Uri;
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use hyper_util::rt::TokioIo;
+use rustls::ClientConfig;
+use tidemark_types::api::Url;
+use tokio::net::TcpStream;
+use tower_service::Service;
+
+use super::{SendError, in_plain_words, trust};
+use crate::timers::TIMEOUT;
+
+static FROM_ENVIRONMENT: LazyLock<Route> = LazyLock::new(|| Route {
+    proxies: Matcher::from_env().into(),
+    tls: trust::trusting(&trust::PRIVATE.certs).into(),
+});
+
+/// A connector that heeds `HTTPS_PROXY`, `NO_PROXY` and `SSL_CERT_FILE`. Over TLS it asks for this
+/// protocol: `h2` or `http/1.1`.
+pub fn connector(protocol: &str) -> HttpsConnector<Route> {
+    FROM_ENVIRONMENT.connector(protocol)
+}
+
+/// The part of a [`connector`] below TLS.
+#[derive(Clone)]
+pub struct Route {
+    pub(super) proxies: Arc<Matcher>,
+    pub(super) tls: Arc<ClientConfig>,
+}
+
+impl Route {
+    pub(super) fn connector(&self, protocol: &str) -> HttpsConnector<Self> {
+        let mut tls = ClientConfig::clone(&self.tls);
+        tls.alpn_protocols = vec![protocol.into()];
+        (self.clone(), tls).into()
+    }
+
+    async fn open(self, server: Uri) -> Result<Stream, SendError> {
+        let proxy = (self.proxies.intercept(&server)).filter(|_| !is_this_machine(&server));
+        let is_secure = server.scheme_str() == Some("https");
+        if let Some(proxy) = proxy.as_ref().filter(|_| is_secure) {
+            return self.tunnel(proxy, server).await.map_err(|error| {
+                let (proxy, why) = (Url::from(&proxy.uri().to_string()), in_plain_words(&*error));
+                format!(
+                    "the proxy {proxy} gave no way there ({why}): check HTTPS_PROXY and NO_PROXY"
+                )
+                .into()
+            });
+        }
+        match tune(HttpConnector::new()).call(server).await {
+            Ok(socket) => Ok(MaybeHttpsStream::Http(socket)),
+            Err(error) if proxy.is_some() => {
+                let why = in_plain_words(&error);
+                Err(format!("{why}, and only https URLs go through your proxy").into())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn tunnel(self, proxy: &Intercept, server: Uri) -> Result<Stream, SendError> {
+        let to_proxy = HttpsConnector::from((tune(HttpConnector::new()), self.tls));
+        let mut tunnel = Tunnel::new(proxy.uri().clone(), to_proxy);
+        if let Some(password) = proxy.basic_auth() {
+            tunnel = tunnel.with_auth(password.clone());
+        }
+        // This ends before the caller's own time, so that the error names the proxy.
+        let opening = tokio::time::timeout(TIMEOUT * 7 / 8, tunnel.call(server));
+        Ok(opening.await??)
+    }
+}
+
+/// It has TLS already if it goes through a proxy that is itself reached by `https`.
+type Stream = MaybeHttpsStream<TokioIo<TcpStream>>;
+
+impl Service<Uri> for Route {
+    type Response = Stream;
+    type Error = SendError;
+    type Future = BoxFuture<'static, Result<Stream, SendError>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), SendError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, server: Uri) -> Self::Future {
+        Box::pin(self.clone().open(server))
+    }
+}
+
+/// To a proxy, such a URL would mean the proxy's own machine.
+fn is_this_machine(server: &Uri) -> bool {
+    let host = server.host().unwrap_or_default().trim_matches(['[', ']']);
+    host.eq_ignore_ascii_case("localhost") || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+}
+
+pub(super) fn tune<R>(mut tcp: HttpConnector<R>) -> HttpConnector<R> {
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    // The time is shared among a name's addresses. Otherwise a dead first one would take it all.
+    tcp.set_connect_timeout(Some(TIMEOUT));
+    tcp
+}

@@ -1,0 +1,191 @@
+//! Real connections through a proxy, and to servers whose TLS is wrong.
+
+use std::sync::Arc;
+
+use hyper_util::client::proxy::matcher::Matcher;
+use parking_lot::Mutex;
+use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair, date_time_ymd};
+use rustls::ServerConfig;
+use rustls::pki_types::CertificateDer;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional, sink};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tower_service::Service;
+
+use super::{Route, in_plain_words, trust};
+use crate::Server;
+
+/// Runs `serve` on each connection to the port that it returns.
+async fn listen<F>(serve: impl Fn(TcpStream) -> F + Send + 'static) -> u16
+where
+    F: Future<Output = std::io::Result<u64>> + Send + 'static,
+{
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(serve(socket));
+        }
+    });
+    port
+}
+
+/// A server for `mesh.test` and `localhost`, and its self-signed certificate.
+async fn tls_server(spoil: fn(&mut CertificateParams)) -> (u16, CertificateDer<'static>) {
+    let mut params = CertificateParams::new(["mesh.test".into(), "localhost".into()]).unwrap();
+    spoil(&mut params);
+    let key = KeyPair::generate().unwrap();
+    let certificate = params.self_signed(&key).unwrap().der().clone();
+    let mut config =
+        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(
+                vec![certificate.clone()],
+                key.serialize_der().try_into().unwrap(),
+            )
+            .unwrap();
+    config.alpn_protocols = vec!["h2".into()];
+    let acceptor = TlsAcceptor::from(Arc::new(config));
+    let serve = move |socket| {
+        let accepting = acceptor.accept(socket);
+        async { copy(&mut accepting.await?, &mut sink()).await }
+    };
+    (listen(serve).await, certificate)
+}
+
+/// A proxy that answers with this status and leads to this port, and the requests that it has had.
+async fn proxy(status: u16, to: u16) -> (u16, Arc<Mutex<String>>) {
+    let heard = Arc::<Mutex<String>>::default();
+    let log = heard.clone();
+    let serve = move |socket| {
+        let (mut socket, mut head, log) = (BufReader::new(socket), String::new(), log.clone());
+        async move {
+            while socket.read_line(&mut head).await? > 2 {}
+            log.lock().push_str(&head);
+            let reply = format!("HTTP/1.1 {status} So\r\n\r\n");
+            socket.write_all(reply.as_bytes()).await?;
+            let mut far = TcpStream::connect(("127.0.0.1", to)).await?;
+            Ok(copy_bidirectional(&mut socket, &mut far).await?.0)
+        }
+    };
+    (listen(serve).await, heard)
+}
+
+fn route(proxy: &str, no_proxy: &str, trusted: &[CertificateDer]) -> Route {
+    let proxies = Matcher::builder().all(proxy).no(no_proxy);
+    Route {
+        proxies: proxies.build_lossy().into(),
+        tls: trust::trusting(trusted).into(),
+    }
+}
+
+async fn call(route: &Route, url: &str, protocol: &str) -> Result<(), String> {
+    let outcome = route.connector(protocol).call(url.parse().unwrap()).await;
+    outcome.map(drop).map_err(|it| in_plain_words(&*it))
+}
+
+#[tokio::test]
+async fn a_server_is_reached_through_the_proxy_which_gets_its_password_and_looks_the_name_up() {
+    let (port, certificate) = tls_server(|_| {}).await;
+    let (proxy, heard) = proxy(200, port).await;
+    let route = route(
+        &format!("http://me:secret@127.0.0.1:{proxy}"),
+        "",
+        &[certificate],
+    );
+    call(&route, "https://mesh.test", "h2").await.unwrap();
+    let heard = heard.lock();
+    assert!(heard.starts_with("CONNECT mesh.test:443 ") && heard.contains("Basic bWU6c2VjcmV0"));
+}
+
+#[tokio::test]
+async fn the_proxy_is_not_asked_for_exempt_names_this_machine_or_plain_http() {
+    let (port, certificate) = tls_server(|_| {}).await;
+    let (proxy, heard) = proxy(200, port).await;
+    let route = route(
+        &format!("127.0.0.1:{proxy}"),
+        "own..invalid",
+        &[certificate],
+    );
+    call(&route, &format!("https://localhost:{port}"), "h2")
+        .await
+        .unwrap();
+    call(&route, "https://own..invalid", "h2")
+        .await
+        .unwrap_err();
+    let why = call(&route, "http://far..invalid", "h2").await.unwrap_err();
+    assert!(why.contains("only https URLs go through"), "{why}");
+    assert_eq!(*heard.lock(), "");
+}
+
+#[tokio::test]
+async fn a_proxy_that_refuses_is_named_without_its_password() {
+    let (proxy, _) = proxy(407, tls_server(|_| {}).await.0).await;
+    let route = route(&format!("http://me:secret@127.0.0.1:{proxy}"), "", &[]);
+    let why = call(&route, "https://mesh.test", "h2").await.unwrap_err();
+    assert!(
+        why.contains(&format!("the proxy http://127.0.0.1:{proxy}")),
+        "{why}"
+    );
+    assert!(
+        why.contains("authorization") && !why.contains("secret"),
+        "{why}"
+    );
+    // The library ends the password at its first `@`.
+    let route = self::route(&format!("http://me:top@secret@127.0.0.1:{proxy}"), "", &[]);
+    let why = call(&route, "https://mesh.test", "h2").await.unwrap_err();
+    assert!(!why.contains("secret"), "{why}");
+}
+
+#[test]
+fn a_private_authority_is_trusted_beside_the_public_ones() {
+    let private = rcgen::generate_simple_self_signed([]).unwrap().cert;
+    let (public, all) = (
+        trust::authorities(&[]),
+        trust::authorities(&[private.into()]),
+    );
+    assert!(!public.is_empty() && all.len() == public.len() + 1);
+}
+
+#[tokio::test]
+async fn what_is_wrong_with_a_certificate_is_said_in_plain_words() {
+    let says = async |words: &str, spoil, is_trusted: bool, protocol| {
+        let (port, certificate) = tls_server(spoil).await;
+        let route = route("", "", is_trusted.then_some(certificate).as_slice());
+        let why = call(&route, &format!("https://localhost:{port}"), protocol).await;
+        assert!(why.as_ref().is_err_and(|it| it.contains(words)), "{why:?}");
+    };
+    let spoiled: [(_, fn(&mut CertificateParams)); 4] = [
+        ("has expired", |it| it.not_after = date_time_ymd(1999, 1, 1)),
+        ("not valid yet", |it| {
+            it.not_before = date_time_ymd(3999, 1, 1)
+        }),
+        ("for another name", |it| it.subject_alt_names.truncate(1)),
+        ("CA:FALSE", |it| {
+            it.is_ca = IsCa::Ca(BasicConstraints::Unconstrained)
+        }),
+    ];
+    for (words, spoil) in spoiled {
+        says(words, spoil, true, "h2").await;
+    }
+    says("from no trusted authority", |_| {}, false, "h2").await;
+    says("does not speak HTTP/2", |_| {}, true, "another").await;
+}
+
+#[tokio::test]
+async fn so_is_a_server_that_speaks_only_http_1() {
+    let port = listen(async |mut socket| {
+        socket
+            .write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+            .await?;
+        copy(&mut socket, &mut sink()).await
+    });
+    let port = port.await;
+    for (scheme, words) in [("https", "not speak TLS"), ("http", "not speak HTTP/2")] {
+        let server = Server::at(&format!("{scheme}://127.0.0.1:{port}")).unwrap();
+        let why = server.status().await.unwrap_err().to_string();
+        assert!(why.contains(words), "{why}");
+    }
+}
