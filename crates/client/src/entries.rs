@@ -13,7 +13,7 @@ impl Client {
     pub(crate) async fn whole_batch(&self, epoch: Epoch) -> Result<Option<FinalBatch>, Error> {
         // The header comes first, since it bounds what a liar can make us read.
         let ask = |server: Server| async move { self.header_from(&server, epoch).await };
-        let read = || self.first_answer(self.all_servers(), ask);
+        let read = || self.ask_about(Some(epoch), ask);
         let Some(signed) = &self.despite_hearsay(read, || epoch).await? else {
             return Ok(None);
         };

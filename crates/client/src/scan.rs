@@ -26,6 +26,8 @@ const AT_ONCE: RangeInclusive<usize> = 2..=32;
 type Source = (Server, AtomicU64);
 /// What is added to that until the server has answered a greeting, so that one that hangs comes last.
 const UNHEARD: u64 = 1 << 32;
+/// What is added for all but our observer, so that they are asked only if it fails or is slow.
+const SPARED: u64 = *AT_ONCE.end() as u64;
 
 impl Client {
     /// Gives `take` what `digest` makes of each of these epochs' verified batches, in any order.
@@ -35,7 +37,11 @@ impl Client {
         digest: impl Fn(&FinalBatch) -> T + Send + Sync + 'static,
         mut take: impl FnMut(Epoch, T),
     ) -> Result<(), Error> {
-        let sources = Vec::from_iter(self.keepers().into_iter().map(|it| (it, UNHEARD.into())));
+        let source = |server| {
+            let burden = UNHEARD + SPARED * u64::from(!self.is_our_observer(&server));
+            (server, burden.into())
+        };
+        let sources = Vec::from_iter(self.keepers().into_iter().map(source));
         let (sources, digest) = (&sources, &Arc::new(digest));
         let read = |epoch| async move {
             let until_cutoff_ms = self.genesis().cutoff_ms(epoch).saturating_sub(unix_ms());

@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, RETRY_AFTER};
 use hyper::{Request, Response, StatusCode};
-use tokio::time::{Duration, Instant, sleep};
+use tokio::time::{Duration, Instant, sleep, timeout};
 
 use super::pace::Pace;
 use super::{MAX_HEADERS_BYTES, Server, parse};
 use crate::Error;
 use crate::connection::Body;
-use crate::timers::{LONGEST_PAUSE, POLL, START_PATIENCE, TIMEOUT};
+use crate::timers::{LONGEST_PAUSE, POLL, QUICK_LOOK, START_PATIENCE, TIMEOUT};
 
 /// That is five million submitters with three projects each, in the binary encoding.
 const MAX_GENESIS_BYTES: usize = 256 << 20;
@@ -25,6 +25,18 @@ impl Server {
     pub(crate) async fn directory(&self) -> Result<tidemark_types::api::Addresses, Error> {
         let response = self.send_until_admitted(self.get_request("directory")?);
         parse(&self.read_slowly(response.await?, MAX_HEADERS_BYTES).await?)
+    }
+
+    /// Whether its status says that it is an observer.
+    pub(crate) async fn is_observer(&self) -> bool {
+        /// An observer's key is null.
+        #[derive(serde::Deserialize)]
+        struct Keyless {
+            #[serde(rename = "key")]
+            _key: (),
+        }
+        let status = self.get_within::<Keyless>("status", MAX_HEADERS_BYTES);
+        matches!(timeout(QUICK_LOOK, status).await, Ok(Ok(_)))
     }
 
     /// Repeats a request while the server, or a proxy in front of it, says that it has too many.
