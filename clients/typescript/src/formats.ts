@@ -68,6 +68,18 @@ const limits = struct({
   lead_submissions: u32,
   bar_epochs: u32,
 });
+const severalKeys = struct({ threshold: u32, keys: list(key) });
+const registrar = P.wrap<T.Registrar | null>({
+  encodeStream: (out, it) => {
+    out.byte(it == null ? 0 : typeof it === "string" ? 1 : 2);
+    if (typeof it === "string") key.encodeStream(out, it);
+    else if (it != null) severalKeys.encodeStream(out, it);
+  },
+  decodeStream: (bytes) => {
+    const tag = bytes.byte();
+    return tag === 0 ? null : (tag === 1 ? key : severalKeys).decodeStream(bytes);
+  },
+});
 export const charter: Format<T.Charter> = struct({
   start_ms: u64,
   epoch_ms: u32,
@@ -78,14 +90,14 @@ export const charter: Format<T.Charter> = struct({
   submitters: list(key),
   described: projects,
   assignments: list(list(u32)),
-  registrar: nullable(key),
+  registrar,
 });
 const council = struct({
   validators,
   contacts: list(struct({ name: string, peer: string, api: string })),
   coin: bytes,
   limits,
-  registrar: nullable(key),
+  registrar,
   version: u32,
 });
 

@@ -22,6 +22,8 @@ export type Limits = {
   lead_submissions: number;
   bar_epochs: number;
 };
+/** One key, or several of which `threshold` must sign. */
+export type Registrar = string | { threshold: number; keys: string[] };
 export type Charter = {
   start_ms: number;
   epoch_ms: number;
@@ -32,14 +34,14 @@ export type Charter = {
   submitters: string[];
   described: Project[];
   assignments: number[][];
-  registrar: string | null;
+  registrar: Registrar | null;
 };
 export type Council = {
   validators: Member[];
   contacts: { name: string; peer: string; api: string }[];
   coin: string;
   limits: Limits;
-  registrar: string | null;
+  registrar: Registrar | null;
   version: number;
 };
 

@@ -24,7 +24,7 @@ const verdict = (isValid: unknown): string => (isValid ? "valid" : "invalid");
 
 test("no section of the file is left out here", () => {
   const tested = `amendments attestations batch_headers batches certificates eras fates genesis parcel_headers receipts
-    bundles rescue_records rescues results signatures submissions trees`;
+    bundles registrars rescue_records rescues results signatures submissions trees`;
   // This client signs each claim alone, so it never has to find where a bundle ends.
   expect(Object.keys(vectors).sort()).toEqual([...tested.split(/\s+/), "bundle_splits"].sort());
 });
@@ -33,6 +33,7 @@ const certificate = { encode: (it) => Uint8Array.of(...F.hash.encode(it.parcel),
 
 test.each([
   ["genesis", F.charter, vectors.genesis],
+  ["genesis", F.charter, vectors.registrars],
   ["certificate", certificate, vectors.certificates],
   ["parcel-header", F.parcelHeader, vectors.parcel_headers],
   ["batch-header", F.header, vectors.batch_headers],
@@ -43,6 +44,10 @@ test.each([
     expect(bytesToHex(format.encode(value))).toBe(encoding);
     expect(F.tagged(name, format.encode(value))).toBe(hash);
   }
+});
+
+test.each(vectors.registrars)("a genesis whose registrar has several keys", ({ value }) => {
+  expect(F.parse(F.charter, value, "genesis")).toEqual(value);
 });
 
 test.each(vectors.submissions)("submission %#", ({ claim, seed, signature }) => {

@@ -332,7 +332,7 @@ fn a_dealer_cannot_hide_its_chosen_dealing_behind_others() {
 #[test]
 fn a_proposer_who_tells_operators_different_things_cannot_pool_their_letters() {
     let mut other = founding();
-    other.charter.registrar = Some(key(7).public());
+    other.charter.registrar = Some(key(7).public().into());
     let (mut ours, theirs) = (with_cards(founding(), 0..4), with_cards(other, 4..7));
     for (_, letter) in theirs.letters() {
         assert_eq!(ours.admit(&encode(letter)), Err(Refusal::Unsigned));

@@ -481,7 +481,7 @@ mod tests {
         assert_eq!(kept.count() as u64, most);
 
         let mut council = base.council().clone();
-        council.registrar = Some(network.validators[0].public());
+        council.registrar = Some(network.validators[0].public().into());
         assert!(is_kept(&Change::Committee(council), Epoch(most + 3)));
     }
 }

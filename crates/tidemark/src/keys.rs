@@ -3,13 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::builder::BoolishValueParser;
 use serde_json::json;
 use tidemark_types::files::{
     HandedKey, UnmarkedKeys, is_written, read_key, read_text, sync_folder_of, write_key,
 };
-use tidemark_types::{PublicKey, SecretKey};
+use tidemark_types::{PublicKey, Registrar, SecretKey};
 
 use crate::output::OutputArgs;
 
@@ -73,12 +73,6 @@ impl KeyArgs {
         }
     }
 
-    /// The registrar's key, if one was given. An error does not print it.
-    pub fn registrar(&self, key: Option<HandedKey>) -> Result<Option<PublicKey>> {
-        let key = key.map(|it| it.checked(self.unmarked())).transpose();
-        key.context("cannot use --registrar")
-    }
-
     /// Reads a file with one key on each line.
     pub fn read_list(&self, path: &Path) -> Result<Vec<PublicKey>> {
         let checked =
@@ -90,5 +84,34 @@ impl KeyArgs {
             .zip(read_text(path)?.trim_end().lines())
             .map(key)
             .collect()
+    }
+}
+
+/// The options that name a registrar.
+#[derive(clap::Args)]
+pub struct RegistrarArgs {
+    /// The public key of the registrar, who may add and change submitters and projects. Give it once
+    /// for each key of a registrar that has several. With no registrar, the registry is fixed.
+    #[arg(long, value_name = "KEY")]
+    registrar: Vec<HandedKey>,
+    /// How many of the registrar's keys must sign each change. It is required with several keys.
+    #[arg(long, value_name = "N", requires = "registrar")]
+    registrar_threshold: Option<u32>,
+}
+
+impl RegistrarArgs {
+    /// The registrar, if one was given. An error prints no key.
+    pub fn checked(&self, keys: &KeyArgs) -> Result<Option<Registrar>> {
+        let threshold = match (self.registrar.len(), self.registrar_threshold) {
+            (0, _) => return Ok(None),
+            (_, Some(threshold)) => threshold,
+            (1, None) => 1,
+            (count, None) => bail!(
+                "say how many of the registrar's {count} keys must sign, with --registrar-threshold"
+            ),
+        };
+        let keys = self.registrar.iter().map(|it| it.checked(keys.unmarked()));
+        let registrar = || anyhow::Ok(Registrar::new(threshold, keys.collect::<Result<_, _>>()?)?);
+        registrar().map(Some).context("cannot use --registrar")
     }
 }

@@ -105,8 +105,10 @@ pub enum AmendmentError {
     Conflicting(Hash),
     #[error("the network has no registrar: the committee must name one first")]
     NoRegistrar,
-    #[error("it is signed by {0}, who may not sign it, or who is listed twice")]
+    #[error("it is signed by {0}, who may not sign it")]
     Unauthorized(PublicKey),
+    #[error("it lists the signature of {0} twice, and each key counts once")]
+    Repeated(PublicKey),
     #[error("the signature of {0} does not verify for this amendment and this genesis")]
     Forged(PublicKey),
     #[error("it has {signed} of the {needed} signatures that it needs")]
@@ -195,6 +197,12 @@ impl SignedAmendment {
     /// Whether the amendment lists a signature by this key. The signature is not verified.
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
         self.signatures.iter().any(|approval| approval.key == *key)
+    }
+
+    /// Adds those signatures of another copy whose keys this one does not list. None is verified.
+    pub fn add_signatures(&mut self, mut more: Vec<Approval>) {
+        more.retain(|it| !self.is_signed_by(&it.key));
+        self.signatures.extend(more);
     }
 
     /// How many bytes its encoding takes.

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use crate::{
-    AmendmentKind, Committee, Edition, Editions, Genesis, Hash, Membership, SignedAmendment,
+    AmendmentKind, Committee, Edition, Editions, Genesis, Hash, Membership, Registrar,
+    SignedAmendment,
 };
 
 /// The amendments that a server or client holds, whether or not they have been applied. It is cheap
@@ -126,11 +127,11 @@ impl MissingAmendments {
     }
 }
 
-/// The registrar signs alone. A committee amendment is signed by the present committee and by the next.
+/// A committee amendment is signed by the present committee and by the next.
 fn most_signatures(kind: AmendmentKind) -> usize {
     match kind {
         AmendmentKind::Committee => 2 * Committee::SIZES.end(),
-        AmendmentKind::Registry => 1,
+        AmendmentKind::Registry => Registrar::MOST_KEYS,
     }
 }
 

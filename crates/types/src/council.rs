@@ -3,7 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Committee, GenesisError, Limits, Member, PublicKey, Registry, data};
+use crate::registrar::optional;
+use crate::{Committee, GenesisError, Limits, Member, Registrar, Registry, data};
 
 data! {
     /// The validators, their coin, the limits, the registrar and the protocol's version.
@@ -21,8 +22,9 @@ data! {
         pub coin: Vec<u8>,
         /// The limits that bound a validator's work and memory.
         pub limits: Limits,
-        /// The key that may amend the registry, if any may.
-        pub registrar: Option<PublicKey>,
+        /// Who may amend the registry, if anyone may.
+        #[borsh(serialize_with = "optional::write", deserialize_with = "optional::read")]
+        pub registrar: Option<Registrar>,
         /// The version of the protocol that the validators speak. A network starts with 1.
         pub version: u32,
     }
@@ -74,11 +76,12 @@ impl Council {
         self.limits
             .check(committee, Registry::MOST_PROJECTS)
             .map_err(GenesisError::Limit)?;
+        self.registrar.iter().try_for_each(Registrar::check)?;
         let mut keys = self
             .validators
             .iter()
             .map(|member| &member.key)
-            .chain(&self.registrar);
+            .chain(self.registrar.iter().flat_map(Registrar::keys));
         keys.find(|key| !key.is_sound())
             .map_or(Ok(committee), |key| Err(GenesisError::UnsoundKey(*key)))
     }

@@ -29,6 +29,7 @@ mod parcel;
 mod quorum;
 mod receipt;
 mod refusal;
+mod registrar;
 mod registry;
 mod rescue;
 mod sieve;
@@ -58,6 +59,7 @@ pub use parcel::{Certificate, Evidence, Parcel, ParcelHeader, SignedParcelHeader
 pub use quorum::Quorum;
 pub use receipt::{AckedParcel, Receipt};
 pub use refusal::{BusyReason, Refusal, RefusalCode};
+pub use registrar::Registrar;
 pub use registry::{Access, Project, Registration, Registry, RegistryChange, RegistryError};
 pub use rescue::{Rescue, Restart, SignedRescue};
 pub use sieve::Sieve;

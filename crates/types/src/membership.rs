@@ -13,7 +13,7 @@ use std::sync::Arc;
 use crate::{
     Amendment, AmendmentError, AmendmentKind, AmendmentLog, Approval, Change, Charter, Committee,
     Council, Domain, Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey,
-    Registry, SignedAmendment, ValidatorId,
+    Registrar, Registry, SignedAmendment, ValidatorId,
 };
 
 /// One network's council and registry, after some amendments. It is cheap to clone.
@@ -85,6 +85,12 @@ impl Membership {
             return Err(AmendmentError::Expired(amendment.expires));
         }
         self.authorize(signed)?;
+        self.judge_contents(amendment)
+    }
+
+    /// The part of [`judge`](Self::judge) that concerns what an amendment changes, and so can be done
+    /// before anyone has signed it.
+    pub fn judge_contents(&self, amendment: &Amendment) -> Result<Self, AmendmentError> {
         self.check_room(amendment.weight())?;
         if let Change::Registry(change) = &amendment.change {
             change.check_keys()?;
@@ -175,10 +181,13 @@ impl Membership {
     /// it.
     pub fn authorize(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
         let (signers, needed): (BTreeSet<_>, _) = match signed.amendment.kind() {
-            AmendmentKind::Registry => (
-                [self.council.registrar.ok_or(AmendmentError::NoRegistrar)?].into(),
-                1,
-            ),
+            AmendmentKind::Registry => {
+                let registrar = self.registrar()?;
+                (
+                    registrar.keys().iter().copied().collect(),
+                    registrar.threshold(),
+                )
+            }
             AmendmentKind::Committee => (
                 self.council.validators.iter().map(|it| it.key).collect(),
                 self.committee.quorum(),
@@ -193,10 +202,13 @@ impl Membership {
                     .map(|it| it.key),
             );
         }
-        let hash = signed.amendment.hash();
+        let (hash, mut seen) = (signed.amendment.hash(), BTreeSet::new());
         for Approval { key, signature } in &signed.signatures {
-            if !allowed.remove(key) {
+            if !allowed.contains(key) {
                 return Err(AmendmentError::Unauthorized(*key));
+            }
+            if !seen.insert(key) {
+                return Err(AmendmentError::Repeated(*key));
             }
             if !key.verify(self, Domain::Amendment, &hash, signature) {
                 return Err(AmendmentError::Forged(*key));
@@ -291,6 +303,12 @@ impl Membership {
     /// The validators, their coin, the limits and the registrar.
     pub fn council(&self) -> &Council {
         &self.council
+    }
+
+    /// Who may amend the registry. Fails if nobody may.
+    pub fn registrar(&self) -> Result<&Registrar, AmendmentError> {
+        let registrar = self.council.registrar.as_ref();
+        registrar.ok_or(AmendmentError::NoRegistrar)
     }
 
     /// The submitters and the projects.

@@ -22,7 +22,7 @@ static REGISTRAR: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed([5
 /// The usual network, with a registrar.
 static START: LazyLock<Membership> = LazyLock::new(|| {
     let charter = Charter {
-        registrar: Some(REGISTRAR.public()),
+        registrar: Some(REGISTRAR.public().into()),
         ..GENESIS.charter().clone()
     };
     Membership::clone(&Genesis::new(charter).unwrap())

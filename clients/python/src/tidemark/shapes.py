@@ -45,6 +45,14 @@ class Project:
 
 
 @dataclass(frozen=True)
+class SeveralKeys:
+    """A registrar for which any `threshold` of these keys sign."""
+
+    threshold: U32
+    keys: list[Bytes32]
+
+
+@dataclass(frozen=True)
 class Charter:
     start_ms: U64
     epoch_ms: U32
@@ -55,7 +63,7 @@ class Charter:
     submitters: list[Bytes32]
     described: list[Project]
     assignments: list[list[U32]]
-    registrar: Bytes32 | None
+    registrar: Bytes32 | SeveralKeys | None
 
 
 @dataclass(frozen=True, order=True)
@@ -213,7 +221,7 @@ class Council:
     contacts: list[Contact]
     coin: bytes
     limits: Limits
-    registrar: Bytes32 | None
+    registrar: Bytes32 | SeveralKeys | None
     version: U32
 
 

@@ -143,7 +143,7 @@ async fn a_days_gaps_offered_by_several_validators_at_once_are_anchored_once() {
 async fn an_amendment_is_taken_only_with_its_registrars_signature() {
     let (mut network, registrar) = (Network::new(4), SecretKey::from_seed([9; 32]));
     let mut charter = network.genesis.charter().clone();
-    charter.registrar = Some(registrar.public());
+    charter.registrar = Some(registrar.public().into());
     write_genesis(&network.config.genesis, &charter).unwrap();
     network.genesis = Genesis::new(charter).unwrap();
     let genesis = &network.genesis;

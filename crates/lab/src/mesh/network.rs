@@ -145,7 +145,7 @@ impl Network {
             submitters,
             described,
             assignments,
-            registrar: Some(registrar.public()),
+            registrar: Some(registrar.public().into()),
             start_ms: start_ms(),
         })?;
 

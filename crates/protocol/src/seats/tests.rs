@@ -38,7 +38,7 @@ fn news_of(server: Server, news: News) -> ShellInput {
 fn with_registrar() -> Network {
     let mut network = Network::new();
     let mut charter = network.genesis.charter().clone();
-    charter.registrar = Some(network.validators[0].public());
+    charter.registrar = Some(network.validators[0].public().into());
     network.genesis = Genesis::new(charter).unwrap();
     network
 }

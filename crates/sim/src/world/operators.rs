@@ -59,7 +59,7 @@ impl World<'_> {
                 late_window: before.limits.late_window,
                 ..limits(term.limits, 0)
             },
-            registrar: before.registrar,
+            registrar: before.registrar.clone(),
             version: before.version + 1,
         }
     }

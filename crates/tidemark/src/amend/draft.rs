@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidemark_client::unix_ms;
-use tidemark_types::files::HandedKey;
-use tidemark_types::{Amendment, Change, Contact, Council, Genesis, Limits, SignedAmendment};
+use tidemark_types::{
+    Amendment, Change, Contact, Council, Genesis, Limits, Registrar, SignedAmendment,
+};
 
 use super::report::AmendmentReport;
 use crate::ceremony::address;
 use crate::ceremony_files::PublicFiles;
-use crate::keys::KeyArgs;
+use crate::keys::{KeyArgs, RegistrarArgs};
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
 
@@ -42,9 +43,8 @@ pub struct ChangeArgs {
     address: Vec<Contact>,
     #[command(flatten)]
     limits: LimitArgs,
-    /// The public key of a new registrar.
-    #[arg(long, value_name = "KEY")]
-    registrar: Option<HandedKey>,
+    #[command(flatten)]
+    registrar: RegistrarArgs,
     #[command(flatten)]
     keys: KeyArgs,
     // Off by default, because no submitter's key can then be replaced or revoked. Turn it on if the
@@ -95,20 +95,21 @@ impl DraftCommand {
 impl ChangeArgs {
     /// Checks what can be checked before any server is asked.
     pub fn check(&self) -> Result<()> {
-        self.keys.registrar(self.registrar).map(drop)
+        self.registrar.checked(&self.keys).map(drop)
     }
 
     /// Applies the options to a council that has the next validators and coin. Returns the result,
     /// and the amendment that would put it in office.
     pub fn draft(&self, known: &Genesis, council: Council) -> Result<(Council, Amendment)> {
         let present = &known.newest().membership;
-        if let Some(new) = self.keys.registrar(self.registrar)? {
-            let mut old = known
-                .eras()
-                .iter()
-                .filter_map(|it| it.membership.council().registrar);
+        let new = self.registrar.checked(&self.keys)?;
+        for new in new.iter().flat_map(Registrar::keys) {
+            let councils = super::councils(known).into_iter();
+            let mut old = councils
+                .flat_map(|it| &it.registrar)
+                .flat_map(Registrar::keys);
             ensure!(
-                !old.any(|old| old.if_it_were_secret() == new || new.if_it_were_secret() == old),
+                !old.any(|old| old.if_it_were_secret() == *new || new.if_it_were_secret() == *old),
                 "one of this key and an earlier registrar's is the other's secret: make a new key"
             );
         }
@@ -138,8 +139,8 @@ impl ChangeArgs {
         contacts.extend(self.address.iter().cloned());
         council.limits = self.limits.applied_to(council.limits)?;
         council.registrar = self
-            .keys
-            .registrar(self.registrar)?
+            .registrar
+            .checked(&self.keys)?
             .or(council.registrar)
             .filter(|_| !self.no_registrar);
         council.version = self.protocol.unwrap_or(council.version);

@@ -168,11 +168,7 @@ impl Copies {
                 "{} is another amendment",
                 file.display()
             );
-            let more = copy
-                .signatures
-                .into_iter()
-                .filter(|it| !merged.is_signed_by(&it.key));
-            merged.signatures.extend(more.collect::<Vec<_>>());
+            merged.add_signatures(copy.signatures);
         }
         Ok(merged)
     }

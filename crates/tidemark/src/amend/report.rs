@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde::Serialize;
 use tidemark_client::Client;
 use tidemark_types::AmendmentError::{NotReady, TooFewSignatures};
-use tidemark_types::{Committee, Council, Epoch, Hash, Member, PublicKey, SignedAmendment};
+use tidemark_types::{Committee, Council, Epoch, Hash, Member, SignedAmendment};
 
 use super::ready::Bench;
 
@@ -113,12 +113,12 @@ pub fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
     for (name, value) in old_limits.as_object().into_iter().flatten() {
         differ(name, value.to_string(), new_limits[name].to_string());
     }
-    let registrar = |key: Option<PublicKey>| key.map_or("nobody".into(), |key| key.to_string());
-    differ(
-        "the registrar",
-        registrar(old.registrar),
-        registrar(new.registrar),
-    );
+    let registrar = |it: &Council| {
+        it.registrar
+            .as_ref()
+            .map_or("nobody".into(), ToString::to_string)
+    };
+    differ("the registrar", registrar(old), registrar(new));
     differ(
         "the protocol's version",
         old.version.to_string(),

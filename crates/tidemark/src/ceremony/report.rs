@@ -65,8 +65,8 @@ fn founding_terms(proposal: &Proposal) -> Result<Vec<String>> {
         submitters.len(),
         Hash::of(list.as_bytes())
     ));
-    terms.push(registrar.map_or("has no registrar".into(), |key| {
-        format!("has the registrar {key}")
+    terms.push(registrar.as_ref().map_or("has no registrar".into(), |it| {
+        format!("has the registrar {it}")
     }));
     terms.push(format!("has the limits {}", serde_json::to_string(limits)?));
     Ok(terms)

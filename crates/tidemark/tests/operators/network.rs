@@ -62,7 +62,13 @@ impl Network {
 
     /// The same for a network whose first epoch begins at this time.
     pub fn founded_for(start: SystemTime) -> Self {
-        let network = Self::introduced_for(start);
+        Self::founded_with(start, "")
+    }
+
+    /// The same, with more flags for the ceremony's last step.
+    pub fn founded_with(start: SystemTime, flags: &str) -> Self {
+        let mut network = Self::introduced_for(start);
+        network.finish += flags;
         for step in [
             "ceremony deal",
             "ceremony accept",

@@ -437,7 +437,7 @@ async fn the_registry_outlives_its_whole_committee_and_its_registrar() {
     .await;
 
     let (nodes, successor) = (Vec::from_iter((0..8).map(Node::Validator)), key(9));
-    let registrar = Some(successor.public());
+    let registrar = Some(successor.public().into());
     mesh.amend(&nodes[..4], &nodes[4..], |council| {
         council.registrar = registrar
     })

@@ -1,7 +1,7 @@
 //! The replies of the routes for the registry and for amendments.
 
 use super::{Problem, RequestCode, json};
-use crate::{AmendmentError, Editions, Epoch, Hash, MissingAmendments, PublicKey, RefusalCode};
+use crate::{AmendmentError, Editions, Epoch, Hash, MissingAmendments, RefusalCode, Registrar};
 
 json! {
     /// A summary of the registry, after every amendment that this server's batches have applied.
@@ -15,8 +15,8 @@ json! {
         pub projects: u32,
         /// How many submitters there are, the revoked included.
         pub submitters: u32,
-        /// The key that may amend the registry, if any may.
-        pub registrar: Option<PublicKey>,
+        /// Who may amend the registry, if anyone may.
+        pub registrar: Option<Registrar>,
     }
 
     /// A validator's reply when it has stored an amendment. This does not mean that the amendment
@@ -43,9 +43,9 @@ impl From<AmendmentError> for Problem {
             AmendmentError::Expired(_) => RequestCode::Expired.into(),
             AmendmentError::Conflicting(_) => RequestCode::Conflicting.into(),
             AmendmentError::Forged(_) => RefusalCode::BadSignature.into(),
-            AmendmentError::NoRegistrar | AmendmentError::Unauthorized(_) => {
-                RequestCode::Unauthorized.into()
-            }
+            AmendmentError::NoRegistrar
+            | AmendmentError::Unauthorized(_)
+            | AmendmentError::Repeated(_) => RequestCode::Unauthorized.into(),
             AmendmentError::TooFewSignatures { .. } | AmendmentError::NotReady(_) => {
                 RequestCode::TooFewSignatures.into()
             }

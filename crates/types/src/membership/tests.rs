@@ -33,7 +33,7 @@ fn genesis(start_ms: u64) -> Genesis {
         submitters: Vec::new(),
         described: Vec::new(),
         assignments: Vec::new(),
-        registrar: Some(secret(REGISTRAR).public()),
+        registrar: Some(secret(REGISTRAR).public().into()),
     };
     Genesis::new(charter).unwrap()
 }
@@ -139,7 +139,7 @@ fn a_quorum_dismisses_the_registrar_however_many_amendments_it_makes_meanwhile()
     );
     assert_eq!(
         error(&start, &by(&[0, 1, 1])),
-        AmendmentError::Unauthorized(secret(1).public())
+        AmendmentError::Repeated(secret(1).public())
     );
 
     let busy = start
@@ -370,7 +370,7 @@ fn a_registrar_runs_out_of_room_and_the_committee_can_still_replace_it() {
     // Only a new registrar brings more room, whether its council comes in an amendment or in a header.
     let mut naming = |registrar: Option<u8>| {
         let mut council = full.council().clone();
-        council.registrar = registrar.map(|seed| secret(seed).public());
+        council.registrar = registrar.map(|seed| secret(seed).public().into());
         council.limits.bar_epochs += 1;
         let amendment = signed(&full, Change::Committee(council.clone()), &[0, 1, 2]);
         let after = full.judge(&amendment, Epoch(5)).unwrap();
@@ -420,4 +420,62 @@ fn a_fetched_amendment_cannot_be_padded_with_signatures() {
     assert!(missing.are_met_by(&[Arc::new(fetched.clone())]));
     fetched.signatures = vec![fetched.signatures[0]; 10_000];
     assert!(!missing.are_met_by(&[Arc::new(fetched)]));
+}
+
+fn keys(seeds: impl IntoIterator<Item = u8>) -> Vec<PublicKey> {
+    members(seeds).iter().map(|it| it.key).collect()
+}
+
+#[test]
+fn one_key_no_longer_decides_once_the_committee_has_named_two_of_three() {
+    let start = genesis(0);
+    let council = Council {
+        registrar: Some(Registrar::new(2, keys([REGISTRAR, 10, 11])).unwrap()),
+        ..start.council().clone()
+    };
+    let naming = signed(&start, Change::Committee(council), &[0, 1, 2]);
+    assert_eq!(crate::decode(&crate::encode(&naming)), Ok(naming.clone()));
+    let after = start.judge(&naming, Epoch(0)).unwrap();
+
+    let alone = signed(&start, adding(0..1, 20), &[REGISTRAR]);
+    assert_eq!(
+        error(&after, &alone),
+        AmendmentError::TooFewSignatures {
+            signed: 1,
+            needed: 2
+        }
+    );
+    let together = signed(&after, adding(0..1, 20), &[11, REGISTRAR]);
+    assert!(after.judge(&together, Epoch(0)).is_ok());
+}
+
+#[test]
+fn an_amendment_that_all_of_the_largest_registrar_signed_can_be_fetched() {
+    let fetched = signed(&genesis(0), adding(0..1, 20), &Vec::from_iter(0..32));
+    let (last, after) = (fetched.amendment.hash(), 0);
+    assert!(crate::MissingAmendments { last, after }.are_met_by(&[Arc::new(fetched)]));
+}
+
+#[test]
+fn neither_a_genesis_nor_an_amendment_may_name_a_malformed_registrar() {
+    let start = genesis(0);
+    let backwards = keys(0..3).into_iter().rev().collect();
+    let weak = [vec![PublicKey([0; 32])], keys([1])].concat();
+    for (threshold, keys, words) in [
+        (0, keys(0..3), "threshold must be"),
+        (4, keys(0..3), "threshold must be"),
+        (0, keys([]), "threshold must be"),
+        (1, keys([1]), "from 2 to 32"),
+        (2, keys(0..33), "from 2 to 32"),
+        (2, keys([1, 1, 2]), "twice"),
+        (2, backwards, "ascending"),
+        (2, weak, "anyone could sign"),
+    ] {
+        let mut charter = start.charter().clone();
+        charter.registrar = Some(Registrar::Several { threshold, keys });
+        let naming = signed(&start, Change::Committee(charter.council()), &[0, 1, 2]);
+        let founding = Genesis::new(charter).unwrap_err().to_string();
+        assert!(founding.contains(words), "{founding}");
+        assert_eq!(error(&start, &naming).to_string(), founding);
+    }
 }

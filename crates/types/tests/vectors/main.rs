@@ -12,6 +12,7 @@ mod eras;
 mod forgers;
 mod network;
 mod proofs;
+mod registrars;
 mod rescues;
 mod zip215;
 
@@ -83,6 +84,7 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
         ("bundle_splits", bundles::splits(&network.genesis)),
         ("signatures", zip215::vectors(&network.genesis)),
         ("amendments", amendments(&network)),
+        ("registrars", registrars::vectors()),
         ("trees", trees()),
         (
             "certificates",

@@ -104,7 +104,7 @@ pub fn genesis() -> Genesis {
             access: Access::Restricted,
         }],
         assignments: vec![[ProjectId(2)].into(), [ProjectId(1), ProjectId(2)].into()],
-        registrar: Some(registrar().public()),
+        registrar: Some(registrar().public().into()),
     };
     Genesis::new(charter).unwrap()
 }

@@ -1,8 +1,6 @@
-//! `tidemark registry`: `apply`, with which the registrar changes the submitters and projects, and
-//! `show`, with which anyone reads them. See `docs/registry.md`.
+//! `tidemark registry apply`: plans, signs and sends amendments, for a registrar that signs alone.
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,51 +9,18 @@ use tidemark_client::{Client, Error, plan_changes};
 use tidemark_types::api::RequestCode;
 use tidemark_types::files::{read_key, read_text, write_whole};
 use tidemark_types::{
-    Access, Change, Epoch, Membership, Project, Registration, RegistryChange, SecretKey,
-    SignedAmendment, encode,
+    Change, Epoch, Membership, RegistryChange, SecretKey, SignedAmendment, encode,
 };
 
+use super::ORDERS;
+use super::describe::summary;
 use crate::keys::KeyArgs;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, write, write_json};
-use crate::verify::PENDING;
-
-/// Read or change the registry of submitters and projects.
-#[derive(clap::Subcommand)]
-pub enum RegistryCommand {
-    Apply(Apply),
-    Show(Show),
-}
-
-impl RegistryCommand {
-    pub async fn run(self) -> Result<ExitCode> {
-        match self {
-            Self::Apply(args) => args.run().await.map(|()| ExitCode::SUCCESS),
-            Self::Show(args) => args.run().await,
-        }
-    }
-}
 
 const RETRY: Duration = Duration::from_secs(1);
 /// For how many epochs an amendment is good, by default.
 const LIFETIME: u32 = 25;
-/// How long `show` waits for a batch that is known to be the latest. A healthy mesh takes less.
-const OVERDUE: Duration = Duration::from_secs(2);
-
-const ORDERS: &str = "\
-The file has one order on each line, and # starts a comment:
-
-  project NAME open|restricted    add a project, or change who may submit for one
-  name NUMBER NAME                name a project that has no name yet
-  retire PROJECT                  close a project for good
-  add KEY [PROJECT...]            add a submitter, assigned to these projects
-  assign SUBMITTER [PROJECT...]   put these assignments in place of its present ones
-  replace SUBMITTER KEY           give it a new key; the old one stops working
-  revoke SUBMITTER                take its key away
-
-A KEY is what `tidemark keygen` prints: tidemark-public- and 64 hex digits.
-A PROJECT is a name or a number. A SUBMITTER is a number, or a key that it has or once had.
-A file that has been carried out does nothing the second time, so it is safe to run it again.";
 
 /// As the registrar, make the changes that a file of orders lists, and wait until they are applied.
 #[derive(clap::Args)]
@@ -94,7 +59,7 @@ pub struct Apply {
 }
 
 impl Apply {
-    async fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let orders = read_text(&self.file)?;
         let key = self.key.as_deref().filter(|_| !self.dry_run);
         let key = key.map(read_key).transpose()?;
@@ -134,12 +99,17 @@ impl Apply {
         key: &Option<SecretKey>,
     ) -> Result<Vec<RegistryChange>> {
         if let Some(key) = key {
-            let registrar = membership.council().registrar;
+            let registrar = membership.council().registrar.as_ref();
             let registrar =
                 registrar.context("this network has no registrar: its committee must name one")?;
             ensure!(
-                registrar == key.public(),
+                registrar.keys().contains(&key.public()),
                 "that is not the registrar's key, which is {registrar}"
+            );
+            ensure!(
+                registrar.threshold() == 1,
+                "{} of the registrar's keys must sign each change: begin with `tidemark registry draft`",
+                registrar.threshold()
             );
         }
         plan_changes(membership.registry(), orders, self.keys.unmarked())
@@ -158,9 +128,10 @@ impl Apply {
         let changes = changes?;
         if changes.is_empty() {
             // The amendment of an interrupted run may still be applied, and undo what is said here.
-            // An empty one with the same number prevents that.
+            // An empty one with the same number prevents that. The note speaks only for our own key.
             if let Some(key) = key
-                && self.last_signed(client) != Some(membership.editions().registry.number)
+                && (membership.registrar()?.keys().len() > 1
+                    || self.last_signed(client) != Some(membership.editions().registry.number))
             {
                 let expires = client.current_epoch().plus(self.lifetime);
                 let empty = membership.draft(Change::Registry(Default::default()), expires);
@@ -237,127 +208,4 @@ fn is_overtaken(error: &Error) -> bool {
         Error::Hearsay(error) => is_overtaken(error),
         _ => false,
     }
-}
-
-fn summary(before: &tidemark_types::Registry, change: &RegistryChange) -> String {
-    let RegistryChange {
-        projects,
-        submitters,
-    } = change;
-    let new_projects = projects
-        .iter()
-        .filter(|it| before.project(it.project).is_none())
-        .count();
-    let new_submitters = submitters
-        .iter()
-        .filter(|it| before.submitter(it.submitter).is_none())
-        .count();
-    format!(
-        "adds {new_projects} projects and {new_submitters} submitters, and changes {} projects and {} submitters",
-        projects.len() - new_projects,
-        submitters.len() - new_submitters
-    )
-}
-
-/// Show a summary of the registry, or one project or submitter, after verifying it against the
-/// genesis.
-///
-/// Exits with 3 if too few servers answer to tell whether what it shows is up to date.
-#[derive(clap::Args)]
-pub struct Show {
-    /// Show this project.
-    #[arg(long, value_name = "NAME|N", conflicts_with = "submitter")]
-    project: Option<String>,
-    /// Show this submitter.
-    #[arg(long, value_name = "KEY|N")]
-    submitter: Option<String>,
-    #[command(flatten)]
-    mesh: MeshArgs,
-    #[command(flatten)]
-    output: OutputArgs,
-}
-
-impl Show {
-    async fn run(self) -> Result<ExitCode> {
-        let client = self.mesh.light_client().await?;
-        let (mut membership, is_current) = client.newest_membership().await?;
-        if !is_current {
-            let Ok(current) = client.membership_within(OVERDUE).await else {
-                eprintln!("The registry may have changed: {}.", Error::Behind);
-                if let Err(error) = self.show(&membership) {
-                    eprintln!("In the newest batch that they have, {error}.");
-                }
-                return Ok(PENDING.into());
-            };
-            membership = current;
-        }
-        self.show(&membership).map(|()| ExitCode::SUCCESS)
-    }
-
-    fn show(&self, membership: &Membership) -> Result<()> {
-        let registry = membership.registry();
-        if let Some(project) = &self.project {
-            let record = registry
-                .find_project(project)
-                .with_context(|| format!("there is no project {project}"))?;
-            return self.output.show(record, describe_project(record));
-        }
-        if let Some(submitter) = &self.submitter {
-            let record = registry
-                .find_submitter(submitter)
-                .context("there is no such submitter")?;
-            return self
-                .output
-                .show(record, describe_submitter(registry, record));
-        }
-        let (projects, submitters) = (registry.project_count(), registry.submitter_count());
-        let (editions, registrar) = (membership.editions(), membership.council().registrar);
-        let text = format!(
-            "{projects} projects and {submitters} submitters, after {} amendments. The registrar is {}.",
-            editions.registry.number,
-            registrar.map_or("nobody".into(), |key| key.to_string())
-        );
-        let value = json!({ "projects": projects, "submitters": submitters, "editions": editions, "registrar": registrar });
-        self.output.show(&value, text)
-    }
-}
-
-fn describe_project(
-    Project {
-        project,
-        name,
-        access,
-    }: &Project,
-) -> String {
-    let access = match access {
-        Access::Open => "is open to every submitter",
-        Access::Restricted => "is restricted to the submitters that are assigned to it",
-        Access::Retired => "is retired",
-    };
-    format!(
-        "Project {project} ({}) {access}.",
-        name.as_deref().unwrap_or("no name")
-    )
-}
-
-fn describe_submitter(registry: &tidemark_types::Registry, record: &Registration) -> String {
-    let name = |number| {
-        registry
-            .project(number)
-            .and_then(|it| it.name.clone())
-            .unwrap_or(format!("{number}"))
-    };
-    let projects: Vec<_> = record.projects.iter().copied().map(name).collect();
-    format!(
-        "Submitter {} has {}, and is assigned to {}.",
-        record.submitter,
-        record
-            .key
-            .map_or("no key".into(), |key| format!("the key {key}")),
-        if projects.is_empty() {
-            "no project".into()
-        } else {
-            projects.join(", ")
-        }
-    )
 }

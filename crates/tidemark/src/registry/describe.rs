@@ -1,0 +1,80 @@
+//! The registry's records and their changes, in words.
+
+use tidemark_types::{Access, Project, Registration, Registry, RegistryChange};
+
+pub fn summary(before: &Registry, change: &RegistryChange) -> String {
+    let RegistryChange {
+        projects,
+        submitters,
+    } = change;
+    let new_projects = projects
+        .iter()
+        .filter(|it| before.project(it.project).is_none())
+        .count();
+    let new_submitters = submitters
+        .iter()
+        .filter(|it| before.submitter(it.submitter).is_none())
+        .count();
+    format!(
+        "adds {new_projects} projects and {new_submitters} submitters, and changes {} projects and {} submitters",
+        projects.len() - new_projects,
+        submitters.len() - new_submitters
+    )
+}
+
+pub fn describe_project(
+    Project {
+        project,
+        name,
+        access,
+    }: &Project,
+) -> String {
+    let access = match access {
+        Access::Open => "is open to every submitter",
+        Access::Restricted => "is restricted to the submitters that are assigned to it",
+        Access::Retired => "is retired",
+    };
+    format!(
+        "Project {project} ({}) {access}.",
+        name.as_deref().unwrap_or("no name")
+    )
+}
+
+pub fn describe_submitter(registry: &Registry, record: &Registration) -> String {
+    let name = |number| {
+        registry
+            .project(number)
+            .and_then(|it| it.name.clone())
+            .unwrap_or(format!("{number}"))
+    };
+    let projects: Vec<_> = record.projects.iter().copied().map(name).collect();
+    format!(
+        "Submitter {} has {}, and is assigned to {}.",
+        record.submitter,
+        record
+            .key
+            .map_or("no key".into(), |key| format!("the key {key}")),
+        if projects.is_empty() {
+            "no project".into()
+        } else {
+            projects.join(", ")
+        }
+    )
+}
+
+/// A line with `+` for each record of a change, below one with `-` for the record that it replaces.
+/// The registries have checked every name, so none can hold a terminal's escapes.
+pub fn differences(before: &Registry, change: &RegistryChange, after: &Registry) -> Vec<String> {
+    let mut lines = Vec::new();
+    for new in &change.projects {
+        let old = before.project(new.project);
+        lines.extend(old.map(|it| format!("- {}", describe_project(it))));
+        lines.push(format!("+ {}", describe_project(new)));
+    }
+    for new in &change.submitters {
+        let old = before.submitter(new.submitter);
+        lines.extend(old.map(|it| format!("- {}", describe_submitter(before, it))));
+        lines.push(format!("+ {}", describe_submitter(after, new)));
+    }
+    lines
+}

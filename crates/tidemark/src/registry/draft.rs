@@ -1,0 +1,166 @@
+//! A draft: the amendments that one file of orders comes to, with the signatures gathered so far.
+//!
+//! Its file is a JSON list of signed amendments, each of which follows the one before. It passes
+//! through other people's hands, so all that is shown of it is worked out from the amendments
+//! themselves, and from the verified registry that they name by its hash.
+
+use std::fmt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use tidemark_client::unix_ms;
+use tidemark_types::{
+    AmendmentError, Change, Epoch, Hash, Membership, PublicKey, Registrar, SecretKey,
+    SignedAmendment,
+};
+
+use super::describe::{differences, summary};
+use crate::ceremony_files::read_json;
+
+/// A draft that the validators would take, if it had enough signatures.
+#[derive(Serialize)]
+pub struct Draft {
+    registrar: Registrar,
+    /// Those that no batch has applied yet.
+    pub amendments: Vec<Part>,
+}
+
+/// One amendment of a draft.
+#[derive(Serialize)]
+pub struct Part {
+    #[serde(skip)]
+    pub signed: SignedAmendment,
+    pub number: u64,
+    pub hash: Hash,
+    expires: Epoch,
+    #[serde(skip)]
+    time_left: Duration,
+    pub summary: String,
+    changes: Vec<String>,
+}
+
+impl Draft {
+    /// Reads a draft's file, and checks it against the present membership.
+    pub fn open(file: &Path, present: &Membership, now: Epoch) -> Result<Self> {
+        let amendments = read_json(file, "a draft from `tidemark registry draft`")?;
+        Self::new(amendments, present, now)
+            .with_context(|| format!("cannot use {}", file.display()))
+    }
+
+    pub fn new(all: Vec<SignedAmendment>, present: &Membership, now: Epoch) -> Result<Self> {
+        ensure!(!all.is_empty(), "it has no amendments");
+        // An interrupted `submit` may have had the first few applied.
+        let last = present.editions().registry.hash;
+        let applied = all.iter().position(|it| it.amendment.hash() == last);
+        let (mut before, mut amendments) = (present.clone(), Vec::new());
+        for signed in all.into_iter().skip(applied.map_or(0, |it| it + 1)) {
+            let amendment = &signed.amendment;
+            let Change::Registry(change) = &amendment.change else {
+                bail!("it changes the committee: see `tidemark amend`");
+            };
+            let after = match before.judge(&signed, now) {
+                Err(AmendmentError::TooFewSignatures { .. }) => before.judge_contents(amendment)?,
+                verdict => verdict?,
+            };
+            let left_ms = (present.cutoff_ms(amendment.expires)).saturating_sub(unix_ms());
+            amendments.push(Part {
+                number: amendment.number,
+                hash: amendment.hash(),
+                expires: amendment.expires,
+                time_left: Duration::from_secs(left_ms / 1000),
+                summary: summary(before.registry(), change),
+                changes: differences(before.registry(), change, after.registry()),
+                signed,
+            });
+            before = after;
+        }
+        Ok(Self {
+            registrar: present.registrar()?.clone(),
+            amendments,
+        })
+    }
+
+    /// What its file holds.
+    pub fn contents(&self) -> Vec<&SignedAmendment> {
+        self.amendments.iter().map(|it| &it.signed).collect()
+    }
+
+    /// Adds the signatures of another copy.
+    pub fn merge(&mut self, copy: Self) -> Result<()> {
+        let last = |draft: &Self| draft.amendments.last().map(|it| it.hash);
+        ensure!(last(self) == last(&copy), "it is another draft");
+        for (ours, theirs) in self.amendments.iter_mut().zip(copy.amendments) {
+            ours.signed.add_signatures(theirs.signed.signatures);
+        }
+        Ok(())
+    }
+
+    pub fn sign(&mut self, present: &Membership, key: &SecretKey) -> Result<()> {
+        let (public, registrar) = (key.public(), &self.registrar);
+        ensure!(
+            registrar.keys().contains(&public),
+            "the key {public} may not sign: the registrar is {registrar}"
+        );
+        ensure!(!self.amendments.is_empty(), "it has been applied already");
+        ensure!(
+            !self.signers().contains(&public),
+            "the key {public} has signed it already, and each key counts once"
+        );
+        for Part { signed, .. } in &mut self.amendments {
+            signed.add_signatures(signed.amendment.clone().sign(present, [key]).signatures);
+        }
+        Ok(())
+    }
+
+    /// The keys that have signed all of it.
+    pub fn signers(&self) -> Vec<PublicKey> {
+        let has_signed = |key: &PublicKey| self.contents().iter().all(|it| it.is_signed_by(key));
+        let keys = self.registrar.keys().iter().copied();
+        keys.filter(has_signed).collect()
+    }
+
+    /// How many more keys must sign.
+    pub fn lacking(&self) -> usize {
+        (self.registrar.threshold()).saturating_sub(self.signers().len())
+    }
+
+    /// Fails unless enough keys have signed, and then names those that have not.
+    pub fn check_signed(&self) -> Result<()> {
+        let (signers, needed) = (self.signers(), self.registrar.threshold());
+        let (signed, keys) = (signers.len(), self.registrar.keys().iter());
+        let others = keys.filter(|it| !signers.contains(it));
+        ensure!(
+            signed >= needed,
+            "{}. These keys have not signed: {}",
+            AmendmentError::TooFewSignatures { signed, needed },
+            Vec::from_iter(others.map(PublicKey::to_string)).join(", ")
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Draft {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.amendments.is_empty() {
+            return f.write_str("It has been applied already.");
+        }
+        for part in &self.amendments {
+            writeln!(f, "Amendment {} {}:", part.number, part.summary)?;
+            (part.changes.iter()).try_for_each(|line| writeln!(f, "  {line}"))?;
+            writeln!(
+                f,
+                "Its hash is {}. It is good until epoch {}, which ends in {}.",
+                part.hash,
+                part.expires,
+                humantime::format_duration(part.time_left)
+            )?;
+        }
+        (self.signers().iter()).try_for_each(|key| writeln!(f, "Signed by {key}."))?;
+        match self.check_signed() {
+            Ok(()) => f.write_str("It has all that it needs. Next: tidemark registry submit"),
+            Err(lack) => write!(f, "For now, {lack}."),
+        }
+    }
+}
