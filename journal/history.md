@@ -40,9 +40,8 @@ it says `ready`. Without that, it would vouch for rot that only a reader would f
 Nearly all of that is sitting out, which does not depend on the history. Of 3,000 seeds, 33 skip and 30 fill a gap. The seeds' runs
 are short, so few have enough history to skip.
 
-The backfill asks each peer for at most 2 MB every 750 ms, and has four questions out at a time. By arithmetic that is 8 MB a second
-with four validators, and about 40 with 25 at a round trip of 200 ms, or some 10 hours for a year. We have not measured it on a long
-history of full batches, nor what it does to receipts meanwhile.
+The backfill first asked each peer for at most 2 MB every 750 ms, with four questions out at a time. By arithmetic that is 8 MB a second
+with four validators, and about 40 with 25 at a round trip of 200 ms. [That pace has been superseded](backfill-pace.md).
 
 ## Wrong guesses
 

@@ -407,7 +407,7 @@ pub struct Serve {
 
 impl Serve {
     /// Batches are added to an answer until it has at least this many bytes.
-    pub(crate) const BYTES: usize = 2 << 20;
+    pub const BYTES: usize = 2 << 20;
 
     /// Whether an honest peer could have sent all these batches in one answer.
     pub(crate) fn fits(batches: &[Vec<u8>]) -> bool {

@@ -72,9 +72,18 @@ pub(crate) const CLOCK_SLACK_MS: u64 = 1500;
 /// it. It never waits longer than half an epoch.
 pub(crate) const LOG_WAIT_MS: u64 = 3000;
 
-/// The least time between two requests to one peer. A peer gives us at most two answers a second,
-/// and some of those must be left for catching up.
-pub(crate) const BACKFILL_REST_MS: u64 = 750;
+/// Each peer may have an answer from our archive this often, however busy our links are.
+pub(crate) const ANSWER_GAP_MS: u64 = 500;
+
+/// The same while our links have room. A small committee has few peers to fetch from, so each gives
+/// more. Its liars together still get no more than the 8 of a committee of 25.
+pub(crate) fn least_answer_gap_ms(committee: tidemark_types::Committee) -> u64 {
+    ANSWER_GAP_MS * committee.faults().clamp(1, 8) as u64 / 8
+}
+
+/// The usual time between two of the backfill's requests to one peer. It leaves a third of that peer's
+/// answers for catching up.
+pub(crate) const BACKFILL_REST_MS: u64 = ANSWER_GAP_MS * 3 / 2;
 
 /// How long one source of old batches may take at first. The answer may fill our link, so asking
 /// another too soon would only slow both down.
@@ -87,7 +96,7 @@ pub(crate) const SENDING_MS: u64 = 10_000;
 /// Anyone can begin an offer. The largest batch takes less than this, at 3 MB a second.
 pub(crate) const LONGEST_OFFER_MS: u64 = 30 * 60_000;
 
-/// For how long the backfill asks a source last because it was silent. Each liar can make one piece
+/// For how long the backfill asks a source last because it did not help. Each liar can make one piece
 /// wait out a timeout this often.
 pub(crate) const SILENCE_COUNTS_MS: u64 = 30_000;
 

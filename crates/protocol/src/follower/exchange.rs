@@ -1,10 +1,12 @@
 //! What the follower and the rest of the process tell each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{Epoch, FinalBatch, Handover, SignedAmendment, ValidatorId, ValidatorSet};
 
 use crate::job::Job;
+use crate::query::Source;
 use crate::{Mark, OldBatch, Query, Server};
 
 /// What the follower has decided, for the process to carry out.
@@ -37,4 +39,6 @@ pub(crate) struct Seating {
     pub is_recovering: bool,
     /// How long a quorum of peers may take to answer.
     pub patience_ms: u64,
+    /// The usual round trip to each peer, where that has been measured.
+    pub round_trips: BTreeMap<Source, u64>,
 }

@@ -1,7 +1,14 @@
 //! Rate limits on the work that one peer can make us do. An honest peer stays far below them.
 
+use std::collections::VecDeque;
+
+use crate::Serve;
 use crate::context::Context;
 use crate::message::Cost;
+use crate::timers::{ANSWER_GAP_MS, least_answer_gap_ms};
+
+/// How many answers from the archive a peer may have in a burst.
+const ANSWERS_AT_ONCE: u64 = 8;
 
 /// One peer's rate limits. Each resource has a separate bucket, because liars can make an honest
 /// peer fetch a great deal, and that must not stop us from reading its votes.
@@ -10,6 +17,8 @@ pub(super) struct Allowance {
     work: Bucket,
     parcels: Bucket,
     batches: Bucket,
+    congested_batches: Bucket,
+    unserved: VecDeque<Serve>,
 }
 
 impl Allowance {
@@ -26,10 +35,26 @@ impl Allowance {
                 let lane = u64::from(cx.limits().lane_submissions).max(100_000);
                 self.parcels.take(cx.now, count, lane, cx.epoch_ms())
             }
-            // A peer gets two answers a second. That is enough, since a validator that is catching
-            // up asks all its peers in turn.
-            Cost::Batches => self.batches.take(cx.now, 1, 8, 4000),
+            Cost::Batches => {
+                let refill_ms = ANSWERS_AT_ONCE * least_answer_gap_ms(cx.committee());
+                self.batches.take(cx.now, 1, ANSWERS_AT_ONCE, refill_ms)
+            }
         }
+    }
+
+    /// Queues a request for batches that has been paid for.
+    pub fn queue(&mut self, serve: Serve) {
+        if self.unserved.len() < ANSWERS_AT_ONCE as usize {
+            self.unserved.push_back(serve);
+        }
+    }
+
+    /// The next of those that may be answered now. While our votes are queueing on their way, answers
+    /// are put off. They must not be dropped, or the peer might conclude that we lack those batches.
+    pub fn next_serve(&mut self, now_ms: u64, is_congested: bool) -> Option<Serve> {
+        let (bucket, refill_ms) = (&mut self.congested_batches, ANSWERS_AT_ONCE * ANSWER_GAP_MS);
+        (self.unserved)
+            .pop_front_if(|_| !is_congested || bucket.take(now_ms, 1, ANSWERS_AT_ONCE, refill_ms))
     }
 }
 
