@@ -1,9 +1,11 @@
-use tidemark_types::{Change, Membership, Schedule, SignedHeader, ValidatorSet};
+use tidemark_types::{
+    Change, Membership, News, RefusalCode, Schedule, SignedAmendment, SignedHeader, ValidatorSet,
+};
 
 use super::*;
 use crate::fixtures::{Network, claim, no_signatures};
 use crate::reduce::gap;
-use crate::{HistorySetup, Tuning, Validator};
+use crate::{Asked, HistorySetup, Request, Server, Tuning, Validator};
 
 const NOW: Now = Now {
     unix_ms: 1000,

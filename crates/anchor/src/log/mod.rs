@@ -1,0 +1,161 @@
+//! The anchor log's storage, and the checks that an offered batch must pass.
+
+mod offers;
+mod opening;
+mod rivals;
+mod transitions;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_http::Library;
+use tidemark_store::{Archive, Folder};
+use tidemark_types::api::AnchorState;
+use tidemark_types::{Epoch, Genesis, Hash, Invalid};
+use tokio::sync::watch;
+
+use crate::batches::Batches;
+use crate::eras::Eras;
+use crate::pins::Pins;
+use crate::roll_call::RollCall;
+use crate::stalls::Stalls;
+use crate::stamp::Stamp;
+use crate::state::{State, Trust};
+use crate::survivors::Survivors;
+
+/// The format that the data folder's label names.
+pub const FORMAT: &str = "anchor log 4";
+
+/// Why an offer was not accepted in full. Valid batches before the named epoch may still have been
+/// stored.
+#[derive(Debug)]
+pub enum Rejection {
+    /// The offered batches do not form a chain, or this epoch's batch fails a check.
+    Invalid(Epoch, Invalid),
+    /// The offer would leave a hole. The value is the epoch that the log needs next.
+    OutOfOrder(Epoch),
+    /// This batch is signed by a quorum and contradicts the log.
+    Rival(Epoch),
+    /// The rescue does not go on from the log's last batch and newest era.
+    StaleRescue,
+    /// The rescue is not signed as it must be.
+    UnsignedRescue(Invalid),
+    /// The log does not know enough of what its disk lacks to take this.
+    Unsure,
+    /// A retired committee signed this epoch's batch, and nothing shows yet that it is real.
+    Unpinned(Epoch),
+    /// The answer is not a validator's, or is for an earlier roll call.
+    UnsignedAnswer,
+    /// The disk failed.
+    Disk(tidemark_store::Error),
+    /// The disk failed earlier, and nothing more may be written.
+    Stopped,
+}
+
+/// Final batches from epoch 0 on, each linked to the one before. Nothing in it is ever replaced.
+pub struct Log {
+    genesis: Genesis,
+    eras: Eras,
+    pub batches: Batches,
+    rivals: Archive,
+    /// The amendments that the batches name.
+    pub library: Library,
+    pub survivors: Survivors,
+    pub stalls: Stalls,
+    /// `None` once a write has failed, which stops all further writes.
+    writer: Mutex<Option<LogWriter>>,
+    next: watch::Sender<Epoch>,
+    /// It changes only while the writer is locked.
+    state: watch::Sender<State>,
+    trust: Trust,
+    /// The number of this start's roll call.
+    roll_call: Hash,
+    stamp: Stamp,
+    folder: Folder,
+}
+
+struct LogWriter {
+    /// The hash of the last anchored header, which the next batch must name as its predecessor.
+    /// `None` if that batch was damaged at this start, and has no landmark. Then the next batch says
+    /// what the hash was.
+    tip: Option<Hash>,
+    /// The hashes of the rival headers that have been recorded.
+    rivals: HashSet<Hash>,
+    answers: RollCall,
+    /// What the log knows of the chain ahead of it, while it takes batches and is not ready.
+    pins: Option<Pins>,
+}
+
+impl Log {
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The genesis, with every era that the log knows.
+    pub fn eras(&self) -> Arc<Genesis> {
+        self.eras.known()
+    }
+
+    /// The first epoch that is not anchored.
+    pub fn next(&self) -> Epoch {
+        *self.next.borrow()
+    }
+
+    /// A channel that follows [`next`](Self::next). It advances only after a batch is synced.
+    pub fn watch(&self) -> watch::Receiver<Epoch> {
+        self.next.subscribe()
+    }
+
+    pub fn state(&self) -> State {
+        *self.state.borrow()
+    }
+
+    /// The state that validators and readers are told. A log whose disk hangs anchors nothing, and so
+    /// falls behind the mesh.
+    pub fn public_state(&self) -> AnchorState {
+        match self.state() {
+            State::Ready if self.stalls.is_stalled() => AnchorState::Behind,
+            state => state.into(),
+        }
+    }
+
+    /// Resolves once the log is no longer [starting](State::Starting).
+    pub async fn started(&self) {
+        let mut state = self.state.subscribe();
+        drop(state.wait_for(|it| *it != State::Starting).await);
+    }
+
+    /// The number that validators must sign, unless the roll call is over.
+    pub fn roll_call(&self) -> Option<Hash> {
+        (self.state() != State::Ready).then_some(self.roll_call)
+    }
+
+    /// Makes a change while no other is being made. None is made after one that was fatal.
+    fn write<T>(
+        &self,
+        change: impl FnOnce(&mut LogWriter) -> Result<T, Rejection>,
+    ) -> Result<T, Rejection> {
+        let mut slot = self.writer.lock();
+        let mut writer = slot.take().ok_or(Rejection::Stopped)?;
+        let outcome = self.stalls.time(|| change(&mut writer));
+        if !outcome.as_ref().is_err_and(Rejection::is_fatal) {
+            *slot = Some(writer);
+        }
+        outcome
+    }
+}
+
+impl Rejection {
+    /// Whether the process must stop. A disk error is fatal, except for one damaged record, which
+    /// is no reason to stop serving the others.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Disk(error) if !matches!(error, tidemark_store::Error::Damaged { .. }))
+    }
+}
+
+impl From<tidemark_store::Error> for Rejection {
+    fn from(error: tidemark_store::Error) -> Self {
+        Self::Disk(error)
+    }
+}

@@ -1,0 +1,77 @@
+//! Which batches the archive holds, which of those that it lacks are scarce, and which it may delete.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidemark_types::{Epoch, Hash};
+
+use super::Follower;
+use crate::query::Source;
+
+impl Follower {
+    /// Replaces the list of the epochs that the archive lacks or cannot read.
+    pub fn on_missing(&mut self, missing: Vec<Range<u64>>) {
+        self.backfill.set_missing(missing);
+        self.note_whole_from();
+        self.timers.step = 0;
+    }
+
+    /// Replaces the hashes that the batches at the ends of those holes name for their predecessors.
+    pub fn on_links(&mut self, links: BTreeMap<Epoch, Hash>) {
+        self.backfill.set_links(links);
+    }
+
+    /// The epoch from which we hold every batch.
+    pub fn holds_from(&self) -> Epoch {
+        let last_hole = self.backfill.missing().last();
+        last_hole
+            .map_or(Epoch(0), |it| Epoch(it.end))
+            .max(self.keep_from)
+    }
+
+    /// Tells the seats from which epoch the archive has every batch's entries.
+    pub(super) fn note_whole_from(&mut self) {
+        self.horizon.whole_from = self.holds_from().max(self.hollow_before);
+    }
+
+    /// Notes the epoch from which a peer holds every batch, if it knows.
+    pub fn on_holding(&mut self, peer: &Source, holds_from: Option<Epoch>) {
+        self.sources.note_holding(peer, holds_from);
+    }
+
+    /// Whether the loss of f more disks could destroy a batch that we have yet to fetch. Once that has
+    /// not been so, later losses are for those who suffer them to report.
+    pub fn lacks_scarce_batch(&self) -> bool {
+        if !self.is_refilling || self.backfill.missing().is_empty() {
+            return false;
+        }
+        let scarce = self
+            .sources
+            .scarce(self.genesis.at(self.ledger.next_epoch()));
+        let (first, end) = (scarce.start.max(self.first_wanted).0, scarce.end.0);
+        let mut holes = self.backfill.missing().iter();
+        holes.any(|hole| hole.start.max(first) < hole.end.min(end))
+    }
+
+    /// The archive may delete the batches before this epoch.
+    pub fn keep_from(&self) -> Epoch {
+        self.keep_from
+    }
+
+    /// Lets go of the batches that the operator does not want, once neither a peer nor the anchor
+    /// log can need them. Returns the first batch to fetch if it is missing. Until the log has
+    /// answered we delete nothing, but nor do we fetch again all that we had deleted.
+    pub(super) fn raise_keep_from(&mut self) -> Epoch {
+        let unwanted = |keep| Epoch(self.ledger.next_epoch().0.saturating_sub(keep));
+        let unwanted = self.keep_epochs.map_or(Epoch(0), unwanted);
+        let unneeded = unwanted.min(self.ledger.schedule().floor);
+        let mut old = self.ledger.old_batches_for(self.ledger.next_epoch());
+        let unneeded = old.next().map_or(unneeded, |it| it.min(unneeded));
+        self.anchored.map_or(unneeded, |anchored| {
+            self.keep_from = self
+                .keep_from
+                .max(unneeded.min(anchored.minus(self.log_tail)));
+            self.keep_from
+        })
+    }
+}

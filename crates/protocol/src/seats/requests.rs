@@ -1,0 +1,82 @@
+//! Chooses the seat that takes a client's request, or the refusal if none can.
+
+use std::mem;
+
+use tidemark_types::{Era, Refusal, RefusalCode};
+
+use super::Seats;
+use super::relay::Relayed;
+use crate::{Input, Machine, Now, Output, Reply, Request};
+
+impl<M: Machine> Seats<M> {
+    /// Takes in a client's request, which gets exactly one reply.
+    pub fn submit(&mut self, now: Now, request: Request) {
+        match self.seat_for(now, &request) {
+            Ok(era) => {
+                if self.eras().last() != Some(era) {
+                    self.relay.remember(&request);
+                }
+                self.give(now, era, Input::Submit(request));
+            }
+            Err(refusal) => self.replies.push(Reply {
+                ticket: request.ticket,
+                answers: vec![Err(refusal); request.submissions.len()],
+            }),
+        }
+    }
+
+    /// The era whose seat takes a request. Around a handover that is the old one, for as long as the
+    /// clock is still in it.
+    fn seat_for(&self, now: Now, request: &Request) -> Result<u64, Refusal> {
+        let mut at_work = self.eras().filter(|era| !self.is_over(*era));
+        let (Some(first), next) = (at_work.next(), at_work.next()) else {
+            return Err(self.refusal_without_seat(now));
+        };
+        // A newcomer could only list a vote for an earlier era's epoch as late, while that era's
+        // committee may still count it.
+        let first_epoch = self.era(first).first_epoch;
+        let is_earlier = request
+            .submissions
+            .iter()
+            .any(|it| it.claim.epoch < first_epoch);
+        if is_earlier && !self.has_begun(now, first) {
+            return Err(self.not_yet());
+        }
+        Ok(next.filter(|it| self.has_begun(now, *it)).unwrap_or(first))
+    }
+
+    /// What a client is told when no seat can take its request.
+    fn refusal_without_seat(&self, now: Now) -> Refusal {
+        let genesis = self.genesis();
+        let is_member = |era: &Era| self.setup.place_in(era).is_some();
+        // A process that is behind may have joined in a handover that it has yet to hear of.
+        let is_behind = genesis.epoch_at(now.unix_ms) > self.next_epoch().next();
+        let may_have_joined = is_behind && !genesis.eras().iter().any(|era| is_member(era));
+        if may_have_joined || is_member(genesis.newest()) {
+            self.not_yet()
+        } else {
+            RefusalCode::HandedOver.into()
+        }
+    }
+
+    fn not_yet(&self) -> Refusal {
+        RefusalCode::Recovering.retry_after(2 * self.setup.tuning.heartbeat_ms)
+    }
+
+    /// Leaves the complete replies in `output`. If the old seat refused part of a request because
+    /// its era is ending, that part goes to the new seat. It returns whether that happened.
+    pub(super) fn relay_replies(&mut self, now: Now, output: &mut Output) -> bool {
+        let mut relayed = false;
+        for reply in mem::take(&mut output.replies) {
+            match self.relay.on_reply(reply) {
+                Relayed::ToClient(reply) => output.replies.push(reply),
+                Relayed::ToNewSeat(request) => {
+                    let newest = self.eras().last().expect("a seat has just replied");
+                    self.give(now, newest, Input::Submit(request));
+                    relayed = true;
+                }
+            }
+        }
+        relayed
+    }
+}
