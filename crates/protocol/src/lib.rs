@@ -79,7 +79,8 @@ pub use machine::{
     Reply, Request, Serve, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
-    Channel, Cover, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
+    Channel, Cover, Cursor, Echo, Heartbeat, Holding, Message, Notice, Packet, Ping, Pull, Push,
+    Recalled,
 };
 pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};

@@ -68,6 +68,7 @@ impl Validator {
             Message::Amendments(hash, answer) => {
                 self.shared.amendments.on_answer(cx, from, hash, answer)
             }
+            Message::Asked(at, notices) => self.desk.crowds.on_notices(cx, from, at, notices),
             // A message for an epoch that is not open here is dropped. We will either get it again
             // later, or fetch that epoch's final batch.
             message => {
