@@ -109,7 +109,7 @@ pub enum Mark {
     Repacked,
     /// A submission was left to take its receipt from another lane's parcel, which holds a copy.
     Borrowed,
-    /// A submission waited for another lane to pack it, because its submitter keeps sending to
+    /// A submission waited for another lane to pack it, because its client may have sent it to
     /// several validators at once.
     Deferred,
     /// A digest was sealed without a quorum of closed lanes.

@@ -20,4 +20,7 @@ comes first. The slower the validators are, the more submissions meet one of tho
 **What was tried.** Waiting three times as long helps only a mesh that is just over the target, and it would triple the delay that a faulty validator
 can cause. Not packing at the cutoff would let one faulty validator of the nine make the vote late, which is what such a client asks nine to prevent.
 
+**Since then.** With bundles, real validators make 25.5 deliveries under the whole of `fanout`. At a slowness of 40 the simulator makes 32.7, now that
+[the second of a crowd packs before the rest](../../crowds.md). Most of the needless copies are packed at the cutoff.
+
 **Test.** `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once`, in `crates/sim/tests/sim/intake.rs`.

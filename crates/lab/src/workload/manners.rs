@@ -28,8 +28,8 @@ pub struct Manners {
     /// Sign every claim alone. Otherwise a request's genuine claims share one signature.
     #[arg(long, help_heading = CLIENTS)]
     pub singles: bool,
-    // Off by default, because our clients name their crowds, which saves the mesh many copies. Turn
-    // it on to measure clients that don't. See journal/bugs/load/unnamed-crowd-multiplies-copies.md.
+    // Off by default, because our clients name their crowds, which saves the mesh much work. Turn
+    // it on to measure clients that don't. See journal/crowds.md.
     /// A client that sends to several validators at once, as under `fanout`, does not say whom else
     /// it asks.
     #[arg(long, help_heading = CLIENTS)]

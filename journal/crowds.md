@@ -1,0 +1,61 @@
+# Crowds without learning
+
+## The problem
+
+A client that sends a vote to nine validators at once has it packed nine times, unless eight of them hold back. The least is 24 deliveries for each submission.
+Validators used to *learn* each submitter's crowd from the copies that they saw. That cost [an epoch of copies](bugs/load/unnamed-crowd-multiplies-copies.md),
+liars could [teach false crowds](bugs/load/faked-crowds.md), and the defence took trials, a budget, proofs, rewards and a list of lanes to pass over.
+
+A request that names its crowd needs none of that. The hard case says nothing. It may be one of nine, or a lone `curl`.
+
+## Options
+
+| for a request that says nothing | a lone client pays | a dead lane costs |
+|---|---|---|
+| pack it at once | nothing, but a crowd makes 142 deliveries | nothing |
+| pass it to one lane, drawn by hash | a round trip to that lane | a wait, for everyone who drew it |
+| **tell every peer, and let the first that was asked pack** | a short pause, and only while crowds are common | a wait, only if it dies between its notice and its parcel |
+
+We built the third. Passing was only computed: it adds 8.6 deliveries before any needless copy, where learning had got down to 28, and it slows every lone client.
+
+A *notice* is three bytes of the bundle's signature, and two that depend on the sender. So a liar can stand in a bundle's line only if it has the bundle.
+Nine notices to 24 peers are at most 1,080 bytes, which deliveries do not count. That is about half of what a bundle of three costs on the links.
+
+## What each change gained
+
+Simulated, with the client library's own failover, and one run each. Every vote was counted. Times are in ms.
+
+| | learning | the line |
+|---|---|---|
+| unnamed, 3,000 submitters: deliveries in three epochs | 147, 36.8, 28.0 | 27.5, 27.4, 28.7 |
+| the same: receipt p99 | 303, 600, 604 | 408, 410, 412 |
+| unnamed, 300 submitters: deliveries | 142 | 30.2; 29.9 once other validators' crowds were sampled |
+| liars that fake crowds, for 25 epochs: p99 | about 640 | 305 |
+| named, on validators four times too slow: deliveries | 33.4 | 32.1 if the second packs before the rest; 32.7 with the next rule too |
+
+A liar in a line could keep a vote waiting, and then show us its copy just before the cutoff. So a vote that has waited a whole patience now goes into our closing parcel, as a `sole` one does.
+
+| the pause | deliveries | p99 |
+|---|---|---|
+| one beat | 28.3 | 345 |
+| **a beat and a quarter of a round trip** | 27.6 | 407 |
+| two beats and half a round trip | 28.6 | 515 |
+
+*Wrong guess: the first must wait for a notice to cross the world.* A validator that is far from us, and was asked before us, is near the client. Its notice therefore
+arrives about when the client's request does. A longer pause only leaves more votes in line at the cutoff, where everyone packs them.
+
+With 25 real validators on one 32-core machine without AVX-512, under the whole of `fanout`. Each figure is one run of three epochs, with all votes counted.
+
+| | deliveries | receipt p99 | worst lag | validators' cores |
+|---|---|---|---|---|
+| named, before and after | 25.8; 25.5 | 605; 590 | 838; 735 | 13.1; 13.0 |
+| unnamed, before and after | 81.2; 28.4 | 749; 536 | 1,224; 967 | 18.1; 18.9 |
+
+So this change gains nothing for named crowds. Their 70 to 78 deliveries at `81a23fb` had already gone, we think because bundles left the machine idle cores.
+
+## What it costs
+
+- **An unnamed crowd takes six more cores than a named one.** We think that is because every lane is first for somebody, so each validator borrows and checks every lane's certificates.
+  On simulated validators four times too slow, the p99 is 4,256 unnamed and 1,019 named. At the rated speed it is 415.
+- A named crowd's first lane may be a liar that packs nothing. Validators used to remember that for each submitter. Now each such request waits one patience, about half a second.
+- Anyone with a submitter's key can make crowds seem common. Lone clients that do not say `sole` then pause for about 100 ms.
