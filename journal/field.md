@@ -70,3 +70,11 @@ own window. These two runs, with 8 frozen, were on one set of machines. It had n
 
 `3a4b3a5` took turns with the runs of `wave` in [performance.md](../docs/performance.md#on-one-machine). Its receipt p99 was 1,199, 7,191 and 3,682, with
 1.16, 3.77 and 2.06 asks. Only the first compares fairly: in the others the load ran late, and in the second the host was starved and 88.6% were counted.
+
+## A second trial
+
+Validators now do less for each submission, send fewer packets, and get fewer copies. One machine cannot run a tenfold wave, so:
+
+1. How far do those changes bring the wave's p99 towards 1.5 s, with all validators and with 8 frozen, and what is then on top of the profile?
+2. Do lone signatures, and 250,000 a second, now hold?
+3. Does a wave at the brief's load hold on 200 Mbit/s with 0.5% loss and 1,500-byte packets? The links of the benchmark lose nothing.
