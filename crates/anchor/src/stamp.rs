@@ -15,43 +15,26 @@ pub struct Stamp {
     folder: PathBuf,
 }
 
-/// How a folder looked before it was opened, which may raise its label and writes its last batches again.
-pub struct Unopened {
-    stamp: Option<Vec<u8>>,
-    /// Whether batches had been written since its label last changed.
-    was_in_use: bool,
-}
+/// The stamp that was due before a folder was opened, which may raise its label.
+pub struct Unopened(Option<Vec<u8>>);
 
 impl Unopened {
     pub fn look_at(folder: &Path) -> Self {
-        let read = |name| fs::metadata(folder.join(name)).ok();
-        let files = read("LABEL").zip(read("batches.records"));
-        let was_in_use = files.is_some_and(|(label, batches)| {
-            batches.len() > 0
-                && (label.ctime(), label.ctime_nsec()) <= (batches.mtime(), batches.mtime_nsec())
-        });
-        Self {
-            stamp: due(folder),
-            was_in_use,
-        }
+        Self(due(folder))
     }
 }
 
 impl Stamp {
-    /// Returns the stamp, and whether the folder is the log's own. One that has never been stamped was
-    /// written by an older program, and is taken for its own if it was in use.
-    pub fn open(folder: &Folder, found: Unopened) -> Result<(Self, bool)> {
+    /// Returns the stamp, and whether the folder is the log's own.
+    pub fn open(folder: &Folder, Unopened(found): Unopened) -> Result<(Self, bool)> {
         let stamp = Self {
             records: Archive::open(folder, "stamps")?,
             folder: folder.path().to_owned(),
         };
-        let is_own = match stamp.records.count() {
-            0 => found.was_in_use,
-            _ => found.stamp.is_some() && stamp.last() == found.stamp,
-        };
+        let is_own = found.is_some() && stamp.last() == found;
         if !is_own {
             stamp.void()?;
-        } else if due(&stamp.folder) != found.stamp {
+        } else if due(&stamp.folder) != found {
             // The label has just been raised.
             stamp.renew()?;
         }

@@ -7,9 +7,9 @@ and had then failed before it could record that.
 
 **Cause.** A folder with batches and no stamp was always the log's own, and on its own folder the log needed no quorum.
 
-**Fix.** [No folder makes it ready any more](../freshness/log-from-a-snapshot.md). One with no stamp counts as a copy if its label has changed
-since its last batch was written.
+**Fix.** [No folder makes it ready any more](../freshness/log-from-a-snapshot.md). One with no stamp counts as a copy.
+At first that was guessed from its files' times. The guess has gone, since every released program stamps its folder.
 
-**Cost.** If the folder is moved, or its owner changed, as part of the upgrade, nothing is anchored until a quorum of validators is upgraded too.
+**Cost.** On such a folder, nothing is anchored until a quorum of validators has answered the roll call.
 
-**Test.** `a_folder_from_before_there_were_stamps_is_its_own_unless_its_label_has_changed`, in `crates/anchor/tests/anchor_log/roll_calls.rs`.
+**Test.** `a_folder_with_no_stamp_opens_whole_and_is_not_taken_for_the_logs_own`, in `crates/anchor/tests/anchor_log/roll_calls.rs`.

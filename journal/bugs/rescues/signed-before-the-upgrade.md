@@ -7,8 +7,9 @@
 **Cause.** The older release records a signature as it records a rescue that has happened. Only the operator can tell
 them apart, and signing twice for one era is not safe.
 
-**Fix.** The error says so, and says which file to rename.
+**Fix.** The error said so, and said which file to rename. That advice has gone, since no released program writes such a record.
+The refusal stays.
 
 **Cost.** One step by hand.
 
-**Test.** `one_who_signed_with_an_older_release_is_told_how_to_sign_again`, in `crates/tidemark/tests/disks/rescue.rs`.
+**Test.** `a_rescue_is_signed_again_only_if_the_key_folder_does_not_show_that_it_happened`, in `crates/tidemark/tests/disks/rescue.rs`.

@@ -1,6 +1,7 @@
 //! Tests of what the anchor log says and takes before it knows what its disk lacks.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -94,29 +95,17 @@ async fn a_backup_is_told_from_the_logs_own_folder_even_if_it_is_copied_over_tha
 }
 
 #[tokio::test]
-async fn a_folder_from_before_there_were_stamps_is_its_own_unless_its_label_has_changed() {
-    for (is_touched, state) in [
-        (false, AnchorState::Behind),
-        (true, AnchorState::Recovering),
-    ] {
-        let network = Network::new(4);
-        let data = &network.config.data_dir;
-        let (log, running) = network.start().await;
-        log.offer(&network.chain(5, 3)).await.unwrap();
-        running.stop().await;
-        for file in ["stamps.records", "stamps.marks"] {
-            fs::remove_file(data.join(file)).unwrap();
-        }
-        if is_touched {
-            // A file system's clock moves in steps.
-            tokio::time::sleep(Duration::from_millis(1100)).await;
-            let label = fs::File::open(data.join("LABEL")).unwrap();
-            label.set_modified(SystemTime::now()).unwrap();
-        }
-        let (log, _running) = network.start_trusting_the_folder().await;
-        log.offer(&[]).await.unwrap();
-        assert_eq!(log.status().await.state, state);
+async fn a_folder_with_no_stamp_opens_whole_and_is_not_taken_for_the_logs_own() {
+    let network = Network::new(4);
+    let (log, running) = network.start().await;
+    log.offer(&network.chain(5, 3)).await.unwrap();
+    running.stop().await;
+    for file in ["stamps.records", "stamps.marks"] {
+        fs::remove_file(network.config.data_dir.join(file)).unwrap();
     }
+    let (log, _running) = network.start_trusting_the_folder().await;
+    assert_eq!(log.offer(&[]).await, Ok(5));
+    assert_eq!(log.status().await.state, AnchorState::Recovering);
 }
 
 #[tokio::test]
@@ -129,10 +118,23 @@ async fn a_folder_of_the_last_format_opens_whole_and_is_still_its_own_once_its_l
         key: None,
     };
     let open = |name| Archive::open(&Folder::open(data, label).unwrap(), name).unwrap();
-    let [batches, _] = ["batches", "handovers"].map(open);
+    let [batches, _, stamps] = ["batches", "handovers", "stamps"].map(open);
     batches
         .append(&Vec::from_iter(chain[..5].iter().map(encode)))
         .unwrap();
+    // The program of that format stamped its folder like this, once it was ready.
+    let [labelled, filled] =
+        ["LABEL", "batches.records"].map(|it| fs::metadata(data.join(it)).unwrap());
+    let born = filled
+        .created()
+        .unwrap_or(UNIX_EPOCH)
+        .duration_since(UNIX_EPOCH)
+        .unwrap();
+    let stamp = (
+        (labelled.ino(), labelled.ctime(), labelled.ctime_nsec()),
+        (filled.ino(), born.as_nanos()),
+    );
+    stamps.append(&[encode(&stamp)]).unwrap();
 
     for next in [6, 7] {
         let (log, running) = network.start_trusting_the_folder().await;
