@@ -17,6 +17,7 @@ use utoipa::{IntoParams, PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::audience::Audience;
 use crate::cache::Cache;
 use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
 
@@ -116,6 +117,7 @@ pub struct BatchReader {
     /// it is serialised only once, in a pool that other reads cannot occupy.
     newest: Cache<(Epoch, bool), Json>,
     newest_pool: Pool,
+    pub(crate) audience: Arc<Audience>,
     genesis: OnceLock<Json>,
 }
 
@@ -128,6 +130,7 @@ impl BatchReader {
             pool: Pool::new(2),
             newest: Cache::new(2),
             newest_pool: Pool::new(2),
+            audience: Arc::default(),
             genesis: OnceLock::new(),
         })
     }

@@ -3,7 +3,7 @@
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use axum::Router;
@@ -25,7 +25,7 @@ use crate::turns::Backlog;
 use crate::{Error, RETRY_MS, ServerLimits, conventions, cross_origin};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
-const OVERHEAD_BYTES: usize = 2048;
+pub(crate) const OVERHEAD_BYTES: usize = 2048;
 /// The memory that a header map takes for each entry of its capacity.
 const HEADER_BYTES: usize = 112;
 /// Responses are sent in pieces of this size, each of which counts as progress.
@@ -195,9 +195,6 @@ impl Drop for Exchange {
 /// A response's body on its way to the client.
 pub(crate) struct ResponseBody {
     body: Body,
-    /// The charge for a body that is already in memory, until it is first polled. That may not
-    /// happen until the client has room to receive it.
-    unread: Option<Charge>,
     unsent: Bytes,
     exchange: Exchange,
 }
@@ -205,12 +202,32 @@ pub(crate) struct ResponseBody {
 impl ResponseBody {
     fn new(body: Body, mut exchange: Exchange) -> Self {
         exchange.charge = exchange.client.charge(OVERHEAD_BYTES);
-        let unread = Some(exchange.client.charge(body.size_hint().lower() as usize));
-        Self {
+        let mut this = Self {
             body,
-            unread,
             unsent: Bytes::new(),
             exchange,
+        };
+        // A body of known length is in memory already. It is charged now, since it may not be polled
+        // until the client has room to receive it.
+        let context = &mut Context::from_waker(Waker::noop());
+        if this.body.size_hint().lower() > 0
+            && let Poll::Ready(Some(Ok(frame))) = Pin::new(&mut this.body).poll_frame(context)
+        {
+            this.hold(frame);
+        }
+        this
+    }
+
+    /// Takes the next bytes to send, and charges for them.
+    fn hold(&mut self, frame: Frame<Bytes>) {
+        let (bytes, client) = (frame.into_data().unwrap_or_default(), &self.exchange.client);
+        // The stream's state lasts until these bytes are sent, which may be after this answer ends.
+        let _charge = client.charge_reply(&bytes, OVERHEAD_BYTES);
+        self.unsent = Bytes::from_owner(Charged { bytes, _charge });
+        if !self.body.is_end_stream() {
+            // Renew the charge, so that a long stream whose reader keeps up does not look like old
+            // memory and get evicted.
+            self.exchange.charge = client.charge(OVERHEAD_BYTES);
         }
     }
 }
@@ -236,30 +253,13 @@ impl HttpBody for ResponseBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let this = self.get_mut();
-        let Exchange {
-            client,
-            charge: overhead,
-        } = &mut this.exchange;
         if this.unsent.is_empty() {
             let Some(frame) = ready!(Pin::new(&mut this.body).poll_frame(context)?) else {
                 return Poll::Ready(None);
             };
-            let bytes = frame.into_data().unwrap_or_default();
-            this.unread = None;
-            // The stream's state lasts until these bytes are sent, which may be after this answer
-            // ends.
-            let charge = client.charge(bytes.len() + OVERHEAD_BYTES);
-            this.unsent = Bytes::from_owner(Charged {
-                bytes,
-                _charge: charge,
-            });
-            if !this.body.is_end_stream() {
-                // Renew the charge, so that a long stream whose reader keeps up does not look like
-                // old memory and get evicted.
-                *overhead = client.charge(OVERHEAD_BYTES);
-            }
+            this.hold(frame);
         }
-        client.update_footprint(Footprint::made_progress);
+        (this.exchange.client).update_footprint(Footprint::made_progress);
         let piece = this.unsent.len().min(PIECE_BYTES);
         Poll::Ready(Some(Ok(Frame::data(this.unsent.split_to(piece)))))
     }

@@ -12,11 +12,16 @@
 //! submission *excuses* as many bytes as an honest submitter sends for one, so submitters are charged
 //! little, even while they wait for their first receipts.
 
+use hyper::Version;
 use tokio::time::Instant;
 
 /// What an HTTP/2 connection allocates after a few small requests. It touches only two thirds of
-/// that, but when connections come and go, an earlier one has touched the rest. HTTP/1 costs less.
+/// that, but when connections come and go, an earlier one has touched the rest.
 const BASE_BYTES: usize = 30 << 10;
+/// How much less an HTTP/1 connection allocates.
+const HTTP1_SAVING_BYTES: usize = 10 << 10;
+/// A reader acknowledges what it takes, in HTTP/2, with at most one byte for this many.
+const BYTES_AN_ACK_BYTE: usize = 512;
 /// The most encrypted bytes that may wait for a client to take them.
 pub(crate) const TLS_UNSENT_BYTES: usize = 8 << 10;
 /// What TLS adds to the base: those bytes, its keys, and its buffer for reading.
@@ -48,8 +53,12 @@ pub(crate) struct Footprint {
     base_bytes: usize,
     /// Bytes received, less those excused.
     unexcused: i64,
-    /// How many of those have turned out to be requests' bodies, which do not expand.
+    /// How many of those have turned out not to expand: requests' bodies, and acknowledgements.
     bodies: usize,
+    /// Whether it has asked for a stream in HTTP/1, which compresses no headers.
+    follows_in_http1: bool,
+    /// Whether its last request was for a stream, and there was no place for that.
+    pub found_no_place: bool,
     open_requests: usize,
     most_requests: usize,
     progress: Option<Instant>,
@@ -64,6 +73,8 @@ impl Footprint {
             base_bytes: BASE_BYTES,
             unexcused: 0,
             bodies: 0,
+            follows_in_http1: false,
+            found_no_place: false,
             open_requests: 0,
             most_requests: 0,
             progress: None,
@@ -78,6 +89,15 @@ impl Footprint {
 
     pub fn read_body(&mut self, bytes: usize) {
         self.bodies = (self.bodies + bytes).min(self.unexcused.max(0) as usize);
+    }
+
+    pub fn asked_for_stream(&mut self, version: Version) {
+        self.follows_in_http1 = version < Version::HTTP_2;
+    }
+
+    /// Records that the client has had time to acknowledge so many bytes of a stream.
+    pub fn followed(&mut self, bytes: usize) {
+        self.read_body(bytes / BYTES_AN_ACK_BYTE);
     }
 
     /// Records that the first message of a TLS handshake has been read. The HTTP library never sees
@@ -96,6 +116,7 @@ impl Footprint {
 
     pub fn request_began(&mut self) {
         self.open_requests += 1;
+        self.found_no_place = false;
         self.most_requests = self.most_requests.max(self.open_requests);
         self.made_progress();
     }
@@ -127,6 +148,16 @@ impl Footprint {
         self.open_requests == 0 && !self.is_submitter() && self.idle_micros(now) > GRACE_MICROS
     }
 
+    /// Whether it has been told to follow elsewhere, and has no other business here.
+    pub fn is_dismissed(&self) -> bool {
+        self.found_no_place && self.open_requests == 0 && !self.is_submitter()
+    }
+
+    /// Each open request's part of [`bytes`](Self::bytes).
+    pub fn bytes_a_request(&self) -> usize {
+        self.bytes() / self.open_requests.max(1)
+    }
+
     pub fn bytes(&self) -> usize {
         if self.has_spoken {
             self.base() + self.growth()
@@ -152,6 +183,8 @@ impl Footprint {
     fn base(&self) -> usize {
         if self.is_submitter() {
             0
+        } else if self.follows_in_http1 {
+            self.base_bytes - HTTP1_SAVING_BYTES
         } else {
             self.base_bytes
         }
@@ -161,7 +194,8 @@ impl Footprint {
         let sent = self.unexcused.max(0) as usize;
         let slots = self.most_requests.saturating_sub(BASE_SLOTS);
         // A buffer that grows to fit a body may double.
-        let stretch = sent.saturating_sub(self.bodies) * UNFOLDING + 2 * self.bodies;
+        let unfolding = if self.follows_in_http1 { 2 } else { UNFOLDING };
+        let stretch = sent.saturating_sub(self.bodies) * unfolding + 2 * self.bodies;
         stretch.min(MOST_STRETCH_BYTES) + sent + slots * SLOT_BYTES
     }
 }

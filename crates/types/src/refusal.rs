@@ -48,6 +48,8 @@ busy_reasons! {
     WastedWork = "wasted_work",
     /// The request waited too long behind other readers.
     Readers = "readers",
+    /// As many streams are open as the server has memory for.
+    Streams = "streams",
     /// The queue to the thread that runs the protocol is full, or the server is stopping.
     QueueFull = "queue_full",
     /// The waiting room will not clear within the request's wait, or before its cutoff.

@@ -1,3 +1,4 @@
+use tidemark_http::ServerLimits;
 use tidemark_types::api::{BatchReply, EntriesReply, FateReply, RequestCode};
 
 use super::*;
@@ -274,4 +275,65 @@ async fn a_batch_of_any_size_is_offered_to_a_validator_that_wants_it() {
     let (run, _) =
         crate::offering::first_run(&api.handle.history, wanted, crate::offering::MOST_BYTES);
     assert!(!run.is_empty(), "a large batch is never offered");
+}
+
+/// Has 150 readers ask for the stream, each on a connection that it keeps, and then makes two large
+/// batches. Returns how many were admitted, all of which must get both.
+async fn streams_admitted(client: fn(reqwest::ClientBuilder) -> reqwest::ClientBuilder) -> usize {
+    let api = Fixture::start();
+    let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}/v1/stream", listener.local_addr().unwrap());
+    let router = crate::api::router(api.reader.clone(), api.handle.clone(), None, 1);
+    let limits = ServerLimits {
+        held_bytes: 2 << 20,
+        ..ServerLimits::default()
+    };
+    let never = std::future::pending();
+    tokio::spawn(tidemark_http::serve(
+        listener,
+        router,
+        limits,
+        |_| {},
+        never,
+    ));
+
+    let (mut clients, mut streams) = (Vec::new(), Vec::new());
+    for _ in 0..150 {
+        let http = client(reqwest::Client::builder().no_proxy())
+            .build()
+            .unwrap();
+        let response = http.get(&url).send().await.unwrap();
+        if response.status().is_success() {
+            streams.push(response);
+        } else {
+            assert!(
+                parse::<()>(response)
+                    .await
+                    .unwrap_err()
+                    .is(RefusalCode::Busy)
+            );
+        }
+        clients.push(http);
+    }
+    let results = Vec::from_iter((0..500).map(|it| ProjectResult::unsubmitted(ProjectId(it))));
+    for _ in 0..2 {
+        api.archive(api.batch(&[], &results));
+        for stream in &mut streams {
+            let mut line = Vec::new();
+            while !line.trim_ascii_start().contains(&b'\n') {
+                line.extend(stream.chunk().await.expect("it was evicted").unwrap());
+            }
+        }
+    }
+    streams.len()
+}
+
+#[tokio::test]
+async fn readers_past_the_limit_are_refused_and_evict_none_that_came_before() {
+    let http1 = streams_admitted(reqwest::ClientBuilder::http1_only).await;
+    let http2 = streams_admitted(reqwest::ClientBuilder::http2_prior_knowledge).await;
+    assert!(
+        (70..100).contains(&http1) && (40..60).contains(&http2),
+        "{http1} and {http2}"
+    );
 }

@@ -1,0 +1,123 @@
+//! Limits the open streams to those that fit in the memory budget.
+//!
+//! Other connections make room by [eviction](crate::clients). But a stream never ends, and its reader
+//! comes straight back, so too many readers would evict each other for ever. Each stream therefore
+//! needs a *place*, and one that finds none is refused, and can ask another server.
+//!
+//! Whoever came first must not keep everyone out. So a newcomer takes a place from the address that
+//! holds the most, if its own then holds no more than that one. This only evens out the shares, and
+//! so it comes to an end.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::clients::OpenConnection;
+
+/// The places of one server's open streams.
+#[derive(Default)]
+pub(crate) struct Audience(Mutex<Places>);
+
+#[derive(Default)]
+struct Places {
+    /// The bytes that each stream takes, by its address and its number.
+    streams: BTreeMap<(IpAddr, u64), usize>,
+    by_address: HashMap<IpAddr, usize>,
+    bytes: usize,
+    issued: u64,
+}
+
+impl Audience {
+    /// A place for a stream on this connection, if there is one.
+    pub fn admit(self: &Arc<Self>, client: &Arc<OpenConnection>) -> Option<Place> {
+        let (address, bytes) = (client.address, client.bytes_a_stream());
+        // The rest is for lines on their way, for other readers, and for those about to be refused.
+        let room = client.budget_bytes() / 8 * 7;
+        let places = &mut *self.0.lock();
+        while places.bytes + bytes > room {
+            places.displace_one_for(address, bytes)?;
+        }
+        places.issued += 1;
+        let key = (address, places.issued);
+        places.insert(key, bytes);
+        let (audience, client) = (self.clone(), client.clone());
+        Some(Place {
+            audience,
+            client,
+            key,
+        })
+    }
+}
+
+impl Places {
+    /// Takes the newest place of the address that holds the most, unless that would be unfair.
+    fn displace_one_for(&mut self, newcomer: IpAddr, bytes: usize) -> Option<()> {
+        let (&largest, &held) = self.by_address.iter().max_by_key(|(_, held)| **held)?;
+        let (&key, &freed) = self.streams.range(..=(largest, u64::MAX)).next_back()?;
+        let own = self.by_address.get(&newcomer).unwrap_or(&0) + bytes;
+        self.remove((own <= held - freed).then_some(key)?)
+    }
+
+    fn insert(&mut self, key: (IpAddr, u64), bytes: usize) {
+        self.streams.insert(key, bytes);
+        *self.by_address.entry(key.0).or_default() += bytes;
+        self.bytes += bytes;
+    }
+
+    fn remove(&mut self, key: (IpAddr, u64)) -> Option<()> {
+        let bytes = self.streams.remove(&key)?;
+        self.bytes -= bytes;
+        if let left @ 1.. = self.by_address.remove(&key.0)? - bytes {
+            self.by_address.insert(key.0, left);
+        }
+        Some(())
+    }
+}
+
+/// One stream's place. Dropping it frees the place.
+pub(crate) struct Place {
+    audience: Arc<Audience>,
+    client: Arc<OpenConnection>,
+    key: (IpAddr, u64),
+}
+
+impl Place {
+    /// Brings the place's size up to date. Returns false if a newcomer has taken it.
+    pub fn renew(&self) -> bool {
+        let bytes = self.client.bytes_a_stream();
+        let places = &mut *self.audience.0.lock();
+        let held = places.remove(self.key);
+        held.map(|()| places.insert(self.key, bytes)).is_some()
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.audience.0.lock().remove(self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::ConnectionTable;
+
+    #[test]
+    fn a_full_server_evens_out_the_addresses_shares_and_then_displaces_nobody() {
+        let (table, audience) = (
+            ConnectionTable::new(100, 2 << 20),
+            Arc::<Audience>::default(),
+        );
+        let slots = [1, 2].map(|host| table.admit([10, 0, 0, host].into()));
+        let fill =
+            |of: usize| Vec::from_iter((0..1000).map_while(|_| audience.admit(&slots[of].0)));
+        let (first, second) = (fill(0), fill(1));
+        let kept = first.iter().take_while(|place| place.renew()).count();
+        assert_eq!([first.len(), kept, second.len()], [448, 224, 224]);
+        assert!(fill(0).is_empty() && fill(1).is_empty());
+        drop(second);
+        assert_eq!(fill(0).len(), 224);
+    }
+}
