@@ -29,7 +29,7 @@ use crate::exchange::Exchange;
 use crate::footprint::{Footprint, TLS_UNSENT_BYTES};
 use crate::ports::{Newcomer, Ports};
 use crate::turns::{Backlog, Paced, Turns, has_hung_up};
-use crate::{Account, Error};
+use crate::{Account, Error, Site};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
@@ -85,11 +85,11 @@ impl Default for ServerLimits {
     }
 }
 
-/// Serves `router` until `stop` resolves. Each request that is refused whole as `busy` is reported
+/// Serves `site` until `stop` resolves. Each request that is refused whole as `busy` is reported
 /// to `count_busy`.
 pub async fn serve(
     ports: impl Into<Ports>,
-    router: Router,
+    site: impl Into<Site>,
     limits: ServerLimits,
     count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
@@ -99,8 +99,8 @@ pub async fn serve(
     let clients = ConnectionTable::new(room, limits.held_bytes);
     let (turns, stopping) = (Turns::start(&limits), watch::Sender::new(false));
     let server = Arc::new(ConnectionServer {
-        router,
-        withholder: Router::new().fallback(withhold),
+        site: site.into(),
+        withholder: Router::new().fallback(withhold).into(),
         limits,
         turns,
         count_busy: Box::new(count_busy),
@@ -174,9 +174,9 @@ fn room_for_sockets() -> usize {
 }
 
 struct ConnectionServer {
-    router: Router,
+    site: Site,
     /// It answers in place of the routes that are not public.
-    withholder: Router,
+    withholder: Site,
     limits: ServerLimits,
     turns: Turns,
     count_busy: Box<dyn Fn(BusyReason) + Send + Sync>,
@@ -259,13 +259,13 @@ impl ConnectionServer {
             let exchange = Exchange::open(client.clone(), &request);
             let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
             async move {
-                let router = if is_withheld {
+                let site = if is_withheld {
                     &server.withholder
                 } else {
-                    &server.router
+                    &server.site
                 };
                 let response = exchange
-                    .answer(request, router, &server.limits, &backlog)
+                    .answer(request, site, &server.limits, &backlog)
                     .await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
