@@ -3,7 +3,8 @@
 //! While the disk is quick, the driver syncs each step itself, which avoids waking another thread.
 //! Once a sync has been slow, steps are handed to a second thread, and the driver goes on stepping.
 //! All the steps that it takes during one sync then share the next sync. So a step's output
-//! normally waits for at most two syncs: the one that is under way, and its own.
+//! normally waits for at most two syncs: the one that is under way, and its own. On a very slow disk,
+//! a step may [ask to wait](Unsynced::patience_ms) for a more urgent one.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tidemark_protocol::{Disk, Output, Unsynced};
+use tidemark_protocol::{Disk, Output, SyncTimes, Unsynced};
 
 /// After a sync that takes longer than this, syncs move to the second thread.
 const SLOW_SYNC: Duration = Duration::from_millis(5);
@@ -82,7 +83,8 @@ impl<S: Sink> Committer<'_, S> {
             attachments: vec![attachment],
         };
         if !would_stall && self.shared.handed_over.load(SeqCst) == 0 {
-            return Ok(self.shared.finish(step)?);
+            self.shared.finish(step)?;
+            return Ok(());
         }
         // A step whose sync fails is never taken off this count, so no later step can overtake it.
         self.shared.handed_over.fetch_add(1, SeqCst);
@@ -94,39 +96,54 @@ impl<S: Sink> Committer<'_, S> {
 
 impl<S: Sink> CommitState<S> {
     fn sync_in_groups(&self, waiting: &Receiver<SyncGroup<S>>) -> Result<(), S::Error> {
-        let mut left_over = None;
+        let (mut left_over, mut times) = (None, SyncTimes::default());
         while let Some(mut group) = left_over.take().or_else(|| waiting.recv().ok()) {
-            left_over = waiting
-                .try_iter()
-                .take(MAX_WAITING)
-                .find_map(|later| group.absorb(later));
+            left_over = group.gather(waiting, times);
             let steps = group.attachments.len();
-            self.finish(group)?;
+            if let Some(took) = self.finish(group)? {
+                times.note(took.as_millis() as u64);
+            }
             self.handed_over.fetch_sub(steps, SeqCst);
         }
         Ok(())
     }
 
+    /// Returns how long the sync took, if there was one.
     fn finish(
         &self,
         SyncGroup {
             unsynced,
             attachments,
         }: SyncGroup<S>,
-    ) -> Result<(), S::Error> {
+    ) -> Result<Option<Duration>, S::Error> {
         let mut sink = self.sink.lock();
         let started = unsynced.has_writes().then(Instant::now);
         let output = unsynced.sync(&mut *sink)?;
-        if let Some(started) = started {
-            self.last_sync_was_slow
-                .store(started.elapsed() > SLOW_SYNC, SeqCst);
+        let took = started.map(|it| it.elapsed());
+        if let Some(took) = took {
+            self.last_sync_was_slow.store(took > SLOW_SYNC, SeqCst);
         }
         sink.release(output, attachments);
-        Ok(())
+        Ok(took)
     }
 }
 
 impl<S: Sink> SyncGroup<S> {
+    /// Merges the steps that are waiting, and those that come while this group can wait. Returns the
+    /// first that cannot share its sync.
+    fn gather(&mut self, waiting: &Receiver<Self>, times: SyncTimes) -> Option<Self> {
+        let (started, mut limit) = (Instant::now(), Duration::MAX);
+        for _ in 0..MAX_WAITING {
+            let waited = started.elapsed();
+            limit = limit.min(waited + Duration::from_millis(self.unsynced.patience_ms(times)));
+            let later = waiting.recv_timeout(limit.saturating_sub(waited)).ok()?;
+            if let Some(left_over) = self.absorb(later) {
+                return Some(left_over);
+            }
+        }
+        None
+    }
+
     /// Merges the next step into this group, or returns it if it cannot share this sync.
     fn absorb(&mut self, later: Self) -> Option<Self> {
         if let Some(unsynced) = self.unsynced.absorb(later.unsynced) {

@@ -65,6 +65,7 @@ mod reduce;
 mod seats;
 pub mod subset;
 mod timers;
+mod urgency;
 mod validator;
 mod verdicts;
 pub mod wire;
@@ -90,6 +91,7 @@ pub use record::{ForkNote, Record};
 pub use reduce::Remains;
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use timers::Tuning;
+pub use urgency::SyncTimes;
 pub use validator::{Setup, Validator};
 
 // A fuzzer's run must repeat, so there tables with a fixed seed take the place of foldhash's.

@@ -15,6 +15,7 @@ use tidemark_types::{
     Submission, Terms, ValidatorId, ValidatorSet,
 };
 
+use crate::urgency::{SyncTimes, Urgency};
 use crate::{Channel, Done, Event, Job, Message, OldBatch, Packet, Phase, Query, Record, Server};
 
 /// The state machine that a shell drives. It is a [`Validator`](crate::Validator) or, in tests, a
@@ -193,12 +194,17 @@ pub struct Step {
 pub struct Unsynced {
     writes: Writes,
     output: Output,
+    pub(crate) urgency: Urgency,
 }
 
 impl Unsynced {
     /// Holds `output` back until `writes` are synced.
     pub fn new(writes: Writes, output: Output) -> Self {
-        Self { writes, output }
+        Self {
+            writes,
+            output,
+            urgency: Urgency::Now,
+        }
     }
 
     /// Gives access to the writes and the output, so that [`Seats`](crate::Seats) can rearrange
@@ -210,6 +216,12 @@ impl Unsynced {
     /// Whether there is anything to sync.
     pub fn has_writes(&self) -> bool {
         !self.writes.has_only_records() || !self.writes.records.is_empty()
+    }
+
+    /// How long the shell should wait for later steps to [share](Self::absorb) this sync, on a disk
+    /// with these times. Each of them may shorten the wait.
+    pub fn patience_ms(&self, times: SyncTimes) -> u64 {
+        u64::from(self.has_writes()) * times.patience_ms(self.urgency)
     }
 
     /// Takes out the replies that depend on no unsynced write, so that they need not wait for a
@@ -229,14 +241,22 @@ impl Unsynced {
     /// Merges the next step into this one, so that one sync serves both. Returns that step if the
     /// two must be synced separately.
     ///
-    /// A sync writes batches before records, so a step that has batches, or that prunes, is never
+    /// A sync writes batches before records, so a step that has batches, or that prunes, is not
     /// merged into an earlier step. A crash then leaves only what it could have left if each step
     /// had been synced alone. A step with writes is not merged into one without, because it would
     /// delay that step's output.
+    ///
+    /// But batches may overtake a step that is not urgent. In such a step the seat was serving and
+    /// signed no agreed batch, so any signature of ours in them rests only on earlier steps. A crash
+    /// leaves what it would have left if the step had never been taken, and a peer had sent the batches.
     #[must_use]
     pub fn absorb(&mut self, later: Self) -> Option<Self> {
         let only_records = later.writes.has_only_records() && later.writes.prune_below.is_none();
-        if !only_records || (later.has_writes() && !self.has_writes()) {
+        let may_overtake = self.urgency > Urgency::Now
+            && !later.writes.batches.is_empty()
+            && later.writes.handovers.is_empty()
+            && later.writes.erasure.is_none();
+        if !(only_records || may_overtake) || (later.has_writes() && !self.has_writes()) {
             return Some(later);
         }
         let Output {
@@ -253,7 +273,11 @@ impl Unsynced {
         self.output.introductions.extend(introductions);
         self.output.old_batches.extend(old_batches);
         self.output.muted.extend(muted);
+        self.urgency = self.urgency.min(later.urgency);
+        self.writes.batches.extend(later.writes.batches);
         self.writes.records.extend(later.writes.records);
+        self.writes.prune_below = self.writes.prune_below.max(later.writes.prune_below);
+        self.writes.final_before = self.writes.final_before.max(later.writes.final_before);
         self.output.packets.extend(packets);
         self.output.replies.extend(replies);
         self.output.packed.extend(packed);
@@ -316,7 +340,7 @@ pub struct Writes {
 }
 
 impl Writes {
-    fn has_only_records(&self) -> bool {
+    pub(crate) fn has_only_records(&self) -> bool {
         let is_beside_key = self.erasure.is_some() || self.final_before.is_some();
         self.handovers.is_empty() && self.batches.is_empty() && !is_beside_key
     }
@@ -523,9 +547,58 @@ mod tests {
     use tidemark_types::{AckedParcel, Acks, RefusalCode};
 
     use super::*;
+    use crate::Stage;
     use crate::fixtures::{Network, claim, no_signatures};
     use crate::ledger::Ledger;
     use crate::reduce::gap;
+    use crate::urgency::Closings;
+
+    #[test]
+    fn a_batch_overtakes_waiting_records_only_if_the_seat_was_serving_and_signed_nothing() {
+        let (net, mut closings) = (Network::new(), Closings::default());
+        let batches = Vec::from_iter(net.batches(1).into_iter().map(Arc::new));
+        let mut is_overtaken = |event: Option<Event>| {
+            let records = vec![Record::first_start()];
+            let now = Now {
+                unix_ms: 0,
+                steady_ms: 0,
+            };
+            let urgency = closings.judge(
+                now,
+                (&net.genesis, Epoch(0)),
+                0,
+                (event.as_slice(), &records),
+            );
+            let writes = Writes {
+                records,
+                ..Writes::default()
+            };
+            let mut earlier = Unsynced {
+                writes,
+                output: Output::default(),
+                urgency,
+            };
+            let writes = Writes {
+                batches: batches.clone(),
+                ..Writes::default()
+            };
+            earlier
+                .absorb(Unsynced::new(writes, Output::default()))
+                .is_none()
+        };
+        for (event, expected) in [
+            (None, false),
+            (Some(Event::Phase(Phase::Serving)), false),
+            (None, true),
+            (Some(Event::Stage(Epoch(0), Stage::Agreed)), false),
+            (Some(Event::Stage(Epoch(0), Stage::Signed)), false),
+            (None, true),
+            (Some(Event::Phase(Phase::Recovering)), false),
+            (None, false),
+        ] {
+            assert_eq!(is_overtaken(event), expected, "{event:?}");
+        }
+    }
 
     #[test]
     fn only_refusals_and_receipts_that_peers_have_acked_may_leave_before_the_sync() {

@@ -113,6 +113,9 @@ pub(crate) const SIGNED_COPY_REST_MS: u64 = 60_000;
 /// How long a rescue's orphans wait, after a refusal that may pass.
 pub(crate) const ORPHAN_RETRY_MS: u64 = 250;
 
+/// A disk whose syncs take this long is kept free for [urgent](crate::urgency) writes.
+pub(crate) const SLOW_SYNC_MS: u64 = 50;
+
 /// For how long a quorum's confirmation of our end of the chain is good.
 pub(crate) const FRESH_MS: u64 = 3000;
 

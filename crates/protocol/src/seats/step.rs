@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tidemark_types::Handover;
 
 use super::Seats;
+use crate::urgency::Urgency;
 use crate::{Envelope, Event, Input, Machine, Message, Now, Output, Step, Unsynced, Writes};
 
 impl<M: Machine> Seats<M> {
@@ -40,8 +41,11 @@ impl<M: Machine> Seats<M> {
             self.tell_horizon(now);
             let seat = self.seats.get_mut(&era).expect("it was just listed");
             let mut step = seat.step(now);
-            let (writes, output) = step.unsynced.parts();
-            let writes = mem::take(writes);
+            let writes = mem::take(step.unsynced.parts().0);
+            let chain = (&**self.follower.genesis(), self.next_epoch());
+            step.unsynced.urgency =
+                (self.closings).judge(now, chain, era, (&step.events, &writes.records));
+            let (_, output) = step.unsynced.parts();
             for record in writes.records {
                 self.write(era, record);
             }
@@ -67,6 +71,9 @@ impl<M: Machine> Seats<M> {
             steps.push((newest, Step::idle()));
         }
         self.finish(now, &mut steps[0].1, is_restless);
+        if steps.len() > 1 || !steps[0].1.unsynced.parts().0.has_only_records() {
+            steps[0].1.unsynced.urgency = Urgency::Now;
+        }
         steps
     }
 

@@ -14,6 +14,7 @@ use tidemark_types::{Claim, Epoch, Evidence, Genesis, ValidatorId, ValidatorSet}
 use super::history::Retention;
 use super::inbox::{Arrival, SimInbox};
 use super::processor::Threads;
+use super::syncs::SyncClock;
 use crate::disk::SimDisk;
 use crate::liar::{Liar, Relics};
 use crate::scenario::{Aftermath, Trigger};
@@ -73,6 +74,7 @@ pub(super) struct SimProcess {
     /// The steps that wait for the sync under way.
     pub unsynced: VecDeque<Steps>,
     pub syncing: Option<Syncing>,
+    pub sync_clock: SyncClock,
     /// What has fallen due while it was frozen.
     pub backlog: Vec<Local>,
 }
@@ -152,6 +154,8 @@ pub(super) enum Local {
     Answered((Server, Query), Option<ShellInput>),
     Step,
     Computed,
+    /// A sync that was put off may begin.
+    SyncDue,
     Synced,
     /// It has learned of a rescue.
     Restart,

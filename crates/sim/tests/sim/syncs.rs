@@ -1,0 +1,28 @@
+//! The lag on slow disks, counted in syncs.
+
+use tidemark_sim::Scenario;
+use tidemark_sim::scenario::Scale;
+
+/// The worst lag of four validators under a steady load, in syncs. The disks turn slow at the first
+/// cutoff, which is left out.
+fn syncs_in_a_row(sync_ms: u64) -> f64 {
+    let outcome = Scenario {
+        scale: Scale::Full { epochs: 7 },
+        sync_ms: Some(sync_ms),
+        ..Scenario::quiet(4, 0, 0)
+    }
+    .run();
+    println!("{}, lags {:?}", outcome.pace, outcome.pace.lags_ms);
+    assert_eq!(outcome.failures, []);
+    *outcome.pace.lags_ms[1..].iter().max().unwrap() as f64 / sync_ms as f64
+}
+
+#[test]
+fn a_batch_waits_for_little_more_than_the_six_syncs_that_safety_needs() {
+    assert!((6.0..7.5).contains(&syncs_in_a_row(1000)));
+}
+
+#[test]
+fn a_batch_comes_within_two_epochs_although_a_sync_takes_a_sixth_of_one() {
+    assert!(syncs_in_a_row(2000) < 12.0);
+}
