@@ -313,7 +313,8 @@ pub trait Disk {
     /// A failed write or sync.
     type Error;
 
-    /// Makes the writes durable: each kind after the one before, as [`Writes`] lists them.
+    /// Makes the writes durable: each kind after the one before, as [`Writes`] lists them. But
+    /// [`final_before`](Writes::final_before) speaks only of the archive, and may come any time after that.
     fn sync(&mut self, writes: &Writes) -> Result<(), Self::Error>;
 }
 

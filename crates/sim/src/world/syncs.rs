@@ -43,9 +43,9 @@ impl World<'_> {
         let ms = fixed_ms.unwrap_or_else(|| self.dice.magnitude(self.network.weather(now).sync_ms));
         let clock = &mut self.process(index).sync_clock;
         clock.times.note(ms);
-        // A batch is shown once the archive has it. The write-ahead log and the key folder come next.
+        // A batch is shown once the archive has it. The write-ahead log and the key folder follow, side by side.
         if has_batches && fixed_ms.is_some() {
-            clock.busy_until = now + 3 * ms;
+            clock.busy_until = now + 2 * ms;
         }
         ms
     }

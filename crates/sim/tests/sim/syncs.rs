@@ -24,5 +24,5 @@ fn a_batch_waits_for_little_more_than_the_six_syncs_that_safety_needs() {
 
 #[test]
 fn a_batch_comes_within_two_epochs_although_a_sync_takes_a_sixth_of_one() {
-    assert!(syncs_in_a_row(2000) < 12.0);
+    assert!(syncs_in_a_row(2000) < 10.0);
 }
