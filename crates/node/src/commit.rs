@@ -99,6 +99,10 @@ impl<S: Sink> CommitState<S> {
         let (mut left_over, mut times) = (None, SyncTimes::default());
         while let Some(mut group) = left_over.take().or_else(|| waiting.recv().ok()) {
             left_over = group.gather(waiting, times);
+            if let Some(chain) = group.unsynced.take_chain(times) {
+                chain.sync(&mut *self.sink.lock())?;
+                left_over = left_over.or_else(|| group.gather(waiting, times));
+            }
             let steps = group.attachments.len();
             if let Some(took) = self.finish(group)? {
                 times.note(took.as_millis() as u64);

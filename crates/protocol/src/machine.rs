@@ -285,6 +285,19 @@ impl Unsynced {
         None
     }
 
+    /// On a slow disk, takes out the handovers and batches, to be synced first. They come before the
+    /// records in any case, and the steps that are taken meanwhile can then share the records' sync.
+    pub fn take_chain(&mut self, times: SyncTimes) -> Option<Self> {
+        (times.is_slow() && !self.writes.batches.is_empty()).then(|| {
+            let writes = Writes {
+                handovers: std::mem::take(&mut self.writes.handovers),
+                batches: std::mem::take(&mut self.writes.batches),
+                ..Writes::default()
+            };
+            Self::new(writes, Output::default())
+        })
+    }
+
     /// Syncs the writes, and only then returns the output. After an error the validator must stop.
     pub fn sync<D: Disk>(self, disk: &mut D) -> Result<Output, D::Error> {
         if self.has_writes() {
@@ -560,16 +573,8 @@ mod tests {
         let batches = Vec::from_iter(net.batches(1).into_iter().map(Arc::new));
         let mut is_overtaken = |event: Option<Event>| {
             let records = vec![Record::first_start()];
-            let now = Now {
-                unix_ms: 0,
-                steady_ms: 0,
-            };
-            let urgency = closings.judge(
-                now,
-                (&net.genesis, Epoch(0)),
-                0,
-                (event.as_slice(), &records),
-            );
+            let urgency =
+                closings.judge(0, (&net.genesis, Epoch(0)), 0, (event.as_slice(), &records));
             let writes = Writes {
                 records,
                 ..Writes::default()

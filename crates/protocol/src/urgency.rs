@@ -13,7 +13,7 @@ use tidemark_types::{Epoch, Genesis};
 
 use crate::subset::Note;
 use crate::timers::SLOW_SYNC_MS;
-use crate::{Event, Now, Phase, Record};
+use crate::{Event, Phase, Record};
 
 /// How soon a step's sync should begin, soonest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,12 +38,16 @@ impl SyncTimes {
         self.0 = [self.0[1], ms];
     }
 
-    /// How long a sync may be put off. That is at most one sync's time, and nothing on a disk that is
-    /// quick or has stalled only once.
+    /// Whether the disk is slow. One that has stalled only once is not.
+    pub(crate) fn is_slow(self) -> bool {
+        self.0.iter().all(|ms| *ms >= SLOW_SYNC_MS)
+    }
+
+    /// How long a sync may be put off, which is at most one sync's time.
     pub(crate) fn patience_ms(self, urgency: Urgency) -> u64 {
         let sync_ms = self.0[0].min(self.0[1]);
         match urgency {
-            _ if sync_ms < SLOW_SYNC_MS => 0,
+            _ if !self.is_slow() => 0,
             Urgency::Soon => sync_ms / 4,
             Urgency::WithNextVote => sync_ms,
             Urgency::BeforeCutoff(ms) if ms < sync_ms => sync_ms,
@@ -60,7 +64,7 @@ impl Closings {
     /// The urgency of a seat's step. `next` is the first epoch that is not final.
     pub fn judge(
         &mut self,
-        now: Now,
+        unix_ms: u64,
         (genesis, next): (&Genesis, Epoch),
         era: u64,
         (events, records): (&[Event], &[Record]),
@@ -84,7 +88,7 @@ impl Closings {
         };
         let usual = match closed >= Some(next) {
             true => Urgency::WithNextVote,
-            false => Urgency::BeforeCutoff(genesis.cutoff_ms(next).abs_diff(now.unix_ms)),
+            false => Urgency::BeforeCutoff(genesis.cutoff_ms(next).abs_diff(unix_ms)),
         };
         let of_record = |record: &Record| match record {
             Record::Note(_, Note::Said(said))

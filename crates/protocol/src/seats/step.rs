@@ -44,7 +44,7 @@ impl<M: Machine> Seats<M> {
             let writes = mem::take(step.unsynced.parts().0);
             let chain = (&**self.follower.genesis(), self.next_epoch());
             step.unsynced.urgency =
-                (self.closings).judge(now, chain, era, (&step.events, &writes.records));
+                (self.closings).judge(now.unix_ms, chain, era, (&step.events, &writes.records));
             let (_, output) = step.unsynced.parts();
             for record in writes.records {
                 self.write(era, record);
