@@ -104,3 +104,9 @@ fn a_loaded_lanes_checkers_rotate_through_all_its_peers_and_a_light_ones_through
         assert_eq!(all, (0..drawn).map(ValidatorId).collect());
     }
 }
+
+#[test]
+fn a_loaded_lane_has_no_more_spare_checkers_than_it_has_spare_peers() {
+    let checkers = |reachable| Owner::new(LOADED, reachable).certifier.checkers().len();
+    assert_eq!([16, 17, 18].map(checkers), [8, 9, 10]);
+}
