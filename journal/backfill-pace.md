@@ -7,7 +7,7 @@ used here, and 15 on the one where this was found, so one core could do 160 or 6
 
 1. Each peer rested 750 ms after a request, for an answer of five batches. Three peers could give 20 a second.
 2. A peer lost its standing when an answer was cut short by the end of a piece, or came second in catching up. It was then never asked while
-   a better one was only resting. With one good peer left, that is 7 a second.
+   a better one was only resting. With one piece, and one good peer left, that is 7 a second.
 3. A piece was an eighth of the chain, so a hole of two weeks in a year was one piece, with one request out at a time.
 4. A refusal cost the same rest. After a rescue, each peer must refuse about 25 epochs of each piece before its entries are given up.
 5. An observer downloaded four batches at a time until its answer was full, and then dropped three: eight for every five that it kept.

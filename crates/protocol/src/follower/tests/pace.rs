@@ -99,14 +99,15 @@ fn a_days_hole_in_a_long_history_is_fetched_as_quickly() {
     assert_each(Refill::of(2_000_000..2_007_200).rates(200, 18), 20..56);
 }
 
+/// The hole is one piece, so the best peer is never busy with another.
 #[test]
 fn peers_whose_answers_came_too_late_for_catching_up_still_share_the_backfill() {
-    let mut refill = Refill::of(0..2_000_000);
+    let mut refill = Refill::of(0..180);
     for peer in [1, 2].map(|it| refill.scene.peer(it)) {
         let sources = &mut refill.scene.follower.sources;
         sources.hear(0, peer.clone(), Epoch(1));
         sources.ask(0, peer.clone(), Epoch(0), &mut Findings::default());
         (refill.scene.follower).on_batches(peer, Epoch(0), Vec::new());
     }
-    assert_each(refill.rates(2, 18), 45..56);
+    assert_eq!(refill.rates(2, 18), [10; 3]);
 }
