@@ -43,6 +43,12 @@ enum Urls {
     InOrder(Vec<String>),
 }
 
+/// The part of a genesis that gives the order of the URLs.
+#[derive(Deserialize)]
+struct Founders {
+    validators: Vec<Member>,
+}
+
 impl Directory {
     /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the
     /// genesis. By name, it may leave out the founders that have left.
@@ -64,8 +70,7 @@ impl Directory {
                     let has_left = Committee::new(urls.len()).map(|_| NOT_LISTED.into());
                     urls.get(name).cloned().or(has_left).ok_or_else(missing)
                 };
-                files::read_genesis(&genesis)?
-                    .charter()
+                files::read_charter::<Founders>(&genesis)?
                     .validators
                     .iter()
                     .map(url)
@@ -85,9 +90,9 @@ impl Directory {
         fs::write(path, json + "\n").map_err(|error| unusable(path, error))
     }
 
-    /// Reads and checks the genesis.
+    /// Reads the genesis.
     pub fn read_genesis(&self) -> Result<Genesis, Error> {
-        Ok(files::read_genesis(&self.genesis)?)
+        Ok(files::read_trusted_genesis(&self.genesis)?)
     }
 }
 

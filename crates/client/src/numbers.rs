@@ -9,18 +9,23 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, ready};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::MutexGuard;
+use tidemark_types::api::RegistryReply;
 use tidemark_types::{Membership, PublicKey, Registry};
+use tokio::time::timeout;
 
-use crate::{Client, Error, unix_ms};
+use crate::timers::QUICK_LOOK;
+use crate::{Client, Error, Server, unix_ms};
 
 /// After this many look-ups, each of which asks every validator, a client reads the whole registry.
 const SINGLE_LOOK_UPS: usize = 16;
+/// It waits longer if amendments have added many submitters. So many take as long to read as one look-up.
+const SUBMITTERS_A_LOOK_UP: u32 = 1000;
 
 /// Something that the registry gives a number.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Subject<'a> {
-    Project(&'a str),
     Key(&'a PublicKey),
+    Project(&'a str),
 }
 
 impl Subject<'_> {
@@ -93,7 +98,7 @@ impl Client {
 
     /// Like [`newest_membership`](Self::newest_membership), and remembers all its numbers. Many votes
     /// may wait for it, so it begins with a server that has just answered.
-    pub(crate) async fn read_registry(&self) -> Result<(Membership, bool), Error> {
+    async fn read_registry(&self) -> Result<(Membership, bool), Error> {
         let rescue = self.begin_look_up();
         let (membership, is_current) = self.newest_membership_from(|it| it.source.clone()).await?;
         let mut numbers = self.numbers.lock();
@@ -103,10 +108,51 @@ impl Client {
         Ok((membership, is_current))
     }
 
+    /// The numbers of these subjects, and whether it is sure that those without one have none. They are
+    /// remembered.
+    pub(crate) async fn look_up_all(
+        &self,
+        subjects: &[Subject<'_>],
+    ) -> Result<(Vec<Option<u32>>, bool), Error> {
+        let rescue = self.begin_look_up();
+        let Some(witnessed) = self.ask_witnesses(subjects.to_vec()).await else {
+            let (membership, is_current) = self.read_registry().await?;
+            let numbers = subjects
+                .iter()
+                .map(|it| it.number_in(membership.registry()));
+            return Ok((numbers.collect(), is_current));
+        };
+        let found = subjects.iter().map(|it| witnessed[&it.route()]).collect();
+        let mut numbers = self.numbers.lock();
+        if numbers.rescue == rescue {
+            let each = witnessed.into_iter();
+            (numbers.by_route).extend(each.filter_map(|(route, it)| Some((route, it?))));
+        }
+        Ok((found, true))
+    }
+
+    /// How many submitters some server says that amendments have added. A lie costs only time.
+    async fn count_added_submitters(&self) -> u32 {
+        let ask = |server: Server| async move {
+            server.get_json::<RegistryReply>("registry").await.map(Some)
+        };
+        let founders = self.genesis().registry().submitter_count();
+        match timeout(QUICK_LOOK, self.first_answer(self.keepers(), ask)).await {
+            Ok(Ok(Some(reply))) => reply.submitters.saturating_sub(founders),
+            _ => 0,
+        }
+    }
+
     /// Counts a look-up. If there have been many, reads the registry, at most once in an epoch.
     async fn read_registry_if_it_pays(&self) {
-        self.numbers.lock().look_ups += 1;
-        if self.numbers.lock().look_ups <= SINGLE_LOOK_UPS {
+        let look_ups = {
+            let mut numbers = self.numbers.lock();
+            numbers.look_ups += 1;
+            numbers.look_ups
+        };
+        let added = (self.added_submitters).get_or_init(|| self.count_added_submitters());
+        if look_ups <= SINGLE_LOOK_UPS || look_ups <= (added.await / SUBMITTERS_A_LOOK_UP) as usize
+        {
             return;
         }
         let mut read_in = self.registry_read_in.lock().await;

@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tidemark_types::{Epoch, Fate, FinalBatch, PublicKey, Registry, SubmitterId};
+use tidemark_types::{Epoch, Fate, FinalBatch, PublicKey, SubmitterId};
 
+use crate::numbers::Subject;
 use crate::{Client, Error};
 
 /// How many of one submitter's votes had each [`Fate`].
@@ -77,18 +78,19 @@ impl Client {
     }
 
     async fn proved_numbers(&self, keys: &[PublicKey]) -> Result<Vec<Option<SubmitterId>>, Error> {
-        let numbers_in = |registry: &Registry| {
-            Vec::from_iter((keys.iter()).map(|key| Some(registry.submitter_with(key)?.submitter)))
-        };
-        let mut numbers = numbers_in(self.genesis().registry());
+        let (keys, founding) = (
+            Vec::from_iter(keys.iter().map(Subject::Key)),
+            self.genesis().registry(),
+        );
+        let mut numbers = Vec::from_iter(keys.iter().map(|it| it.number_in(founding)));
         if numbers.contains(&None) {
-            let (membership, is_current) = self.read_registry().await?;
-            numbers = numbers_in(membership.registry());
-            if numbers.contains(&None) && !is_current {
+            let is_sure;
+            (numbers, is_sure) = self.look_up_all(&keys).await?;
+            if numbers.contains(&None) && !is_sure {
                 return Err(Error::Stale);
             }
         }
-        Ok(numbers)
+        Ok(numbers.into_iter().map(|it| it.map(SubmitterId)).collect())
     }
 }
 

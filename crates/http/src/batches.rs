@@ -1,7 +1,7 @@
-//! The routes for reading the genesis, batches and results. Validators, observers and the anchor
+//! The routes for reading batches and results. Validators, observers and the anchor
 //! log all serve them, each from its own [`BatchSource`].
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
@@ -9,7 +9,7 @@ use axum::extract::State;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, Schedule};
+use tidemark_types::{Epoch, Genesis, Paged, ProjectId, Schedule, SignedAmendment};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
@@ -111,6 +111,8 @@ pub struct BatchReader {
     pub(crate) source: Box<dyn BatchSource>,
     /// A cache of the newest batch's schedule, with the epoch after that batch.
     pub(crate) schedule: Mutex<(Epoch, Arc<Schedule>)>,
+    /// The JSON of the last few pages of amendments, which clients that start together then share.
+    pub(crate) amendments: Cache<Vec<Arc<SignedAmendment>>, Json>,
     /// The threads for any disk read that a client asks for.
     pub pool: Pool,
     /// The newest batch's JSON. Every reader wants it at once, and their wait adds to the lag. So
@@ -118,7 +120,6 @@ pub struct BatchReader {
     newest: Cache<(Epoch, bool), Json>,
     newest_pool: Pool,
     pub(crate) audience: Arc<Audience>,
-    genesis: OnceLock<Json>,
 }
 
 impl BatchReader {
@@ -126,12 +127,12 @@ impl BatchReader {
     pub fn new(source: impl BatchSource) -> Arc<Self> {
         Arc::new(Self {
             schedule: Mutex::new((Epoch(0), Arc::new(Schedule::at_genesis(source.genesis())))),
+            amendments: Cache::new(8),
             source: Box::new(source),
             pool: Pool::new(2),
             newest: Cache::new(2),
             newest_pool: Pool::new(2),
             audience: Arc::default(),
-            genesis: OnceLock::new(),
         })
     }
 
@@ -256,13 +257,13 @@ impl BatchReader {
 /// The routes for the genesis, the registry, batches, results and the stream.
 pub fn batch_routes(reader: Arc<BatchReader>) -> OpenApiRouter {
     OpenApiRouter::new()
-        .routes(routes!(genesis))
         .routes(routes!(eras::handovers))
         .routes(routes!(batch))
         .routes(routes!(result))
         .routes(routes!(stream::stream))
         .merge(crate::registry::routes())
-        .with_state(reader)
+        .with_state(reader.clone())
+        .merge(crate::genesis::routes(reader))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -288,22 +289,6 @@ impl BatchQuery {
     pub fn results(&self) -> bool {
         self.results.unwrap_or(true)
     }
-}
-
-/// The genesis file. Check its hash against one that you trust.
-#[utoipa::path(get, path = "/v1/genesis", responses(
-    (status = 200, description = "The genesis file.", body = Charter),
-    (status = "default", description = "`busy`.", body = Problem),
-))]
-async fn genesis(
-    State(reader): State<Arc<BatchReader>>,
-    Extension(account): Extension<Account>,
-) -> Result<Json> {
-    let write = |this: &BatchReader| {
-        let charter = || Json::of(this.source.genesis().charter());
-        Ok(this.genesis.get_or_init(charter).clone())
-    };
-    reader.read_in_turn(&account, write).await
 }
 
 /// One epoch's batch, or the latest that this server has.

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::io::Write;
 use std::sync::Arc;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Bytes, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, VARY};
 use axum::http::{HeaderMap, HeaderValue, Method};
@@ -24,7 +24,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use utoipa::openapi::OpenApi;
 
-use crate::{Error, RETRY_MS, Result, cross_origin};
+use crate::cache::Cache;
+use crate::{RETRY_MS, Result, cross_origin};
 
 /// Smaller replies are not compressed, since they take only a few packets anyway.
 const WORTH_COMPRESSING: u64 = 16 << 10;
@@ -34,6 +35,17 @@ pub(crate) struct Conventions {
     parameters: HashMap<String, Vec<String>>,
     /// One reply is compressed at a time, so that readers cannot take more than one core for it.
     compressor: Arc<Semaphore>,
+    /// The compressed forms of replies that many clients share, so that they share those too.
+    shared: Cache<Same, Bytes>,
+}
+
+/// A buffer that is equal only to its clones.
+struct Same(Bytes);
+
+impl PartialEq for Same {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.as_ptr_range() == other.0.as_ptr_range()
+    }
 }
 
 impl Conventions {
@@ -56,6 +68,8 @@ impl Conventions {
         Arc::new(Self {
             parameters,
             compressor: Arc::new(Semaphore::new(1)),
+            // That is the genesis and the newest batch.
+            shared: Cache::new(2),
         })
     }
 
@@ -84,23 +98,43 @@ impl Conventions {
     /// because replies that waited for it would hold memory that no client is charged for. For the
     /// same reason a stream is never compressed: it would hold a compressor's memory for as long as
     /// it lasts.
-    async fn compress(&self, response: Response) -> Result<Response> {
+    async fn compress(&self, response: Response) -> Response {
         let is_json = response
             .headers()
             .get(CONTENT_TYPE)
             .is_some_and(|it| it == "application/json");
         if !is_json || response.body().size_hint().exact() < Some(WORTH_COMPRESSING) {
-            return Ok(response);
+            return response;
         }
-        let Ok(turn) = self.compressor.clone().try_acquire_owned() else {
-            return Ok(response);
-        };
         let (mut head, body) = response.into_parts();
         let plain = body
             .collect()
             .await
             .expect("a body of known length is in memory")
             .to_bytes();
+        let compressed = match plain.is_unique() {
+            true => self.gzip(plain.clone()).await,
+            false => {
+                self.shared
+                    .get(Same(plain.clone()), self.gzip(plain.clone()))
+                    .await
+            }
+        };
+        if compressed.is_ok() {
+            head.headers
+                .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        Response::from_parts(head, compressed.unwrap_or(plain).into())
+    }
+
+    /// Fails if the compressor is in use, or the process is stopping.
+    async fn gzip(&self, plain: Bytes) -> Result<Bytes> {
+        let busy = BusyReason::QueueFull.retry_after(RETRY_MS);
+        let turn = self
+            .compressor
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| busy)?;
         let gzip = move || {
             let _turn = turn;
             let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
@@ -109,14 +143,10 @@ impl Conventions {
                 .and_then(|()| encoder.finish())
                 .expect("it is in memory")
         };
-        // Work is cancelled only when the process is stopping.
-        let stopping = |_| Error::from(BusyReason::QueueFull.retry_after(RETRY_MS));
-        let mut compressed = spawn_blocking(gzip).await.map_err(stopping)?;
+        let mut compressed = spawn_blocking(gzip).await.map_err(|_| busy)?;
         // A reply is charged by its length, so its buffer must have no spare capacity.
         compressed.shrink_to_fit();
-        head.headers
-            .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
-        Ok(Response::from_parts(head, Body::from(compressed)))
+        Ok(compressed.into())
     }
 }
 
@@ -149,7 +179,7 @@ pub(crate) async fn apply(
     };
     if is_read {
         if gzip {
-            response = conventions.compress(response).await.into_response();
+            response = conventions.compress(response).await;
         }
         let headers = response.headers_mut();
         headers.insert(VARY, HeaderValue::from_static("accept-encoding"));
@@ -171,4 +201,27 @@ fn accepts_gzip(headers: &HeaderMap) -> bool {
             .and_then(|weight| weight.parse().ok());
         coding.trim().eq_ignore_ascii_case("gzip") && weight != Some(0.0)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Json;
+
+    #[tokio::test]
+    async fn those_who_share_a_reply_share_its_compressed_form_too() {
+        let conventions = Conventions::new(&OpenApi::default());
+        let body = async |json: Json| {
+            let response = conventions.compress(json.into_response()).await;
+            assert_eq!(response.headers()[CONTENT_ENCODING], "gzip");
+            response.into_body().collect().await.unwrap().to_bytes()
+        };
+        let new = || Json::of(&vec![0; 20_000]);
+        let shared = new();
+        let first = body(shared.clone()).await;
+        for _ in 0..3 {
+            assert!(body(new()).await.is_unique());
+        }
+        assert_eq!(body(shared.clone()).await.as_ptr(), first.as_ptr());
+    }
 }

@@ -107,6 +107,7 @@ impl Process {
             self.api_ports,
             handle.clone(),
             self.published,
+            setup.key.clone(),
             threads,
             async { _ = stop_serving.await },
         ));

@@ -99,7 +99,7 @@ impl Genesis {
     #[new]
     fn new(py: Python, charter: &str) -> PyResult<Self> {
         py.detach(|| {
-            types::Genesis::new(from_json(charter)?)
+            types::Genesis::trusted(from_json(charter)?)
                 .map(Self::of)
                 .map_err(invalid)
         })
@@ -107,7 +107,7 @@ impl Genesis {
 
     #[staticmethod]
     fn read(py: Python, path: PathBuf) -> PyResult<Self> {
-        py.detach(|| files::read_genesis(&path))
+        py.detach(|| files::read_trusted_genesis(&path))
             .map(Self::of)
             .map_err(raised)
     }

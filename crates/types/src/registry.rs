@@ -4,6 +4,7 @@
 //! reused, so a submitter that changes its key is still one voter, and the numbers in an old batch
 //! keep their meaning.
 
+mod founders;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
+use self::founders::Founders;
 use self::records::Records;
 use crate::{Claim, Limits, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
 
@@ -137,8 +139,8 @@ pub struct Registry {
     projects: Records<Project>,
     submitters: Records<Registration>,
     names: OrdMap<String, ProjectId>,
-    /// Every key that was ever registered, so that a key that has leaked cannot be registered
-    /// again.
+    founders: Founders,
+    /// Every key that was registered later, so that a key that has leaked cannot be registered again.
     keys: OrdMap<PublicKey, SubmitterId>,
 }
 
@@ -148,6 +150,28 @@ impl Registry {
     pub const MOST_PROJECTS: u32 = 1_000_000;
     /// The most submitters that a registry may hold.
     pub const MOST_SUBMITTERS: u32 = 10_000_000;
+
+    /// Adds the submitters of a genesis, to a registry that has none. Those beyond the end of
+    /// `assignments` have no projects.
+    pub(crate) fn found(
+        &mut self,
+        keys: &[PublicKey],
+        assignments: &[Arc<[ProjectId]>],
+    ) -> Result<(), RegistryError> {
+        let none = Arc::default();
+        let assignments = assignments.iter().chain(std::iter::repeat(&none));
+        for ((number, key), projects) in (0..).zip(keys).zip(assignments) {
+            let new = Registration {
+                submitter: SubmitterId(number),
+                key: Some(*key),
+                projects: projects.clone(),
+            };
+            self.check_numbers_in(&new)?;
+            self.submitters.put(number as usize, new);
+        }
+        self.founders = Founders::new(keys)?;
+        Ok(())
+    }
 
     /// The registry after a change. If any record is invalid, the whole change is rejected.
     pub fn changed(&self, change: &RegistryChange) -> Result<Self, RegistryError> {
@@ -200,6 +224,19 @@ impl Registry {
     /// Adds or replaces one submitter's record. After an error the registry is as it was.
     pub fn put_submitter(&mut self, new: Registration) -> Result<(), RegistryError> {
         let number = new.submitter;
+        self.check_numbers_in(&new)?;
+        if let Some(key) = new.key.filter(|key| self.key(number) != Some(key)) {
+            if let Some(owner) = self.submitter_with(&key) {
+                return Err(RegistryError::KeyTaken(key, owner.submitter));
+            }
+            self.keys.insert(key, number);
+        }
+        self.submitters.put(number.0 as usize, new);
+        Ok(())
+    }
+
+    fn check_numbers_in(&self, new: &Registration) -> Result<(), RegistryError> {
+        let number = new.submitter;
         if number.0 > self.submitter_count() {
             return Err(RegistryError::NoSubmitter(number));
         }
@@ -216,13 +253,6 @@ impl Registry {
         {
             return Err(RegistryError::NoProject(unknown));
         }
-        if let Some(key) = new.key.filter(|key| self.key(number) != Some(key)) {
-            if let Some(&owner) = self.keys.get(&key) {
-                return Err(RegistryError::KeyTaken(key, owner));
-            }
-            self.keys.insert(key, number);
-        }
-        self.submitters.put(number.0 as usize, new);
         Ok(())
     }
 
@@ -285,7 +315,7 @@ impl Registry {
 
     /// Every key that a submitter has, or once had.
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.keys.keys()
+        self.founders.keys().chain(self.keys.keys())
     }
 
     /// The project with this number.
@@ -306,7 +336,8 @@ impl Registry {
 
     /// The submitter that has this key, or once had it.
     pub fn submitter_with(&self, key: &PublicKey) -> Option<&Registration> {
-        self.submitter(*self.keys.get(key)?)
+        let later = || self.keys.get(key).copied();
+        self.submitter(self.founders.get(key).or_else(later)?)
     }
 
     /// The submitter that a key or a number stands for.

@@ -192,7 +192,7 @@ impl Fleet {
         let is_early = epoch > shared.client.current_epoch().next();
         let (mut change, mut numbered, mut unnumbered) = (Change::default(), vec![], vec![]);
         for given in (votes.iter()).filter_map(|it| shared.take(it.clone(), epoch, &ended)) {
-            match shared.claim(&given, shared.client.genesis().registry()) {
+            match shared.claim(&given) {
                 _ if is_early => given.end(Err(VoteError::Early(epoch))),
                 Some(claim) => {
                     change.numbered.push((given.vote.key, claim));

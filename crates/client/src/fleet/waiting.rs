@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Claim, Epoch, ProjectId, Registry};
+use tidemark_types::{Claim, Epoch, ProjectId, Registry, SubmitterId};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -23,9 +23,18 @@ impl Shared {
     }
 
     /// What to sign for a vote, if its numbers are known.
-    pub(super) fn claim(&self, given: &Given, registry: &Registry) -> Option<Claim> {
-        let name = Subject::Project(&given.vote.project);
-        let known = || (name.number_in(registry)).or_else(|| self.client.known_number(name));
+    pub(super) fn claim(&self, given: &Given) -> Option<Claim> {
+        let (name, registry) = (
+            Subject::Project(&given.vote.project),
+            self.client.genesis().registry(),
+        );
+        self.claim_with(given, || {
+            name.number_in(registry)
+                .or_else(|| self.client.known_number(name))
+        })
+    }
+
+    fn claim_with(&self, given: &Given, known: impl Fn() -> Option<u32>) -> Option<Claim> {
         Some(Claim {
             project: (given.vote.project.parse().ok()).or_else(|| known().map(ProjectId))?,
             epoch: given.epoch,
@@ -34,7 +43,22 @@ impl Shared {
         })
     }
 
-    /// Reads the registry for all the votes that wait, again and again until each is on its way, is
+    /// Learns the numbers of these votes' keys. Returns those of their projects, and whether it is sure
+    /// that any other key or project has none.
+    async fn look_up(&self, waiting: &[(Row, Given)]) -> Result<(Vec<Option<u32>>, bool), Error> {
+        let votes = || waiting.iter().map(|it| &it.1.vote);
+        let keys = votes().map(|it| Subject::Key(&it.key));
+        let subjects = Vec::from_iter(keys.chain(votes().map(|it| Subject::Project(&it.project))));
+        let (mut numbers, is_sure) = self.client.look_up_all(&subjects).await?;
+        let projects = numbers.split_off(waiting.len());
+        let found = votes()
+            .zip(numbers)
+            .filter_map(|(vote, it)| Some((vote.key, SubmitterId(it?))));
+        self.numbers.lock().extend(found);
+        Ok((projects, is_sure))
+    }
+
+    /// Looks up all the votes that wait, again and again until each is on its way, is
     /// shown to be a mistake, or has missed its cutoff.
     pub(super) async fn keep_looking_up(
         self: Arc<Self>,
@@ -42,16 +66,15 @@ impl Shared {
     ) {
         let (mut waiting, mut sending) = (Vec::new(), JoinSet::new());
         while !waiting.is_empty() || arriving.recv_many(&mut waiting, usize::MAX).await > 0 {
-            let read = Box::pin(self.client.read_registry()).await;
-            let read = read.map_err(Arc::new);
-            let founding = self.client.genesis().registry();
-            let registry = read.as_ref().map_or(founding, |it| it.0.registry());
-            self.learn_numbers(registry);
             waiting.extend(std::iter::from_fn(|| arriving.try_recv().ok()));
+            let read = Box::pin(self.look_up(&waiting)).await.map_err(Arc::new);
 
             let (mut change, mut numbered, mut failed) = (Change::default(), vec![], vec![]);
-            for (row, given) in std::mem::take(&mut waiting) {
-                match (self.claim(&given, registry), &read) {
+            for (place, (row, given)) in std::mem::take(&mut waiting).into_iter().enumerate() {
+                match (
+                    self.claim_with(&given, || read.as_ref().ok()?.0[place]),
+                    &read,
+                ) {
                     (Some(claim), _) => {
                         change.numbered.push((given.vote.key, claim));
                         numbered.push(given);

@@ -9,7 +9,8 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
-    Deposit, Offer, Piece, RollCallAnswer, Status, WAIT_HEADER, Wanted,
+    Deposit, NumbersReply, NumbersRequest, Offer, Piece, RollCallAnswer, Status, WAIT_HEADER,
+    Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
@@ -28,6 +29,8 @@ const MAX_AMENDMENTS_BYTES: usize = 16 * SignedAmendment::MOST_BYTES;
 /// The limit on a reply to submissions, for each submission in it. That is twice the size of a
 /// receipt with 100 signatures.
 const MAX_RECEIPT_BYTES: usize = 64 << 10;
+/// The limit on a signed look-up's reply.
+const MAX_NUMBERS_BYTES: usize = 8 * NumbersRequest::MOST;
 /// This is room for a deposit of each validator in the largest committee.
 const MAX_DEPOSITS_BYTES: usize = 32 << 10;
 /// The limit on a reply with parts of attestations' signatures, for each part in it.
@@ -180,6 +183,12 @@ impl Server {
     /// Sends an amendment to a validator, which stores it and passes it on.
     pub async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
         self.post("amendments", encode(signed)).await.map(drop)
+    }
+
+    /// A validator's signed answer to a look-up.
+    pub(crate) async fn numbers(&self, asked: &NumbersRequest) -> Result<NumbersReply, Error> {
+        let request = self.post_request("numbers", encode(asked))?;
+        Ok(decode(&self.fetch(request, MAX_NUMBERS_BYTES).await?)?)
     }
 
     /// Some of the missing amendments, newest first. Their hashes are checked, but not their

@@ -1,8 +1,10 @@
 //! Fetches what a client needs in order to start. It knows no other server yet, so it waits for this one.
 
 use bytes::Bytes;
-use hyper::header::{CONTENT_TYPE, RETRY_AFTER};
+use hyper::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Request, Response, StatusCode};
+use tidemark_types::api::{Addresses, BINARY};
+use tidemark_types::{Charter, Hash, PublicKey, encode};
 use tokio::time::{Duration, Instant, sleep, timeout};
 
 use super::pace::Pace;
@@ -14,29 +16,41 @@ use crate::timers::{LONGEST_PAUSE, POLL, QUICK_LOOK, START_PATIENCE, TIMEOUT};
 /// That is five million submitters with three projects each, in the binary encoding.
 const MAX_GENESIS_BYTES: usize = 256 << 20;
 
+/// The part of a server's status that says what it is.
+#[derive(serde::Deserialize)]
+pub(crate) struct Role {
+    pub genesis: Hash,
+    /// An observer has none.
+    pub key: Option<PublicKey>,
+}
+
 impl Server {
-    /// The genesis file.
-    pub(crate) async fn charter(&self) -> Result<tidemark_types::Charter, Error> {
-        let response = self.send_until_admitted(self.get_request("genesis")?);
-        parse(&self.read_slowly(response.await?, MAX_GENESIS_BYTES).await?)
+    /// The genesis in the binary encoding, which takes half the bytes. A copy of the file will do too.
+    pub(crate) async fn charter(&self) -> Result<Bytes, Error> {
+        let mut request = self.get_request("genesis")?;
+        (request.headers_mut()).insert(ACCEPT, HeaderValue::from_static(BINARY));
+        let response = self.send_until_admitted(request).await?;
+        let is_binary = (response.headers().get(CONTENT_TYPE)).is_some_and(|it| it == BINARY);
+        let bytes = self.read_slowly(response, MAX_GENESIS_BYTES).await?;
+        match is_binary {
+            true => Ok(bytes),
+            false => Ok(encode(&parse::<Charter>(&bytes)?).into()),
+        }
     }
 
     /// The URLs that the server publishes.
-    pub(crate) async fn directory(&self) -> Result<tidemark_types::api::Addresses, Error> {
+    pub(crate) async fn directory(&self) -> Result<Addresses, Error> {
         let response = self.send_until_admitted(self.get_request("directory")?);
         parse(&self.read_slowly(response.await?, MAX_HEADERS_BYTES).await?)
     }
 
-    /// Whether its status says that it is an observer.
-    pub(crate) async fn is_observer(&self) -> bool {
-        /// An observer's key is null.
-        #[derive(serde::Deserialize)]
-        struct Keyless {
-            #[serde(rename = "key")]
-            _key: (),
-        }
-        let status = self.get_within::<Keyless>("status", MAX_HEADERS_BYTES);
-        matches!(timeout(QUICK_LOOK, status).await, Ok(Ok(_)))
+    /// What the server says that it is, if it says so promptly.
+    pub(crate) async fn role(&self) -> Option<Role> {
+        let ask = async {
+            let response = self.send_until_admitted(self.get_request("status")?);
+            parse(&self.read_slowly(response.await?, MAX_HEADERS_BYTES).await?)
+        };
+        timeout(QUICK_LOOK, ask).await.ok()?.ok()
     }
 
     /// Repeats a request while the server, or a proxy in front of it, says that it has too many.

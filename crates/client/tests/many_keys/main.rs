@@ -9,3 +9,4 @@ mod merging;
 mod mesh;
 mod scores;
 mod slow_links;
+mod witnesses;

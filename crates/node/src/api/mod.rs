@@ -7,6 +7,7 @@
 
 mod amend;
 mod attestations;
+mod numbers;
 mod operate;
 mod outcomes;
 mod page;
@@ -22,6 +23,7 @@ mod worth;
 use std::sync::Arc;
 
 use tidemark_http::{BatchReader, Line, Pool, Ports, Ration, ServerLimits, Site};
+use tidemark_types::SecretKey;
 use tidemark_types::api::Addresses;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -56,6 +58,7 @@ pub async fn serve(
     ports: Ports,
     validator: Handle,
     addresses: Option<Addresses>,
+    key: Option<SecretKey>,
     threads: usize,
     stop: impl Future<Output = ()>,
 ) {
@@ -63,6 +66,7 @@ pub async fn serve(
         BatchReader::new(validator.clone()),
         validator.clone(),
         addresses,
+        key,
         threads,
     );
     let count_busy = move |reason| validator.count_busy(reason);
@@ -73,6 +77,7 @@ fn router(
     reader: Arc<BatchReader>,
     validator: Handle,
     addresses: Option<Addresses>,
+    key: Option<SecretKey>,
     threads: usize,
 ) -> Site {
     let (title, submitting) = if validator.report.is_observer() {
@@ -85,6 +90,7 @@ fn router(
                 .routes(routes!(amend::amend)),
         )
     };
+    let numbers = numbers::routes(validator.clone(), reader.clone(), key);
     let api = Api {
         shelf: BatchLender::new(validator.clone(), reader.clone()),
         validator,
@@ -111,6 +117,7 @@ fn router(
         .routes(routes!(operate::readyz))
         .routes(routes!(operate::metrics))
         .with_state(Arc::new(api))
+        .merge(numbers)
         .merge(tidemark_http::batch_routes(reader.clone()));
     tidemark_http::finish(title, routes.merge(page::routes().into())).naming_the_era(reader)
 }

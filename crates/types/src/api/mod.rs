@@ -1,11 +1,12 @@
 //! The requests and replies of the HTTP API. `docs/api.md` lists the routes.
 //!
-//! Replies are not signed themselves. They carry signed objects and Merkle proofs that establish
+//! Few replies are signed themselves. They carry signed objects and Merkle proofs that establish
 //! their contents. Any other field is a convenience, which a careful client checks or ignores.
 
 mod addresses;
 mod compact;
 mod deposit;
+mod numbers;
 mod outcomes;
 mod problem;
 mod projects;
@@ -19,6 +20,7 @@ mod url;
 pub use addresses::Addresses;
 pub use compact::CompactReply;
 pub use deposit::Deposit;
+pub use numbers::{NumbersReply, NumbersRequest};
 pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 pub use problem::{Code, Problem, RequestCode};
 pub use projects::{ListedProject, ProjectsReply};

@@ -283,7 +283,7 @@ async fn streams_admitted(client: fn(reqwest::ClientBuilder) -> reqwest::ClientB
     let api = Fixture::start();
     let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let url = format!("http://{}/v1/stream", listener.local_addr().unwrap());
-    let router = crate::api::router(api.reader.clone(), api.handle.clone(), None, 1);
+    let router = crate::api::router(api.reader.clone(), api.handle.clone(), None, None, 1);
     let limits = ServerLimits {
         held_bytes: 2 << 20,
         ..ServerLimits::default()

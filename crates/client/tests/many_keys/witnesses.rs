@@ -1,0 +1,201 @@
+//! Look-ups that validators sign, for a client that began with a URL. No server here gives amendments.
+
+use std::sync::{Arc, OnceLock};
+
+use tempfile::tempdir;
+use tidemark_client::{Client, Error, Fleet, Vote};
+use tidemark_types::api::{Addresses, BatchReply, NumbersRequest, RegistryReply};
+use tidemark_types::*;
+
+use crate::fleet::honest;
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+
+const ADDED: u32 = 40;
+
+fn key(number: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of(&number.to_le_bytes()).0)
+}
+
+/// Submitters 1 to 40 have their `key`, and this project is called `eth`. The true one is 7.
+fn registry(network: &Network, eth: u32) -> Membership {
+    let submitter = |number| Registration {
+        submitter: SubmitterId(number),
+        key: Some(key(number).public()),
+        projects: [].into(),
+    };
+    let change = RegistryChange {
+        projects: vec![Project {
+            project: ProjectId(eth),
+            name: Some("eth".into()),
+            access: Access::Open,
+        }],
+        submitters: (1..=ADDED).map(submitter).collect(),
+    };
+    let amendment = network.genesis.draft(Change::Registry(change), NOW);
+    network.genesis.apply(&amendment).unwrap()
+}
+
+fn says(network: &Network, request: &NumbersRequest, eth: u32, key: &SecretKey) -> Reply {
+    Reply::Binary(encode(&request.answer(
+        &registry(network, eth),
+        &network.genesis,
+        key,
+    )))
+}
+
+fn truth(network: &Network, server: usize, request: NumbersRequest) -> Reply {
+    says(network, &request, 7, &network.keys[server])
+}
+
+/// A client of a mesh whose latest header shows the validators in office until `last_open`.
+async fn connected(
+    last_open: Epoch,
+    witness: fn(&Network, usize, NumbersRequest) -> Reply,
+) -> (Mesh, Client) {
+    let urls = Arc::new(OnceLock::<Addresses>::new());
+    let published = urls.clone();
+    let script = move |network: &Network, asked: &Asked| {
+        let mut header = network.chain(&[&[]])[0].header().clone();
+        let newest = &mut header.schedule.open[2];
+        (header.epoch, newest.epoch) = (last_open.minus(1), last_open);
+        newest.editions.registry.number = 1;
+        match asked.route.split(['/', '?']).next().unwrap() {
+            "genesis" => Reply::json(network.genesis.charter()),
+            "directory" => Reply::json(published.get().unwrap()),
+            "handovers" => Reply::Body(200, "[]".into()),
+            "registry" => Reply::json(&RegistryReply {
+                editions: newest.editions,
+                in_force: NOW,
+                projects: 1000,
+                submitters: 1_000_000,
+                registrar: None,
+            }),
+            "batches" => Reply::json(&BatchReply::new(network.sign(header), None)),
+            "numbers" => witness(network, asked.server, decode(&asked.body).unwrap()),
+            "submissions" => honest(network, asked),
+            _ => Reply::Body(404, String::new()),
+        }
+    };
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], script);
+    let founders = mesh.client.founders();
+    let urls = urls.get_or_init(|| Addresses {
+        validators: founders.validators().map(|it| it.1.url().into()).collect(),
+        anchor: mesh.client.anchor().url().into(),
+    });
+    let client = Client::connect(&urls.validators[0], mesh.client.genesis().hash()).await;
+    (mesh, client.unwrap())
+}
+
+#[tokio::test]
+async fn keys_and_names_are_found_in_a_large_registry_without_its_amendments() {
+    let (mesh, client) = connected(NOW, truth).await;
+    for number in 1..=ADDED {
+        assert_eq!(client.submitter(key(number)).await.unwrap().id().0, number);
+    }
+    assert_eq!(client.project("eth").await.unwrap(), ProjectId(7));
+    let unknown = client.submitter_number(&key(99).public()).await;
+    assert!(matches!(unknown, Err(Error::Unregistered(_))));
+    assert!(
+        !mesh
+            .log()
+            .iter()
+            .any(|it| it.route.starts_with("amendments"))
+    );
+}
+
+#[tokio::test]
+async fn a_fleet_finds_all_its_numbers_at_once() {
+    let ((_mesh, client), folder) = (connected(NOW, truth).await, tempdir().unwrap());
+    let (keys, store) = (
+        Vec::from_iter((1..=ADDED + 1).map(key)),
+        folder.path().join("votes"),
+    );
+    let vote = |key: &SecretKey| Vote {
+        key: key.public(),
+        project: "eth".into(),
+        hash: Hash([1; 32]),
+    };
+    let votes = Vec::from_iter(keys.iter().map(vote));
+    let (fleet, _) = Fleet::open(&client, &store, keys).await.unwrap();
+    let ended = fleet.vote_in(NOW, &votes).await.unwrap().all().await;
+    assert_eq!(
+        ended.iter().filter(|it| it.receipt.is_ok()).count(),
+        ADDED as usize
+    );
+    for voted in ended {
+        match voted.receipt.map(|it| *it.claim()) {
+            Ok(claim) => assert_eq!(
+                (key(claim.submitter.0).public(), claim.project.0),
+                (voted.vote.key, 7)
+            ),
+            Err(why) => assert!(why.to_string().contains("is not in the registry")),
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_liar_changes_no_number() {
+    let (_mesh, client) = connected(NOW, |network, server, request| match server {
+        0 => says(network, &request, 8, &network.keys[0]),
+        _ => truth(network, server, request),
+    })
+    .await;
+    assert_eq!(client.project("eth").await.unwrap(), ProjectId(7));
+}
+
+#[tokio::test]
+async fn a_liar_behind_every_url_can_neither_give_a_number_nor_deny_one() {
+    let lies: [fn(&Network, usize, NumbersRequest) -> Reply; 6] = [
+        // It signs for all, with its own key and then with strangers'.
+        |network, _, request| says(network, &request, 8, &network.keys[0]),
+        |network, server, request| says(network, &request, 8, &key(server as u32)),
+        // It passes on honest answers to another question, and to an earlier one.
+        |network, server, mut request| {
+            request.projects = vec!["8".into()];
+            truth(network, server, request)
+        },
+        |network, server, mut request| {
+            request.nonce = Hash::ZERO;
+            says(network, &request, 8, &network.keys[server])
+        },
+        // It changes honest answers.
+        |network, server, request| {
+            let mut reply = request.answer(
+                &registry(network, 7),
+                &network.genesis,
+                &network.keys[server],
+            );
+            reply.numbers = vec![Some(8)];
+            Reply::Binary(encode(&reply))
+        },
+        // It passes on the denials of validators that lack the last batch.
+        |network, server, request| {
+            let (genesis, key) = (&network.genesis, &network.keys[server]);
+            Reply::Binary(encode(&request.answer(genesis, genesis, key)))
+        },
+    ];
+    for (place, lie) in lies.into_iter().enumerate() {
+        let found = connected(NOW, lie).await.1.project("eth").await;
+        assert!(found.is_err_and(|it| !it.is_for_good()), "{place}");
+    }
+}
+
+#[tokio::test]
+async fn validators_that_no_header_shows_in_office_are_not_believed() {
+    let (_mesh, client) = connected(NOW.minus(1), truth).await;
+    client.project("eth").await.unwrap_err();
+}
+
+#[test]
+fn an_answer_from_the_other_side_of_a_rescue_does_not_count() {
+    let network = Network::new(4, 300_000);
+    let (_, rescued) = network.rescued(network.chain(&[&[]])[0].header().clone());
+    let request = NumbersRequest {
+        nonce: Hash::ZERO,
+        keys: Vec::new(),
+        projects: vec!["eth".into()],
+    };
+    let reply = request.answer(&registry(&network, 7), &network.genesis, &network.keys[0]);
+    assert!(request.is_answered_by(&reply, &network.genesis));
+    assert!(!request.is_answered_by(&reply, &rescued.genesis));
+}

@@ -1,0 +1,64 @@
+//! The route for the genesis, with which every client starts.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use tidemark_types::api::{BINARY, Problem};
+use tidemark_types::{Charter, encode};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{Account, BatchReader, Json, Result};
+
+/// The genesis in each form that has been asked for. All who download it share these bytes.
+struct GenesisForms {
+    reader: Arc<BatchReader>,
+    json: OnceLock<Json>,
+    binary: OnceLock<Bytes>,
+}
+
+pub(crate) fn routes(reader: Arc<BatchReader>) -> OpenApiRouter {
+    let forms = GenesisForms {
+        reader,
+        json: OnceLock::new(),
+        binary: OnceLock::new(),
+    };
+    let routes = OpenApiRouter::new().routes(routes!(genesis));
+    routes.with_state(Arc::new(forms))
+}
+
+/// The genesis file. Check its hash against one that you trust.
+///
+/// With `Accept: application/x-borsh` it comes in the binary encoding, which takes half the bytes.
+#[utoipa::path(get, path = "/v1/genesis", responses(
+    (status = 200, description = "The genesis file.", body = Charter),
+    (status = "default", description = "`busy`.", body = Problem),
+))]
+async fn genesis(
+    State(forms): State<Arc<GenesisForms>>,
+    Extension(account): Extension<Account>,
+    headers: HeaderMap,
+) -> Result<Response> {
+    let (reader, is_binary) = (
+        forms.reader.clone(),
+        headers.get(ACCEPT).is_some_and(|it| it == BINARY),
+    );
+    let write = move |reader: &BatchReader| {
+        let charter = reader.source.genesis().charter();
+        Ok(if is_binary {
+            let bytes = forms
+                .binary
+                .get_or_init(|| encode(charter).into_boxed_slice().into());
+            ([(CONTENT_TYPE, BINARY)], bytes.clone()).into_response()
+        } else {
+            let json = forms.json.get_or_init(|| Json::of(charter));
+            json.clone().into_response()
+        })
+    };
+    reader.read_in_turn(&account, write).await
+}
