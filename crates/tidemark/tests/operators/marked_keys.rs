@@ -2,6 +2,7 @@
 
 use tidemark_types::PublicKey;
 
+use crate::desk::Desk;
 use crate::wrong_answers::founded_with_a_registrar;
 
 #[test]
@@ -9,7 +10,12 @@ fn no_command_publishes_an_old_key_file_that_is_also_a_valid_public_key() {
     let mut seeds = (0..=u8::MAX).map(|byte| PublicKey([byte; 32]));
     let old_file = seeds.find(PublicKey::could_be_generated).unwrap();
     let network = founded_with_a_registrar();
-    let (desk, _processes) = (&network.outsider, network.start());
+    let (outsider, _processes) = (&network.outsider, network.start());
+    // The anchor log writes in the outsider's folder, where a refusal could not be seen to change nothing.
+    let desk = Desk::new(outsider.folder.parent().unwrap(), "registrar");
+    for file in ["mesh.json", "genesis.json", "registrar.key"] {
+        std::fs::copy(outsider.folder.join(file), desk.folder.join(file)).unwrap();
+    }
     desk.write("old.key", old_file.to_string());
     desk.write("add.txt", format!("add {old_file}"));
     desk.write("replace.txt", format!("replace 0 {old_file}"));

@@ -67,7 +67,7 @@ fn two_holders_see_and_sign_a_change_and_nothing_less_is_taken() {
     desk.write("other.json", ann.read("other.json"));
     desk.write("orders.txt", "project near restricted\nrevoke 1");
     desk.run("registry draft orders.txt draft.json");
-    desk.refuses("registry sign draft.json --key 0.key", "may not sign");
+    crate::committee::refuses(desk, "registry sign draft.json --key 0.key", "may not sign");
     let review = desk.attempt("registry review draft.json");
     assert_eq!(review.status.code(), Some(1));
     let review = String::from_utf8(review.stdout).unwrap();
@@ -85,8 +85,12 @@ fn two_holders_see_and_sign_a_change_and_nothing_less_is_taken() {
         }
     }
     ann.refuses("registry sign draft.json --key my.key", "signed it already");
-    desk.refuses("registry submit ann.json ann.json", "1 of the 2 signatures");
-    desk.refuses("registry submit ann.json other.json", "another draft");
+    crate::committee::refuses(
+        desk,
+        "registry submit ann.json ann.json",
+        "1 of the 2 signatures",
+    );
+    crate::committee::refuses(desk, "registry submit ann.json other.json", "another draft");
 
     let [anns]: [SignedAmendment; 1] = serde_json::from_str(&desk.read("ann.json")).unwrap();
     let genesis = read_genesis(&desk.folder.join("genesis.json")).unwrap();

@@ -53,12 +53,20 @@ fn a_file_means_the_same_however_it_was_saved_and_one_without_orders_is_refused(
     }
 
     desk.write("orders.txt", "# This key has leaked. revoke 1\n");
-    desk.refuses("registry apply orders.txt --key registrar.key", "no orders");
+    crate::committee::refuses(
+        desk,
+        "registry apply orders.txt --key registrar.key",
+        "no orders",
+    );
     desk.write("orders.txt", b"# Zo\xeb\nrevoke 1\n");
-    desk.refuses("registry apply orders.txt --key registrar.key", "UTF-8");
+    crate::committee::refuses(
+        desk,
+        "registry apply orders.txt --key registrar.key",
+        "UTF-8",
+    );
     desk.write("keys.txt", "\n");
     let finish = "ceremony finish --submitters keys.txt --projects 1 --start 2099-01-01T00:00:00Z";
-    desk.refuses(finish, "has no keys");
+    crate::committee::refuses(desk, finish, "has no keys");
     let coloured = desk
         .read("genesis.json")
         .replace("birch", r"\u001b[32mbirch");
