@@ -29,3 +29,5 @@ The price is that the last checks come before the digest is sent, and do not ove
   We did not shorten the wait for a checker, since honest ones are slow under load, just when asking everyone costs most.
 
 [cost.md](cost.md) has what it saved.
+
+Under load this asked everyone far too often. [checks-under-load.md](checks-under-load.md) has the cure, and compares the two designs again with bundles.
