@@ -57,7 +57,8 @@ impl Places {
         let (&largest, &held) = self.by_address.iter().max_by_key(|(_, held)| **held)?;
         let (&key, &freed) = self.streams.range(..=(largest, u64::MAX)).next_back()?;
         let own = self.by_address.get(&newcomer).unwrap_or(&0) + bytes;
-        self.remove((own <= held - freed).then_some(key)?)
+        // An address with one stream is left with nothing, so it gives way only to a far smaller one.
+        self.remove((own <= (held - freed).max(held / 4)).then_some(key)?)
     }
 
     fn insert(&mut self, key: (IpAddr, u64), bytes: usize) {
@@ -119,5 +120,22 @@ mod tests {
         assert!(fill(0).is_empty() && fill(1).is_empty());
         drop(second);
         assert_eq!(fill(0).len(), 224);
+    }
+
+    #[test]
+    fn a_few_addresses_with_one_swollen_stream_each_keep_no_reader_out() {
+        let (table, audience) = (
+            ConnectionTable::new(100, 8 << 20),
+            Arc::<Audience>::default(),
+        );
+        let follow = |host, sent_bytes| {
+            let slot = table.admit([10, 0, 0, host].into());
+            slot.0.update_footprint(|it| it.received(sent_bytes));
+            Some((audience.admit(&slot.0)?, slot))
+        };
+        let swollen = Vec::from_iter((0..100).map_while(|host| follow(host, 920 << 10)));
+        let readers = Vec::from_iter((100..110).map_while(|host| follow(host, 100)));
+        let kept = swollen.iter().filter(|(place, _)| place.renew()).count();
+        assert_eq!([swollen.len(), readers.len(), kept], [7, 10, 6]);
     }
 }
