@@ -104,3 +104,21 @@ These attacks failed:
 
 The test of a real mesh has 4 validators. It was also run once with 25, of which 8 lied, and epochs of 4 s. It passed in 47 s, through a handover of every seat. The lag was not measured
 with and without attestations: nothing is signed until the batch is anchored.
+
+## A second review
+
+Another reader went through the contract, the shares and the relay, by reading alone. No way was found to post a forged, replayed or wrong-era batch, or to prove a false result or absence.
+
+| finding | answer | test |
+|---|---|---|
+| `--delay` counted from the start of a batch's epoch, and the batch is made at its end. So a standby with `--delay 1` raced for every batch, and paid for each race that it lost. | It counts from the end. | `a_standby_leaves_a_batch_alone_for_its_whole_delay` |
+| The guide checked a stranger's contract by `GENESIS()` and `FIRST_KEY()`, which a copy with a back door answers too. | It says to check the source as well. The relay still does not, since that would tie it to one compiler's output. | |
+
+| attack that failed | why |
+|---|---|
+| Getting a handover attested without its successor, and posting that first, so that the contract is stuck | `Statement::of` fails until the handover has been followed, so each batch has one statement. |
+| A signature or a key at infinity | The pairing is then 1 only if both are. The first key is checked, and a later one is signed. |
+| A page that runs past the end of the proof, into other calldata | Its end is checked before it is hashed, and the siblings must be used up exactly. |
+| Too little gas, so that a precompile fails | Every failure reverts. None reads as a result. |
+
+The dearest absence stays over 100,000 gas with a million results. Two whole pages must be hashed, and under EIP-7623 their bytes are the whole cost, so only another signed format would lower it.

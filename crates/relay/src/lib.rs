@@ -41,6 +41,13 @@ pub struct Choice {
     pub delay: u64,
 }
 
+impl Choice {
+    /// A batch is made when its epoch has ended, so the delay counts from then.
+    fn is_due(&self, epoch: Epoch, now: Epoch) -> bool {
+        self.delay == 0 || epoch.0.saturating_add(self.delay) < now.0
+    }
+}
+
 /// Deploys a contract for the client's network, and returns its address once it is in a block.
 pub async fn deploy(client: &Client, chain: &Chain) -> Result<Address> {
     let endpoint = Endpoint::new(&chain.rpc)?;
@@ -111,7 +118,7 @@ impl Relay<'_> {
         self.contract.move_to(&block).await?;
         self.wallet.tend(&block).await?;
         let (eras, now) = (self.client.eras(), self.client.current_epoch());
-        let is_due = |it: &Statement| it.epoch.0.saturating_add(self.choice.delay) <= now.0;
+        let is_due = |it: &Statement| self.choice.is_due(it.epoch, now);
 
         // Nothing under a key can be posted before the handover to that key is in a block.
         let mut handover = None;
@@ -178,5 +185,24 @@ impl Trouble {
             None => info!("working again"),
         }
         self.0 = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standby_leaves_a_batch_alone_for_its_whole_delay() {
+        let first_due = |delay| {
+            let choice = Choice {
+                catch_up: 1,
+                every: NonZeroU64::MIN,
+                delay,
+            };
+            (10..).find(|&now| choice.is_due(Epoch(10), Epoch(now)))
+        };
+        // The batch of epoch 10 is made at the start of epoch 11.
+        assert_eq!([0, 1, 3].map(first_due), [10, 12, 14].map(Some));
     }
 }
