@@ -6,8 +6,8 @@ use memmap2::MmapMut;
 
 use crate::clients::Charge;
 
-/// A body that outgrows this gets pages of its own.
-const LONGEST_ON_HEAP: usize = 1 << 20;
+/// A body that outgrows this gets pages of its own. The longest list of submissions does not.
+const LONGEST_ON_HEAP: usize = 96 << 10;
 /// The operating system may hand out those pages this much at a time.
 const HUGE_PAGE: usize = 2 << 20;
 
@@ -64,7 +64,7 @@ impl Buffer {
     fn memory(&self) -> usize {
         match &self.room {
             Room::Heap(bytes) => bytes.capacity(),
-            Room::Pages(_, filled) => filled.next_multiple_of(HUGE_PAGE),
+            Room::Pages(_, filled) => filled.next_multiple_of(HUGE_PAGE).min(self.limit),
         }
     }
 }
@@ -75,5 +75,21 @@ impl AsRef<[u8]> for Buffer {
             Room::Heap(bytes) => bytes,
             Room::Pages(pages, filled) => &pages[..*filled],
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Account;
+
+    #[test]
+    fn a_long_body_within_a_validators_limit_is_kept_whole_and_off_the_heap() {
+        let client = Account::stranger([10, 0, 0, 1].into()).client;
+        let mut buffer = Buffer::new(1 << 20, client.charge(0));
+        let body = Vec::from_iter((0..200_000).map(|it| (it % 251) as u8));
+        body.chunks(4096).for_each(|it| buffer.extend(it).unwrap());
+        assert!(matches!(buffer.room, Room::Pages(..)) && buffer.as_ref() == body);
+        assert_eq!(buffer.memory(), 1 << 20);
     }
 }
