@@ -51,6 +51,11 @@ before, the same machine had shown 296 MB and 1.7 s. One arena for all threads w
 Keeping no pages at all makes a system call for each large buffer that is freed, in the protocol too, so it was not chosen.
 Even 200 ms [cost 8% of the processor time](cost.md) at first.
 
+### A narrow margin, again
+
+After [requests moved into their connections' tasks](request-cost.md#the-server), six runs on a full machine peaked at 257, 239, 253, 239, 280 and 241 MB. Two runs of the
+program before that gave 258 and 224. The 257 and the 280 came just after the flood of large bodies, so we took them to be its freed pages. Bodies over 96 kB now get pages of their own, as those over 1 MB did.
+
 ## Wrong guesses
 
 - **That a better allocator would be enough.** With its defaults jemalloc was worse than glibc at the peak.

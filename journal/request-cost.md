@@ -58,8 +58,28 @@ running one failover for many callers, which [merging.md](merging.md) decided ag
 ## The server
 
 In the same profile, the API's threads spent 19% of their time in writes, 19% in the rest of `h2`, 17% in the handler, 11% in `axum`'s layers and 9% in reading the body and charging for memory.
-**Nothing was changed there.** Folding the three layers into one would save about 1.5% of a validator's time, by estimate. Joining writes helps only connections that many lone
-clients share, which the load has and real clients have not. Fewer and larger requests are the remedy.
+We first left that alone. Then a tenfold wave of lone clients filled the validators in [the field](field.md), and two things changed.
+
+- **A connection's requests run in its own task, and their replies share a write** (`7fca6a5`). `h2` flushes after every reply, so each had cost a system call and a packet.
+  The count of unstarted requests went, since a connection now starts its own. Joining helps only connections that carry many requests, as those of the load, a gateway or a proxy do.
+- **A submission passes through none of the router's layers** (`d8b63e1`), where it passed three. Its headers are not copied, and a refused request looks up its counters once, and not for each item.
+
+Release builds took turns on a quiet 32-core EPYC, for two epochs of `wave --spread` with world round trips. The API's time is that of its threads, divided by the requests that got receipts.
+Segments are all of TCP's on the machine, in both directions and on both sides of any relay.
+
+| | | before | after |
+|---|---|---|---|
+| 4 validators, lone clients, 3 submissions a request | the API's µs a request | 76.5, 80.9, 86.4 | 54.9, 60.9, 64.8 |
+| | segments a request | 4.7, 4.8, 4.7 | 3.8, 3.8, 3.8 |
+| | receipt p99, ms | 355, 345, 340 | 331, 334, 366 |
+| 7 validators, scale 2, fleets, 8.7 a request | the API's µs a request | 130, 132, 143 | 110, 119, 124 |
+| | segments a request | 5.8, 5.8, 5.8 | 4.5, 4.5, 4.5 |
+| | receipt p99, ms | 477, 480, 487 | 487, 475, 548 |
+
+The host was short of processors in the last run after. **The two changes were not timed apart,** and neither was a copy or a refusal. A lone request still costs four times the 14 µs of bare HTTP/2.
+No function has more than a few percent of that.
+
+We did not build a socket that yields once before it flushes. The runtime comes back after some tens of tasks, and one parcel wakes hundreds.
 
 **Newcomers were closed while they waited.** A new connection was charged about 100 kB until its first receipt, so only 1,400 fitted the budget ([tls.md](tls.md)). Two things changed (`2dc3d44`):
 
