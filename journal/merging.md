@@ -39,3 +39,6 @@ even the largest collector here sends one validator only about five calls in 20 
 collector's keys draws its own validator, as each Python submitter does, so with 25 validators they share still less. A
 [fleet](fleet.md) keeps to five, and sends a whole block's votes at once. The full-size mesh, the tenfold wave, and the
 ration's preference for small requests on a cold connection were not measured.
+
+**Gathering for longer was not adopted.** We tried 20 ms for each 8 requests that a validator had yet to answer, up to 60. In one pair of waves, with four validators on a full machine, a request held
+9.3 submissions against 9.7, and the p99 was 1,784 ms against 1,126. The load ran late in both. About two thirds of the requests come from lone clients, whom no merging helps.

@@ -1,6 +1,6 @@
 # Page faults, against memory in a flood
 
-**The problem.** The allocator gives freed pages back after 200 ms, and faulting them in again [costs a tenth of a validator's time](work-per-submission.md#keeping-freed-pages).
+**The problem.** The allocator gave freed pages back after 200 ms, and faulting them in again [cost a tenth of a validator's time](work-per-submission.md#keeping-freed-pages).
 But if it keeps them longer, a flood of readers can grow a validator by more than [the 300 MB allowed](read-budget.md).
 
 **Where they come from.** By a profile of the faults, over a third are in the buffers of signature checks, a tenth in the write-ahead log's, and under a tenth each in received parcels, sorting and Merkle paths.
@@ -13,9 +13,9 @@ and ran side by side, once, with a development build on a full machine. So the f
 
 | setting | faults for 1,000 submissions | µs for each | growth, MB |
 |---|---|---|---|
-| the default | 301 | 13.5 | 257, 239, 253, 239, 280, 241 |
+| 200 ms | 301 | 13.5 | 257, 239, 253, 239, 280, 241 |
 | threads cache buffers of up to 4 MB | 304 | 13.5 | |
-| one arena, and fit | 186 | 13.5 | 147, 225, in runs that ended before the anchor log's turn |
+| one arena, and fit | 186 | 13.5 | 147, 225; later 289, 290, 296 |
 | two arenas, 500 ms, and fit | 157 | 12.7 | 255, 275, 257, 281 |
 | two arenas, 1 s | | | 296 |
 | one arena, 1 s, fit, and no arena for huge buffers | | | 297 |
@@ -26,7 +26,7 @@ and ran side by side, once, with a development build on a full machine. So the f
 
 In a larger wave, two arenas with `thp:always` took the faults from 348 to 188, and saved no time.
 
-**The default stays.** Every setting that saved time left too little margin in a flood. An arena of its own for the API would settle it, but that still takes `unsafe` code.
+**None was adopted.** Every setting that saved time left too little margin in a flood, and [so did 200 ms](read-budget.md#a-narrow-margin-again). One arena also doubled the time of a short simulated sweep. An arena of its own for the API would settle it, but that still takes `unsafe` code.
 
 ## Less to fault in
 

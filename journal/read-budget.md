@@ -53,8 +53,17 @@ Even 200 ms [cost 8% of the processor time](cost.md) at first.
 
 ### A narrow margin, again
 
-After [requests moved into their connections' tasks](request-cost.md#the-server), six runs on a full machine peaked at 257, 239, 253, 239, 280 and 241 MB. Two runs of the
-program before that gave 258 and 224. The 257 and the 280 came just after the flood of large bodies, so we took them to be its freed pages. Bodies over 96 kB now get pages of their own, as those over 1 MB did.
+These are the peaks of later runs, in MB, several at once on a full machine. Some ended before the anchor log's turn, since an honest client was refused or waited over 3 s.
+
+| program | pages are kept for 200 ms | for 50 ms |
+|---|---|---|
+| `11031d5` | 258, 224, 248, 213, 265 | 265, 247, 247 |
+| [requests run in their connections' tasks](request-cost.md#the-server) | 257, 239, 253, 239, 280, 241 | |
+| and replies share buffers, and bodies over 96 kB get pages of their own | 188, 284, 257 | **227, 229**, and 218 with [fit](page-faults.md) |
+
+The 257 and the 280 in the second row came just after the flood of large bodies, so we took them to be its freed pages. *Wrong guess:* that moving those bodies off the heap would be enough.
+That peak went, but the one with all attacks together rose, perhaps because fresh pages cannot reuse freed ones. **So freed pages now go back after 50 ms.** In one pair of waves that cost a fifth more page faults
+(377 against 312 for 1,000 submissions) and 1% more time, which is within the noise. The receipt p99 was 2,263 ms against 1,587, with the load running late in both.
 
 ## Wrong guesses
 

@@ -57,3 +57,8 @@ The same 10,000 clients, over 12 s, through nginx 1.22 with four workers and 20,
 | the same with Debian's 768 connections, and the default backlog | 9,729 | 2,831 | 14.5 s |
 
 That file also allows 1,024 streams, as our client uses. These clients open one each, so they did not test it.
+
+## Again, with cheaper requests
+
+After [the server's changes](request-cost.md#the-server), the same 10,000 clients came over TLS within 1 s, and then within 0.2 s, to one validator of four. It was a development build on a full machine.
+Both times all had receipts, with no failed try. The p99 was 2,952 and 2,997 ms, the API took 4.4 and 4.5 s, and the peak was 374 MB. The lag was not recorded.

@@ -56,3 +56,8 @@ without AVX-512. Every submission was receipted and on time in all six, and none
 
 In the checker's overload, no reply proved a jam, against 120 with the API's threads put back to their usual priority (one run each). So when the
 processor is the bottleneck, a refused client now asks f more validators, and the checker's two checks of jams see no real one.
+
+## Our own clients' checks
+
+The API gives way, but the signature checks of its submissions share one queue with those of peers' parcels. We tried giving them threads of their own, at nice 5. With four validators on two cores and
+`wave --singles --scale 0.7`, the worst lag was 253 ms against 257, in one run each. That load did not bring back the 7 s lag of [the field](field.md), so the trial shows nothing, and it was not adopted.
