@@ -86,8 +86,12 @@ async fn connected(
     (mesh, client.unwrap())
 }
 
-#[tokio::test]
+/// A client does not wait long to learn the registry's size, so the clock stands still.
+#[tokio::test(start_paused = true)]
 async fn keys_and_names_are_found_in_a_large_registry_without_its_amendments() {
+    // While blocking work is under way, a paused clock does not skip ahead by itself.
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
     let (mesh, client) = connected(NOW, truth).await;
     for number in 1..=ADDED {
         assert_eq!(client.submitter(key(number)).await.unwrap().id().0, number);
