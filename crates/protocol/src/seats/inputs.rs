@@ -18,7 +18,7 @@ use crate::{Asked, Done, Input, Machine, Message, Now, Packet, Phase, Record, Se
 #[derive(Debug)]
 pub enum ShellInput {
     /// A server's answer to [`Query::News`](crate::Query::News). With no server, it is the news of a
-    /// caller that has [introduced](Output::introductions) itself.
+    /// caller that has [introduced](crate::Output::introductions) itself.
     News(Option<Asked>, News),
     /// The answer of a server that may be behind, with the last header that it has.
     DoubtfulNews(Asked, News),
@@ -27,7 +27,7 @@ pub enum ShellInput {
     /// A server lacks the first of these epochs, and says that the second is the next that it has.
     NoBatches(Server, Epoch, Epoch),
     /// Consecutive compact batches that anyone has offered, because they are
-    /// [wanted](ProcessStatus::wanted).
+    /// [wanted](crate::ProcessStatus::wanted).
     Offer(Vec<Vec<u8>>),
     /// Someone is sending such batches, or says so.
     OfferUnderWay,

@@ -31,7 +31,7 @@ pub struct ProcessStatus {
     pub is_refilling: bool,
     /// Some of the holes in the archive that no source has been able to fill.
     pub wanted: Vec<Range<Epoch>>,
-    /// How many [offers](ShellInput::Offer) have been checked or dropped.
+    /// How many [offers](crate::ShellInput::Offer) have been checked or dropped.
     pub offers_done: u64,
     /// A seat that it cannot take, and why.
     pub obstacle: Option<(u64, SeatObstacle)>,
@@ -39,7 +39,7 @@ pub struct ProcessStatus {
     pub keep_from: Epoch,
     /// Whether it has learned of a rescue. It then does nothing more, since it may hold batches and
     /// eras that the rescue replaced. The shell must start it afresh, and at each start must cut the
-    /// archive where [`Genesis::replaced_from`] says.
+    /// archive where [`tidemark_types::Genesis::replaced_from`] says.
     pub must_restart: bool,
 }
 
