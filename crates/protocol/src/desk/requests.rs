@@ -102,6 +102,10 @@ impl Requests {
             let PendingRequest {
                 ticket, answers, ..
             } = self.open.remove(&slot.request).expect("it was just there");
+            assert!(
+                answers.iter().all(Option::is_some),
+                "a gap would give answers to the wrong submissions"
+            );
             cx.out.replies.push(Reply {
                 ticket,
                 answers: answers.into_iter().flatten().collect(),

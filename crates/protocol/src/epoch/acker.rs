@@ -105,6 +105,10 @@ impl Acker {
     /// Stops acking unchecked parcels. Returns whether every parcel that we acked is now known to
     /// be valid or forged, so that the digest can be sealed.
     pub fn prepare_to_seal(&mut self, cx: &Context, lanes: &Lanes) -> bool {
+        assert!(
+            self.sealed().is_none(),
+            "a sealed digest limits our acks for good"
+        );
         self.stage = AckStage::Sealing;
         cx.peers().iter().all(|owner| {
             let undecided = lanes[owner].undecided();
@@ -123,6 +127,7 @@ impl Acker {
     }
 
     pub fn seal(&mut self, digest: Arc<SignedDigest>) {
+        assert!(self.sealed().is_none(), "we seal one digest in an epoch");
         self.stage = AckStage::Sealed(digest);
     }
 
