@@ -59,3 +59,25 @@ So this change gains nothing for named crowds. Their 70 to 78 deliveries at `81a
   On simulated validators four times too slow, the p99 is 4,256 unnamed and 1,019 named. At the rated speed it is 415.
 - A named crowd's first lane may be a liar that packs nothing. Validators used to remember that for each submitter. Now each such request waits one patience, about half a second.
 - Anyone with a submitter's key can make crowds seem common. Lone clients that do not say `sole` then pause for about 100 ms.
+
+## Slow links
+
+With 2.9 s more on every link, a receipt takes 6 s. A client cannot know that all validators are slow until it has asked nine, and each packed the vote
+before the first one's copy could reach it. So the copies come from each client's first request or two, and not from the slow agreement.
+
+A validator does know that its links are slow. If a round trip to a quorum takes over 1.5 s, and a failover comes within one and a half of those, the failover is *hasty*.
+It waits half a round trip for the first validator's copy. If none comes, or the cutoff comes first, it is packed. These are single simulated runs.
+
+| deliveries in successive epochs, 500 submitters | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| before | 163 | 105 | 33.8 | 25.4 |
+| wait, but at the cutoff pack whatever has no certificate | 163 | 56.9 | 27.0 | 25.2 |
+| **wait, and rely on a copy that has come** | 64.5 | 27.1 | 24.8 | 24.3 |
+
+At the rated load, the first epoch went from 81.2% counted and 91 deliveries to 99.4% and 46. These runs drew the line at one round trip. The extra half gained only 0.1.
+
+**The cost:** a liar that shows its copy only to the others that were asked can make that vote late. On such links it could already do so to every client that had learned to wait.
+
+**The aim of 30 is missed.** Votes of the last 2.9 s are still packed by all nine, since their first validator may be dead. On 25 real validators, five epochs of `quarry` made 35.7 deliveries,
+with a level lag of 15.7 to 16.4 s. **Only 44% were counted in the first epoch,** and half were refused as `busy`. The machine was short of processor time, and the load ran late.
+We have no such run without this change.

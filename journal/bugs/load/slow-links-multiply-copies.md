@@ -16,4 +16,6 @@ A second request could name the first validator, so that the others wait for its
 the cutoff they would pack all that is not yet known to be safe. Learning that takes a round trip at least, which here is half an epoch.
 About half of the copies would remain, unless we let a lying validator make votes late.
 
+**Since then.** [A hasty failover now waits for the first validator's copy](../../crowds.md#slow-links), and relies on it. That leaves 62 deliveries in the first epoch, and 30.2 in the second.
+
 **Test.** `when_every_link_is_slow_each_submission_is_still_sent_round_about_once`, in `crates/sim/tests/sim/intake.rs`.
