@@ -58,7 +58,7 @@ So this change gains nothing for named crowds. Their 70 to 78 deliveries at `81a
 - **An unnamed crowd takes six more cores than a named one.** We think that is because every lane is first for somebody, so each validator borrows and checks every lane's certificates.
   On simulated validators four times too slow, the p99 is 4,256 unnamed and 1,019 named. At the rated speed it is 415.
 - A named crowd's first lane may be a liar that packs nothing. Validators used to remember that for each submitter. Now each such request waits one patience, about half a second.
-- Anyone with a submitter's key can make crowds seem common. Lone clients that do not say `sole` then pause for about 100 ms.
+- A liar that repeats notices, or anyone with a submitter's key, can make crowds seem common. Lone clients that do not say `sole` then pause for about 100 ms.
 
 ## Slow links
 

@@ -68,6 +68,19 @@ A review found that a frozen lane's tail would hold the shared part for a whole 
 *Wrong guess: a submitter's surplus can go at a fixed pace, whatever the tail.* That passed the tests of floods, and saved a function. But a few keys could then make one
 parcel larger than peers accept while eight are silent, and nothing behind it would be acked before the cutoff.
 
+## Shorter tails near the cutoff
+
+Tails grow with the registry, and uplinks do not. So we tried bounding them in an epoch's last sixth. These are single simulated runs of two epochs, at ten times the size and 1 Gbit/s.
+The liars play `earned-glut` with 4,000 submitters' keys, under `wave`. With their usual 200 keys, the lag is only 1,306 without any bound.
+
+| | worst lag under the liars | last moment of `cutoff`, without liars |
+|---|---|---|
+| **no bound** | 4,090 | 100% |
+| shares of a lead of 25,000 at most (`5ddb6254`) | 2,114 | 81.8% |
+| a share of 4,096 at most for each lane | 714, perhaps only because the liars' parcels were too large for it | not run |
+
+**We kept no bound.** It would lose honest votes in every such rush, to save time under an attack that needs thousands of keys.
+
 ## What is left
 
 - **At ten times the size, liars can push the lag past 2 s.** Gluts for 16 cost 2,195 with earned tails, and 1,952 with flat ones. With flat ones, gluts for all 17 cost 2,069,
