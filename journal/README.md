@@ -9,6 +9,7 @@ won, and our wrong guesses.
 |---|---|
 | [job.md](job.md) | what Tidemark is for, and how it is judged |
 | [lanes.md](lanes.md) | lanes against flooding, and clients that send to many |
+| [crowds.md](crowds.md) | crowds that are named or announced, and never learned |
 | [streams.md](streams.md) | lanes streamed by cursor, in place of timers that send again |
 | [receipts.md](receipts.md) | receipts in one round trip |
 | [clock.md](clock.md) | closing epochs by a clock that f validators cannot move |
@@ -18,6 +19,7 @@ won, and our wrong guesses.
 | [liars-costs.md](liars-costs.md) | one allowance, one verdict and one fetcher, and gluts at the cutoff |
 | [libraries.md](libraries.md) | what we did not write |
 | [storage.md](storage.md) | our own journal against a key-value store |
+| [syncs-in-a-row.md](syncs-in-a-row.md) | how many syncs a batch waits for, and why each is needed |
 
 ## Recovery, and changes of committee
 
@@ -26,10 +28,12 @@ won, and our wrong guesses.
 | [eras.md](eras.md) | one floor, one follower, a rescue as a new era, and how an era ends |
 | [committee.md](committee.md) | changing the committee: one validator for each era |
 | [amendments.md](amendments.md) | how an amendment reaches a batch, how the registry is kept, and what one key can add |
+| [registrar-of-several-keys.md](registrar-of-several-keys.md) | a registrar that is any k of m keys, with the old hashes unchanged |
 | [ceremony.md](ceremony.md) | a coin key with no dealer, and how its secrets end |
 | [ceremony-by-proposal.md](ceremony-by-proposal.md) | a ceremony that runs by itself, without f of its operators |
 | [freshness.md](freshness.md) | one rule for when a server may say "not final" |
 | [history.md](history.md) | voting before the history is there, keeping less, and observers |
+| [backfill-pace.md](backfill-pace.md) | how fast an empty disk fetches the history |
 | [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
 | [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
 | [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
@@ -57,10 +61,12 @@ won, and our wrong guesses.
 |---|---|
 | [signature-checks.md](signature-checks.md) | everyone checks, against sharing the work |
 | [shared-checks.md](shared-checks.md) | checking each signature f + 3 times after all |
+| [checks-under-load.md](checks-under-load.md) | keeping signature checks shared at a crest, and why not everyone checks |
 | [bundles.md](bundles.md) | one signature over several claims |
 | [sifting.md](sifting.md) | finding forgeries without spoiling good batches |
 | [work-per-submission.md](work-per-submission.md) | what every validator does for every submission |
 | [request-cost.md](request-cost.md) | what a request costs at both ends of HTTP |
+| [page-faults.md](page-faults.md) | page faults, against memory in a flood |
 | [outcomes.md](outcomes.md) | one request for all outcomes, binary replies, and refusing at the door |
 | [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
@@ -69,6 +75,7 @@ won, and our wrong guesses.
 | [parcel-encoding.md](parcel-encoding.md) | encoding a parcel once for all peers |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
 | [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |
+| [packets.md](packets.md) | larger packets between validators, where the path takes them |
 | [link-threads.md](link-threads.md) | spare threads for the links, only during a surge |
 | [introductions.md](introductions.md) | finding a validator that missed a handover, and what strangers can cost the peer port |
 
@@ -77,8 +84,10 @@ won, and our wrong guesses.
 | | |
 |---|---|
 | [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
+| [starting.md](starting.md) | how clients start in a large network, on a slow link or behind a proxy |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
 | [scores.md](scores.md) | a key's score that no server can change |
+| [last-agreed.md](last-agreed.md) | finding a project's last agreed hash |
 | [python-binding.md](python-binding.md) | Python on the Rust client |
 | [typescript.md](typescript.md) | a client with few rules, for browsers |
 | [contract.md](contract.md) | a proof that a contract can afford |
@@ -109,7 +118,6 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 | bug | found by |
 |---|---|
 | [Two validators that each have a wrong address for the other never connect](bugs/stalls/both-addresses-wrong.md) | a review |
-| [Liars slow receipts by faking crowds for their clients](bugs/load/faked-crowds.md) | the simulator |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | a tester on real processes |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | a tester on real processes |
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | a review |
@@ -122,7 +130,6 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 | [A process that is starting afresh after a rescue can die of a broken pipe](bugs/operating/restart-dies-of-a-broken-pipe.md) | a review |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bugs/operating/sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | the simulator |
-| [A client that asks nine validators without naming them has its first submissions sent round many times](bugs/load/unnamed-crowd-multiplies-copies.md) | the simulator |
 
 Four scenes of [the outside checker](../tests/outside/README.md) fail: behind a short lead or a thin link, requests queue past their wait.
 
@@ -132,7 +139,10 @@ These have no test yet:
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A scheduled upgrade can lose a few votes, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
-- No client uses `HTTPS_PROXY`.
+- With syncs of a second or more, [clients get `no_quorum`](syncs-in-a-row.md#what-is-left).
+- A server's first search for [a last agreed hash](last-agreed.md) after a start reads back through every quiet epoch.
+- A client's first start from a URL on a slow link can make a vote late: see [what is left](starting.md#what-is-left).
+- The first wave after a start [has its first signatures checked by everyone](checks-under-load.md#left-open).
 - A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
 - An emptied anchor log takes no amendment whose signatures nobody has kept.
 - Only `rescue submit` checks that a quorum has copied each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.

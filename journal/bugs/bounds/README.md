@@ -8,6 +8,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A stranger who kept asking for a damaged batch filled the anchor log's standard error](damaged-batch-fills-the-log.md) | a review |
 | [Liars that filled their lanes and then flooded the links made resuming take 30 s](flooded-links-slow-resuming.md) | the simulator |
+| [Past about 4,000 followers of the stream, they evicted each other without end](followers-evict-each-other.md) | a tester on real processes |
 | [Liars' forks could fill a validator's memory and its write-ahead log](forks-fill-memory.md) | a review |
 | [Liars' forks in a partition made resuming take over two minutes](forks-in-a-partition.md) | a review |
 | [Liars that filled their lanes while a validator was away made resuming take minutes](full-lanes-slow-resuming.md) | a review |

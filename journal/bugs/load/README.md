@@ -7,6 +7,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | bug | found by |
 |---|---|
 | [After one overloaded epoch the mesh stayed collapsed](collapse-outlasts-overload.md) | the simulator |
+| [Liars slowed receipts by faking crowds for their clients](faked-crowds.md) | the simulator |
 | [Clients that always asked nine validators had each submission delivered over 100 times](fanout-multiplies-copies.md) | a tester on real processes |
 | [The first submissions of a client that asked nine validators were sent round many times](first-fanout-multiplies-copies.md) | the simulator |
 | [A fleet that fired through one validator was refused although the mesh could carry it](fleet-is-refused-at-one-validator.md) | a tester on real processes |
@@ -15,4 +16,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An overload came back a few seconds after the flood had gone](overload-comes-back.md) | the project's independent checker |
 | [A key that was assigned 2,000 projects could put only 64 claims in a lane](publisher-is-over-quota.md) | a trace with keys like a price publisher's |
 | [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](refused-wave-is-given-up.md) | the simulator |
+| [A client that asked nine validators without naming them had its first submissions sent round many times](unnamed-crowd-multiplies-copies.md) | the simulator |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](vote-does-not-come-back.md) | a review |
