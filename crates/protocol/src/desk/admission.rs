@@ -78,8 +78,9 @@ impl Desk {
     /// Those that wait for another lane are left out, since they cost the mesh nothing more, and a
     /// liar could fill the window with them.
     fn count_in_flight(&self, cx: &Context) -> u64 {
-        let unpacked = self.checking.values().flatten().chain(&self.queue);
+        let unpacked = self.checking.values().flat_map(|(_, it)| it);
         let unpacked = unpacked
+            .chain(&self.queue)
             .filter(|it| !it.deferred)
             .map(|it| it.size().into());
         let packed = self.parties.iter();
@@ -89,8 +90,6 @@ impl Desk {
 
     /// Tells the window that one of our parcels has its certificate.
     pub(super) fn note_landing(&mut self, cx: &Context, party: &ParcelWaiters, peers: &Peers) {
-        let reachable = peers.reachable(cx).iter();
-        let round_trips = reachable.filter_map(|it| peers.round_trip_ms(it));
         let parcel = Landing {
             in_flight: party
                 .waiters
@@ -98,9 +97,9 @@ impl Desk {
                 .map(|it| it.waiter.in_flight)
                 .max()
                 .unwrap_or(0),
-            flight_ms: cx.now - party.since,
-            distance_ms: peers.distance_ms(),
-            farthest_ms: round_trips.max().unwrap_or(0),
+            flight_ms: self.check_ms + cx.now - party.since,
+            round_trip_ms: peers.longest_ms(),
+            backlog_ms: peers.backlog_ms(),
         };
         self.in_flight = self.in_flight.saturating_sub(party.size());
         self.window
