@@ -40,7 +40,8 @@ impl Desk {
 
     /// Takes as many from the room as the window has space for, which is twice as many when our
     /// lane is about to close. Those that are left at their cutoff are refused, since they would
-    /// take the places of the next epoch's votes.
+    /// take the places of the next epoch's votes. So are those whose stated wait is over, since the
+    /// queue can be longer than was foretold.
     pub(super) fn call_in(&mut self, cx: &mut Context, ended: Option<Epoch>) {
         self.in_flight = self.count_in_flight(cx);
         let most = if ended.is_some() {
@@ -62,16 +63,15 @@ impl Desk {
                 });
             }
         }
-        if let Some(ended) = ended {
-            let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
-            self.room.retain(|waiter| {
-                let is_late = waiter.bundle.epoch() <= ended;
-                if is_late {
-                    self.requests.refuse(cx, waiter.slots(), refusal);
-                }
-                !is_late
-            });
-        }
+        let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
+        self.room.retain(|waiter| {
+            let must_leave = Some(waiter.bundle.epoch()) <= ended
+                || waiter.waits_until < cx.now.saturating_sub(2 * cx.tuning.slack_ms);
+            if must_leave {
+                self.requests.refuse(cx, waiter.slots(), refusal);
+            }
+            !must_leave
+        });
         self.check(cx, &called);
     }
 

@@ -52,7 +52,7 @@ pub(super) struct Landing {
 impl Window {
     /// How many submissions may be in flight.
     pub fn width(&self, cx: &Context) -> u64 {
-        let open = 4 * u64::from(cx.limits().lead_submissions).max(NARROWEST);
+        let open = (4 * lead(cx)).max(NARROWEST);
         self.narrowed.map_or(open, |it| open.min(it))
     }
 
@@ -76,7 +76,8 @@ impl Window {
     /// the window.
     pub fn queue_ms(&self, cx: &Context, wanting: u64) -> u64 {
         let width = self.width(cx);
-        wanting.saturating_sub(width) * self.round_ms / width
+        // However wide the window is, our lane carries only one lead in a flight, or in a beat.
+        wanting.saturating_sub(width) * self.round_ms.max(cx.tuning.fill_ms) / width.min(lead(cx))
     }
 
     /// Sets the width from one parcel. `wanting` is how many are still in flight or in the room.
@@ -105,6 +106,10 @@ impl Window {
             (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))
         });
     }
+}
+
+fn lead(cx: &Context) -> u64 {
+    cx.limits().lead_submissions.into()
 }
 
 /// Whether the epoch is in its last third, which lasts while our lane may stay open.
