@@ -43,7 +43,7 @@ pub(super) struct Landing {
     pub in_flight: u64,
     /// How long they took to be checked, and then certified.
     pub flight_ms: u64,
-    /// The longest that heartbeats take to a quorum and back. It follows a slower link at once.
+    /// How long heartbeats take to a quorum and back.
     pub round_trip_ms: u64,
     /// How long the other lanes' parcels are queueing for our workers.
     pub backlog_ms: u64,
@@ -57,11 +57,11 @@ impl Window {
     }
 
     /// How many more may set out now. Each parcel costs the mesh signatures, so a queue in the room
-    /// waits until a quarter of the window is free.
+    /// waits until a good part of the window is free.
     pub fn space(&self, cx: &Context, in_flight: u64, in_room: u64) -> u64 {
         let width = self.width(cx);
         let free = width.saturating_sub(in_flight);
-        if free < in_room.min(width / 4) {
+        if free < in_room.min((width / 8).max(NARROWEST / 4)) {
             0
         } else {
             free
