@@ -44,8 +44,11 @@ impl Desk {
     /// queue can be longer than was foretold.
     pub(super) fn call_in(&mut self, cx: &mut Context, ended: Option<Epoch>) {
         self.in_flight = self.count_in_flight(cx);
+        let oldest_ms = self.our_parcels(cx).map(|it| cx.now - it.since).max();
         let most = if ended.is_some() {
             2 * self.window.width(cx)
+        } else if (self.window).is_stalled(cx, self.in_flight, oldest_ms.unwrap_or(0)) {
+            0
         } else {
             self.in_flight + self.window.space(cx, self.in_flight, self.room.size())
         };
@@ -83,9 +86,13 @@ impl Desk {
             .chain(&self.queue)
             .filter(|it| !it.deferred)
             .map(|it| it.size().into());
-        let packed = self.parties.iter();
-        let packed = packed.filter(|((_, lane, _), party)| *lane == cx.me && !party.hedged);
-        unpacked.chain(packed.map(|(_, party)| party.size())).sum()
+        let packed = self.our_parcels(cx).map(ParcelWaiters::size);
+        unpacked.chain(packed).sum()
+    }
+
+    fn our_parcels(&self, cx: &Context) -> impl Iterator<Item = &ParcelWaiters> {
+        let (me, all) = (cx.me, self.parties.iter());
+        all.filter_map(move |((_, lane, _), it)| (*lane == me && !it.hedged).then_some(it))
     }
 
     /// Tells the window that one of our parcels has its certificate.

@@ -31,6 +31,8 @@ pub(super) struct Window {
     narrowed: Option<u64>,
     /// How long our latest certificate took.
     flight_ms: u64,
+    /// How long it should have taken.
+    goal_ms: Option<u64>,
     /// How long it takes for as many to be answered as the window holds.
     round_ms: u64,
     /// How long a flight takes when nothing queues here.
@@ -68,6 +70,13 @@ impl Window {
         }
     }
 
+    /// Whether an open window must take no more, since a parcel has been out for longer than the goal.
+    /// On a thin link, its certificate may come only after the whole wave has.
+    pub fn is_stalled(&self, cx: &Context, in_flight: u64, oldest_ms: u64) -> bool {
+        let is_overdue = self.goal_ms.is_some_and(|goal_ms| oldest_ms > goal_ms);
+        self.narrowed.is_none() && is_overdue && in_flight > MOST_FOR_A_DELAY && !is_last_third(cx)
+    }
+
     pub fn flight_ms(&self) -> u64 {
         self.flight_ms
     }
@@ -101,7 +110,7 @@ impl Window {
             let needed = self.narrowed.filter(|&width| width < 2 * wanting);
             needed.map(|width| width.max(fitting))
         };
-        self.flight_ms = flight_ms;
+        (self.flight_ms, self.goal_ms) = (flight_ms, Some(goal_ms));
         self.round_ms = self.narrowed.map_or(flight_ms, |width| {
             (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))
         });
