@@ -132,7 +132,7 @@ async fn a_fleet_learns_from_its_first_tries_that_all_are_slow_and_sends_few_cop
     );
 }
 
-/// Each validator serves in order, and some take twice as long as others. The last receipt takes 4 s.
+/// Each validator serves in order, and some take twice as long as others.
 #[tokio::test(start_paused = true)]
 async fn a_fleet_sends_few_copies_of_requests_whose_queues_are_moving() {
     let mut free_at = [Duration::ZERO; 25];
@@ -151,6 +151,26 @@ async fn a_fleet_sends_few_copies_of_requests_whose_queues_are_moving() {
         figures.receipted == 1.0 && figures.asked < 1.2,
         "{figures:?}"
     );
+}
+
+/// The liars serve half of what they get, as slowly as the one honest validator that is near.
+#[tokio::test(start_paused = true)]
+async fn liars_whose_queues_seem_to_move_make_no_vote_late_beside_a_slow_honest_validator() {
+    for left in [6_000, 9_000].map(ms) {
+        let mesh = Mesh::new(
+            |visit| match NEAR.iter().position(|it| *it == visit.validator.0) {
+                Some(..8) if visit.rng.random() => Response::Hang,
+                Some(_) => {
+                    let queue = ms(visit.rng.random_range(500..4_000));
+                    visit.receipt(0, queue)
+                }
+                None => visit.receipt(0, ms(0)),
+            },
+        );
+        sleep(EPOCH - left).await;
+        let figures = Figures::of(&wave(&mesh, &located(0)).await);
+        assert!(figures.worst < left - ms(1_000), "{figures:?}");
+    }
 }
 
 /// The liars are eight of its nearest nine. They serve some requests promptly, which is the best sign
