@@ -105,8 +105,7 @@ impl Desk {
                 .max()
                 .unwrap_or(0),
             flight_ms: self.check_ms + cx.now - party.since,
-            // A full uplink delays heartbeats too, and must not excuse itself.
-            round_trip_ms: peers.longest_ms().min(2 * peers.distance_ms()),
+            round_trip_ms: peers.longest_ms(),
             backlog_ms: peers.backlog_ms(),
         };
         self.in_flight = self.in_flight.saturating_sub(party.size());

@@ -45,7 +45,7 @@ pub(super) struct Landing {
     pub in_flight: u64,
     /// How long they took to be checked, and then certified.
     pub flight_ms: u64,
-    /// How long heartbeats take to a quorum and back.
+    /// The longest that heartbeats take to a quorum and back. It follows a slower link at once.
     pub round_trip_ms: u64,
     /// How long the other lanes' parcels are queueing for our workers.
     pub backlog_ms: u64,

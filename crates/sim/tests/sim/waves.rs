@@ -46,3 +46,24 @@ fn a_wave_is_all_counted_although_the_eight_busiest_validators_fail_at_its_crest
     assert!(epoch.deliveries <= 48.0, "{epoch}");
     assert!(epoch.p99_ms <= 3_000 && epoch.lag_ms <= 2_000, "{epoch}");
 }
+
+/// With four of 13 frozen, every other validator is needed, so the slowest sets the pace.
+#[test]
+fn a_wave_is_counted_although_f_validators_freeze_and_another_is_twice_as_slow() {
+    let mut rows = rows(Workload::Wave, 9_000, &[1.0]);
+    rows.iter_mut().for_each(|it| it.validator %= 13);
+    let span = EPOCH_MS + rows[rows.len() * 3 / 10].at_ms..2 * EPOCH_MS + 3_000;
+    let harm = Harm::Pause(ValidatorSet::from_iter([0, 1, 3, 8].map(ValidatorId)));
+    let mut scenario = Scenario {
+        calm_at: span.end,
+        blows: vec![Blow { span, harm }],
+        ..mesh(1, None)
+    };
+    scenario.roles.truncate(13);
+    let hardware = Hardware {
+        slowness: 48,
+        laggards: ValidatorSet::of(ValidatorId(2)),
+    };
+    let epoch = play_spreading(&scenario, hardware, 3, rows).remove(0);
+    assert!(epoch.on_time() >= 0.995 && epoch.lag_ms <= 3_000, "{epoch}");
+}

@@ -157,6 +157,19 @@ fn the_queue_that_is_foretold_is_the_one_that_is_met() {
 }
 
 #[test]
+fn the_queue_behind_a_short_lead_moves_by_one_lead_in_a_flight() {
+    let (cx, mut window) = (Network::new().context(), Window::default());
+    let parcel = Landing {
+        in_flight: lead(&cx),
+        flight_ms: 100,
+        round_trip_ms: 100,
+        backlog_ms: 0,
+    };
+    window.on_landing(&cx, &parcel, 0);
+    assert_eq!(window.queue_ms(&cx, NARROWEST + 10 * lead(&cx)), 1000);
+}
+
+#[test]
 fn nothing_is_refused_soon_after_an_overload_has_ended() {
     for capacity in [1000, 4000] {
         let mut model = Model::new(200, capacity);
