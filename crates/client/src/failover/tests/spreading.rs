@@ -146,7 +146,6 @@ async fn a_fleet_sends_few_copies_of_requests_whose_queues_are_moving() {
         visit.receipt(0, queue)
     });
     let figures = Figures::of(&wave(&mesh, &located(0)).await);
-    println!("{figures:?}");
     assert!(
         figures.receipted == 1.0 && figures.asked < 1.2,
         "{figures:?}"
