@@ -64,7 +64,7 @@ own window. These two runs, with 8 frozen, were on one set of machines. It had n
 | `be5d3e5` | 99.54% | 1,960, 6,560 | 1,686 | 2.42 | 4,027 |
 | `ec7a92a` | 99.84% | 1,857, 6,703 | 1,997 | 2.21 | 829 |
 
-**It is not adopted yet.** One run of each shows little, and it has been through no test. It needs a simulated test with one slow validator.
+One run of each shows little. A form of it was [adopted after simulated runs](waiting-room.md#one-goal-for-all-and-waits-that-hold).
 
 ## The same changes on one machine
 

@@ -76,6 +76,24 @@ overload where they made 5.5.
 With the waiting room, that test gave 75.1%, 100% and 100%, at 9.2 asks. Joining every refused copy's queue before the cutoff, with a wait of 1.75
 times and not twice, made that 75.7%, 97.9% and 100%, at 11.1. We pay that, because liars could otherwise make votes late in any long wave.
 
+## Queues that move
+
+A fleet copied whatever waited at its slower validators, although they were serving it all the while. Now it sends no copy while the validator serves its
+other requests and f + 1 have been half as slow. In a model of uneven queues, asks fell from 1.66 to 1.195, but the p99 rose from 2.6 s to 4.4, since copies are free there.
+
+These are single simulated runs of a cold wave of 48,500 votes, at 40 times slower. All were counted.
+
+| | asks | deliveries | p99 |
+|---|---|---|---|
+| the window's earlier goal | 3.32 | 31.6 | 4,092 |
+| [its new goal](waiting-room.md#one-goal-for-all-and-waits-that-hold) | 3.03 | 29.0 | 3,795 |
+| **and this rule** | 2.88 | 28.3 | 3,714 |
+| and a copy queues for half the wait so far | 2.94 | 27.7 | 3,645 |
+| or for 700 ms less than it | 2.97 | 27.7 | 3,574 |
+
+The last two trade copies for refusals, so we left them out. **The aim of 1.2 asks is missed,** mostly because each cold lone client asks nine. In a lighter wave, letting
+a refused copy put the rest off by 1.4 s took asks from about 2.4 to 1.57, and left the p99 as it was. We did not adopt that, since two liars could then hold a vote for over 2 s.
+
 ## Open
 
 - **A lone client's first slow wave costs nine asks,** and a later one costs a copy every 1.4 s. Liars may hold a vote for only 2 s,

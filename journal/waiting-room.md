@@ -74,14 +74,41 @@ A quarter of the largest wave is 420,000 submissions in three seconds. These are
 | the API's memory | about 35,000 open requests | for fleets, but not if lone clients all choose one validator |
 | the ration's fund | 4,096, with a wait of 1 s | not for many new connections behind a queue |
 
+## One goal for all, and waits that hold
+
+The goal was twice the round trip plus 400 ms, so distant validators allowed themselves longer queues at the shared bottleneck, and near ones
+starved. Now it is the longest round trip plus 200 ms. A flight counts our own check, and is at least our backlog of other lanes. Long queues get wider windows.
+
+These are single simulated runs of 25 validators, with fleets. *The overload* is 66,500 votes for two epochs and then 13,400, at 70 times slower.
+*The wave* is 72,700 at 22 times slower, with 8 frozen at its crest and one more twice as slow. The middle rows are drafts, which also counted a flight in a copy's wait.
+
+| | the overload, counted | its worst lag | the wave, counted | its lag |
+|---|---|---|---|---|
+| before | 70.7, 41.8, **22.0%** | 7.1 s | **94.39%** | 2.3 s |
+| [fewer copies](spreading.md#queues-that-move), and our check counted | 75.3, 58.0, 100% | 3.0 | 99.87% | 1.8 |
+| and the backlog | 75.2, 61.5, 100% | 3.3 | 99.99% | 2.3 |
+| and a goal of the usual round trip plus 250 ms | 76.8, 60.3, 100% | 2.8 | 99.81% | 1.5 |
+| and a place for every 16 that want one | 76.7, 60.9, 100% | 3.1 | 100% | 1.2 |
+| and the longest round trip | 81.5, 67.7, 100% | 2.9 | 100% | 1.1 |
+| **as adopted** | 78.6, 63.3, 100% | 3.3 | 99.97% | 1.3 |
+
+The third epoch's p99 is still 4.5 s, so it is all counted but not yet normal.
+
+- **A short lead.** The queue's estimate now counts it, and a request leaves the room when its stated wait is over. *Wrong guess:* that the default wait
+  could be enforced too. New connections use that line whatever they stated, and were turned away too soon. So a wait of 2.4 s or more on a new connection is still only an estimate.
+- **A thin link.** *Wrong guess:* a lower goal would do. The outside scene still had 835 and 1,270 overruns, we think because no certificate came until the
+  whole wave was in. It passed, in one run, once an overdue parcel stopped an open window. A late wave's flight still has no bound.
+- **A delay that no heartbeat shows** is measured by small parcels again, as in the gate.
+
 ## Open
 
-- **If the lead is the bottleneck, the queue is underestimated.** A flight is timed from packing, so the wait for the lane is not seen. With
-  `lead_submissions` at 32, requests that would wait 1 s were held for over 6 s, and past their cutoff. Timing from the room's exit is untried.
 - **A processor-bound overload misses the aim.** Seven real validators shared one core of a busy machine, in the test build, with epochs of 6 s
   and fleets. At best they counted 31,500 in an epoch. Two epochs at twice that counted 100 and 52% of it, and two at four times 83 and 66%.
   The lag stayed under 1.2 s, but **the next two epochs, at 0.4 times, had only 32% counted.** Most losses were unanswered, so we guess that the
-  queue was in the sockets, where an old request is served for a whole epoch if the room is empty. Refusing it once its wait is over is untried.
+  queue was in the sockets, where an old request is served for a whole epoch if the room is empty. Later runs bore that out, with 14 to 24 MB unread. The API had 23% of
+  the core. *Wrong guess:* refusing would drain them. We tried refusing all that had lain there over a cutoff, and only the late votes. The next
+  epoch had 23 to 31% counted, against 17% without, in single runs on a busy machine. A refusal seems to cost the API about as much as a receipt, and brings another ask.
+  Simulated meshes of 7 to 13 whose APIs cannot even read the load stay collapsed too, with or without the changes above. Clients would have to hold back.
   This is one run, and we have none of the gate beside it. A run at three times that load counted nothing, but its load ran a minute late.
 - Seven simulated validators, 100 times slower than usual, collapsed at about three times their capacity, with a lag of 21 s. The simulator refuses
   on the voting thread, where the real API does not. The gate collapsed too in a similar run of 25.
@@ -90,8 +117,8 @@ A quarter of the largest wave is 420,000 submissions in three seconds. These are
   the check of jams, which took a quorum. `a_quorum_is_busy_only_in_an_overload` now stands for that one, and passes on both records. It is weaker in
   that it sees only the refusals of the checker's clients, and excuses a mesh whose open epochs have all ended.
   Its first form forbade a busy quorum in any one second, and failed in the next run: 5 of 7 refused 15 late votes as the links slowed. That too asked more
-  than the old check, whose jams had to last 2.4 s and left out slow links. So it now takes 2 s. The window does mistake suddenly slower links for a queue.
+  than the old check, whose jams had to last 2.4 s and left out slow links. So it now takes 2 s. The window did mistake suddenly slower links for a queue.
+  Its goal now follows the longest round trip, which should end that, but we have not run the stricter check again.
 - Keys that fill a line keep others out of that line, and a flood that states no wait slows new connections too.
 - An admitted request is served even if its client hangs up. Its vote still counts.
-- A slow ack that no heartbeat explains is taken for a queue, so the window may fall to 256. The gate left room for 500 a second.
 - The core lost only 91 lines and four timers.
