@@ -22,6 +22,7 @@ const KINDS = {
   denied_without_quorum: 'D75', cacheable: 'D76',
   bundle_split: 'D77', no_retry_time: 'D78', kept_waiting: 'D79', turned_away: 'D80',
   vote_lost: 'D82', voted_twice: 'D83', false_report: 'D84', wrong_score: 'D85',
+  minority_obeyed: 'D89', wrong_agreed: 'D90', false_confirmation: 'D91', wrong_projects: 'D92', follower_cut: 'D93', shut_out: 'D47', follower_shut_out: 'D47',
 };
 /** The kinds that a machine which is too busy can cause. */
 const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon', 'kept_waiting', 'vote_lost'];
@@ -702,6 +703,70 @@ class Audit {
     }
   }
 
+  /** No validator and no command takes an amendment that lacks the registrar's threshold. `amendments` judges those that were applied. */
+  registrars() {
+    for (const { source, what, taken, code, codes, at } of this.all('minority')) {
+      if (taken) this.blame(source, 'minority_obeyed', `${source} took an amendment signed by ${what}, in ${this.when(at)}`, at);
+      else if (codes && !codes.includes(code)) this.blame(source, 'wrongly_refused', `${source} said ${code} to an amendment signed by ${what}, in ${this.when(at)}`, at);
+      this.count(`amendments signed by ${what}: ${code}`);
+    }
+  }
+
+  /**
+   * A last agreed hash is proved, and meets what was asked. No later one is passed over in a batch that was `seen`, that had been
+   * anchored for a while, or, if the command calls its answer confirmed, that anyone had shown before it began.
+   */
+  lastAgreed() {
+    for (const { source, sent, at, project, backers, from, seen = -1, confirmed, code, answer } of this.all('agreed')) {
+      this.count(`last agreed hashes from ${source === 'command' ? `the command, ${confirmed ? '' : 'un'}confirmed` : 'servers'}: ${code ?? 'a hash'}`);
+      if (code && code !== 'not_agreed') continue;
+      const epoch = answer?.batch.header.epoch ?? -1;
+      const suits = (result, when) => result.hash !== null && result.backers >= backers && when >= from;
+      const evidence = `${source}, asked in ${this.when(sent)} for project ${project} with ${backers} backers from ${from}, seen ${seen}, gave ${code ?? `epoch ${epoch}`}`;
+      if (answer) {
+        const [proven, hash] = [attempt(() => this.net.provenResult(answer.batch.header, answer.proof, project)), this.see(answer.batch, source, sent)];
+        const isTrue = hash && same(answer.result, proven) && (!this.batches[epoch] || same(proven, resultIn(this.batches[epoch], project)));
+        if (!isTrue || !suits(proven, epoch)) this.blame(source, 'wrong_agreed', `${evidence}: ${JSON.stringify(answer.result)}`, at);
+      }
+      const known = source === 'command' ? this.#final.findLastIndex((time) => confirmed && time < sent)
+        : Math.max(seen, this.#anchored.findLastIndex((time) => time < sent - STALE_MS));
+      const truth = this.batches.findLastIndex((whole, when) => when <= known && suits(resultIn(whole, project), when));
+      if (truth > epoch) this.blame(source, confirmed ? 'false_confirmation' : 'wrong_agreed', `${evidence}, but epoch ${truth} has one`, at);
+      if (seen >= 0 && at < this.net.time(seen + 1) - CLOCK_MS) this.blame(source, 'wrong_agreed', `${evidence}, although it cannot have that batch`, at);
+    }
+  }
+
+  /** A list of projects is that of one edition of the registry, and of none older than had been anchored for a while. */
+  projectLists() {
+    const listOf = ({ projects, submitters }) => projects.map(({ project, name, access }) => ({
+      project, name, access, voters: submitters.filter((one) => one.key && (access === 'open' || (access === 'restricted' && one.projects.includes(project)))).length,
+    }));
+    const lists = new Map([...new Set(this.all('project list').length ? this.#registries.filter(Boolean) : [])].map((registry) => [registry, listOf(registry)]));
+    for (const { source, sent, at, projects, total } of this.all('project list')) {
+      const oldest = this.batches[this.#anchored.findLastIndex((time) => time < sent - STALE_MS)]?.batch.header.schedule.open.at(-1).epoch ?? 0;
+      const isTrue = total === projects.length && this.#registries.slice(oldest).some((registry) => same(lists.get(registry), projects));
+      if (!isTrue) this.blame(source, 'wrong_projects', `${source} in ${this.when(at)}: ${total} projects, ending with ${JSON.stringify(projects.at(-1))}`, at);
+      this.count(`lists of ${total} projects`);
+    }
+  }
+
+  /** A server that is full of followers cuts none off, save for another address's sake, and turns no new client away. */
+  followers() {
+    for (const { source, what, code, at } of this.all('new client')) {
+      if (code) this.flag(what === 'stream' ? 'follower_shut_out' : 'shut_out', `${source} gave ${code} to a new client's ${what} in ${this.when(at)}`, at);
+      this.count(`a new client's ${what} at a full server: ${code ?? 'served'}`);
+    }
+    for (const { source, admitted, cut, behind, refusals, at } of this.all('followers')) {
+      if (cut + behind) this.flag('follower_cut', `of ${admitted} followers, ${source} cut off ${cut}, and left ${behind} without a batch`, at);
+      for (const { code, retryMs } of refusals) {
+        if (code !== 'busy') this.flag('wrongly_refused', `${source} gave a follower ${code}`, at);
+        else if (!(retryMs >= 0)) this.flag('no_retry_time', `${source} to a follower`, at);
+        this.count(`followers refused as ${code}`);
+      }
+      this.count('followers admitted', admitted);
+    }
+  }
+
   /** An observer answers each question as the validators do. */
   observers() {
     const usual = new Map(this.all('answer').filter(({ source }) => Number.isInteger(source)).map(({ question, answer }) => [question, answer]));
@@ -715,7 +780,7 @@ class Audit {
 function check(record) {
   const audit = new Audit(record);
   for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'contents', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
-    'bundles', 'waitingRoom', 'fleet', 'scores']) audit[part]();
+    'bundles', 'waitingRoom', 'fleet', 'scores', 'registrars', 'lastAgreed', 'projectLists', 'followers']) audit[part]();
   return audit;
 }
 

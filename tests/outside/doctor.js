@@ -1,5 +1,5 @@
 // Shows that each check can fail: small lies are put, one at a time, into copies of a real record.
-// To try them on a saved record of faults.js, or of the scenes `wipe-f`, `rescue`, `room` and `fleet`: node doctor.js DIR
+// To try them on a saved record of faults.js, or of the scenes `wipe-f`, `rescue`, `room`, `fleet`, `registrar`, `agreed` and `followers`: node doctor.js DIR
 'use strict';
 const { KINDS, check, load } = require('./check');
 const { batchHash, compareClaims, parcelHash, secretKey } = require('./formats');
@@ -128,6 +128,37 @@ const FLEET_LIES = [
   ['wrong_score', ({ event }) => event(is('score')).lines.pop()],
 ];
 
+/** Lies for the records of the scenes `registrar`, `agreed` and `followers`. */
+const lastSignatures = (event) => event(is('amendments'), true).answer[0].signatures;
+const REGISTRAR_LIES = [
+  ['minority_obeyed', ({ event }) => (event(is('minority')).taken = true)],
+  ['wrongly_refused', ({ event }) => (event((e) => e.code === 'too_few_signatures').code = 'expired')],
+  ['wrong_amendment', ({ event }) => lastSignatures(event).pop()],
+  ['wrong_amendment', ({ event }) => lastSignatures(event).copyWithin(1, 0, 1)],
+];
+const isOldHash = (e) => e.type === 'agreed' && e.answer && e.answer.batch.header.epoch < e.seen;
+const READER_LIES = [
+  ['wrong_agreed', ({ event }) => (event(isOldHash).answer.result.hash = WRONG)],
+  ['wrong_agreed', ({ event }) => (event(isOldHash).backers = 1e6)],
+  ['wrong_agreed', ({ event }) => (event(isOldHash).from = 1e6)],
+  ['wrong_agreed', ({ event }) => (event(isOldHash).seen = 1e6)],
+  ['wrong_agreed', ({ event }) => Object.assign(event(isOldHash), { answer: undefined, code: 'not_agreed' })],
+  ['false_confirmation', ({ event }) => Object.assign(event((e) => e.confirmed && e.answer && e.project === 0 && !e.from, true), { answer: undefined, code: 'not_agreed' })],
+  ['wrong_projects', ({ event }) => (event(is('project list')).projects[0].voters += 1)],
+  ['wrong_projects', ({ event }) => (event(is('project list')).sent = Infinity)],
+];
+const FOLLOWER_LIES = [
+  ['follower_cut', ({ event }) => Object.assign(event(is('new client')), event(is('followers')), { cut: 1 })],
+  ['shut_out', ({ event }) => (event((e) => e.what === 'submission' && !e.code).code = 'busy')],
+  ['follower_shut_out', ({ event }) => (event((e) => e.what === 'stream' && !e.code).code = 'busy')],
+];
+
+/** A record gets the lies of the first type of event here that it has. */
+const LIES_FOR = {
+  minority: REGISTRAR_LIES, agreed: READER_LIES, followers: FOLLOWER_LIES,
+  'long outage': LIES, ordered: LIES, rescue: RESCUE_LIES, crush: ROOM_LIES, score: FLEET_LIES, fault: RECOVERY_LIES,
+};
+
 /** The tools of a lie. They change `events` and `batches`, which begin as shallow copies of the record's. */
 function tools(record, { net, figures, sound }, events, batches) {
   const honest = (item) => !record.liars.includes(item.source ?? item.validator);
@@ -187,8 +218,8 @@ function tools(record, { net, figures, sound }, events, batches) {
 function doctor(record, honest) {
   const times = ({ violations }, kind) => violations.filter((violation) => violation.kind === kind).length;
   const has = (type) => record.events.some(is(type));
-  const lies = has('long outage') || has('ordered') ? LIES : has('rescue') ? RESCUE_LIES : has('crush') ? ROOM_LIES : has('score') ? FLEET_LIES : RECOVERY_LIES;
-  const missed = Object.keys(KINDS).filter((kind) => ![...LIES, ...RECOVERY_LIES, ...RESCUE_LIES, ...ROOM_LIES, ...FLEET_LIES].some(([name]) => name === kind));
+  const lies = LIES_FOR[Object.keys(LIES_FOR).find(has)];
+  const missed = Object.keys(KINDS).filter((kind) => !Object.values(LIES_FOR).flat().some(([name]) => name === kind));
   for (const [kind, lie] of lies) {
     const [events, batches] = [[...record.events], [...record.batches]];
     try {

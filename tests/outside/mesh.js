@@ -74,7 +74,7 @@ class Mesh {
   flags = {};
 
   /** Lays out a network whose genesis has `keys` submitters and `projects` open projects after the load's own. */
-  static async create(opts, { keys, projects, newcomers = 0, relays, gates, leadMs, limits }) {
+  static async create(opts, { keys, projects, newcomers = 0, relays, gates, leadMs, limits, registrar }) {
     const mesh = Object.assign(new Mesh(), { opts, founders: range(opts.validators), all: range(opts.validators + newcomers) });
     mesh.newcomers = without(mesh.all, mesh.founders);
     await Promise.all(range(4 * mesh.all.length + 8).map((i) => needFree(opts.port + i)));
@@ -89,6 +89,7 @@ class Mesh {
     genesis.submitters.push(...mesh.secrets.map(publicHex));
     genesis.projects += projects;
     Object.assign(genesis.limits, limits);
+    genesis.registrar = registrar ?? genesis.registrar;
     genesis.start_ms = Date.now() + leadMs;
     fs.writeFileSync(mesh.genesisFile, JSON.stringify(genesis));
     mesh.net = new Network(genesis);

@@ -33,7 +33,7 @@ class Operators {
   }
 
   /** Runs a command until it succeeds, and gives what it printed. Each failure is noted. */
-  async #insist(args, server) {
+  async insist(args, server) {
     for (;; await sleep(1000)) {
       try {
         const { stdout, stderr } = await this.mesh.tidemark(args, server);
@@ -49,13 +49,14 @@ class Operators {
   async #apply(kind, number, meant, args, signed) {
     this.mesh.note('ordered', { kind, number, meant, signed });
     this.mesh.say(`handing in ${kind} amendment ${number}`);
-    const text = await this.#insist(args);
+    const text = await this.insist(args);
     const named = text.match(/epoch (\d+)/); // A command that was repeated may find its work done, and name none.
     this.mesh.note('applied', { kind, number, text, from: named && Number(named[1]) });
     this.mesh.say(text.trim());
   }
 
-  amendRegistry(number) {
+  /** `sign` takes the file of orders, and gives the command that hands them in. */
+  async amendRegistry(number, sign = (orders) => ['registry', 'apply', orders, '--key', this.mesh.file('registrar.key')]) {
     const { added, replaced, revoked, club, retired } = this.rounds[number - 1];
     const [name, file] = [`club-${number}`, this.mesh.file(`orders-${number}.txt`)];
     fs.writeFileSync(file, [
@@ -72,7 +73,7 @@ class Operators {
         ...revoked.map((submitter) => ({ submitter, key: null, projects: [] })),
         ...added.map(({ submitter, secret }) => ({ submitter, key: publicHex(secret), projects: [club] })),
       ],
-    }, ['registry', 'apply', file, '--key', this.mesh.file('registrar.key')]);
+    }, await sign(file));
   }
 
   /** Gives a submitter of ours that has no projects this key, or revokes it if the key is null. */
@@ -85,27 +86,27 @@ class Operators {
   async holdCeremony(number, members) {
     const dir = this.mesh.file(`ceremony-${number}`);
     for (const step of ['card', 'deal', 'accept', 'close']) {
-      await Promise.all(members.map((i) => this.#insist(['ceremony', step, '--dir', dir, ...(step === 'card' ? ['--name', this.mesh.name(i)] : [])], i)));
+      await Promise.all(members.map((i) => this.insist(['ceremony', step, '--dir', dir, ...(step === 'card' ? ['--name', this.mesh.name(i)] : [])], i)));
     }
     this.mesh.say(`ceremony ${number} is over`);
   }
 
   /**
    * Drafts a change of committee, and has every honest operator sign a copy. Gives the function that submits them.
-   * If the members stay the same there has been no ceremony, and only a limit changes.
+   * If the members stay the same there has been no ceremony, and only a limit changes, and what `more` flags say.
    */
-  async prepare(number, present, next) {
+  async prepare(number, present, next, more = []) {
     const { mesh } = this;
     const [draft, same] = [mesh.file(`change-${number}.json`), `${present}` === `${next}`];
     const ceremony = same ? [] : ['--ceremony', mesh.file(`ceremony-${number}`)];
     const addresses = without(next, present)
       .flatMap((i) => ['--address', `${mesh.name(i)}=${mesh.peerAddress(i)},http://127.0.0.1:${mesh.apiPort(i)}`]);
-    await this.#insist(['amend', 'draft', draft, ...ceremony, ...addresses, ...(same ? ['--limit', `bar_epochs=${7200 + (number % 1000)}`] : [])], next[0]);
+    await this.insist(['amend', 'draft', draft, ...ceremony, ...addresses, ...more, ...(same ? ['--limit', `bar_epochs=${7200 + (number % 1000)}`] : [])], next[0]);
     const copies = await Promise.all([...new Set([...present, ...next])].map(async (i) => {
       const copy = mesh.file(`change-${number}-${i}.json`);
       fs.copyFileSync(draft, copy);
-      if (!mesh.liars.includes(i)) await this.#insist(['amend', 'sign', copy, ...(next.includes(i) ? ceremony : [])], i);
-      else if (next.includes(i)) await this.#insist(['amend', 'share', ...ceremony], i);
+      if (!mesh.liars.includes(i)) await this.insist(['amend', 'sign', copy, ...(next.includes(i) ? ceremony : [])], i);
+      else if (!same && next.includes(i)) await this.insist(['amend', 'share', ...ceremony], i);
       return copy;
     }));
     mesh.say(`committee amendment ${number} is signed`);

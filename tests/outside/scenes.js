@@ -869,7 +869,7 @@ scene('verify-forgeries', '`tidemark verify` is given true answers, and copies i
   }
 });
 
-for (const file of ['./waves', './fleet', './upgrades']) require(file)(scene);
+for (const file of ['./waves', './fleet', './upgrades', './registrars', './readers', './followers']) require(file)(scene);
 if (process.env.DISKS) require('./disks')(scene);
 
 module.exports = { SCENES };

@@ -15,11 +15,11 @@ class Stage {
   stopped = false;
 
   /** Starts a mesh, and sends it traffic until `finish`. */
-  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, spares = true, waves = opts.waves, limits, moreKeys = 0 }) {
-    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale: 0.001, groups: 6, waves };
+  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, spares = true, waves = opts.waves, limits, moreKeys = 0, registrar, scale = 0.001 }) {
+    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale, groups: 6, waves };
     const mesh = await Mesh.create(settings, {
       keys: VOTERS + Operators.KEYS + moreKeys, projects: Traffic.projects(settings) + Operators.PROJECTS + (waves ? BUNDLE : 0),
-      newcomers, relays: true, gates: true, leadMs: 2500, limits,
+      newcomers, relays: true, gates: true, leadMs: 2500, limits, registrar,
     });
     const flags = Object.fromEntries(Object.entries(keeps).map(([server, epochs]) => [server, ['--keep-epochs', epochs]]));
     Object.assign(mesh, { liars, plans, flags });
