@@ -131,14 +131,19 @@ Each has a test that is expected to fail. [The README](../README.md#known-issues
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bugs/operating/sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | the simulator |
 
-Four scenes of [the outside checker](../tests/outside/README.md) fail: behind a short lead or a thin link, requests queue past their wait.
+[The outside checker](../tests/outside/README.md) has scenes for two more:
+
+- Followers at over 5,000 addresses [keep every later one out of a server](bugs/bounds/followers-evict-each-other.md). That scene fails.
+- Behind a short lead or a thin link, requests queued past their wait in four scenes. [Both causes have fixes](waiting-room.md#one-goal-for-all-and-waits-that-hold),
+  but a pass is recorded only for the thin link. A late wave, or a new connection that states a long wait, can still wait longer.
 
 These have no test yet:
 
-- [The waiting room](waiting-room.md#open) recovers slowly from an overload of the processors, and faults alone can make it refuse votes.
+- [The waiting room](waiting-room.md#open) recovers slowly from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
-- A scheduled upgrade can lose a few votes, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
+- A liar or a submitter can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
+- A scheduled upgrade can lose a few votes of TypeScript and older clients, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
 - With syncs of a second or more, [clients get `no_quorum`](syncs-in-a-row.md#what-is-left).
 - A server's first search for [a last agreed hash](last-agreed.md) after a start reads back through every quiet epoch.
 - A client's first start from a URL on a slow link can make a vote late: see [what is left](starting.md#what-is-left).
