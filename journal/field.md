@@ -78,3 +78,4 @@ Validators now do less for each submission, send fewer packets, and get fewer co
 1. How far do those changes bring the wave's p99 towards 1.5 s, with all validators and with 8 frozen, and what is then on top of the profile?
 2. Do lone signatures, and 250,000 a second, now hold?
 3. Does a wave at the brief's load hold on 200 Mbit/s with 0.5% loss and 1,500-byte packets? The links of the benchmark lose nothing.
+4. With 8 frozen, a draft of the window's new goal did worse than we had done before. Is the goal to blame, or the cheaper checks?
