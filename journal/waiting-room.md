@@ -97,6 +97,7 @@ The third epoch's p99 is still 4.5 s, so it is all counted but not yet normal.
 **Real processes have not settled whether the lower goal costs throughput.** Seven validators on one core of a busy machine counted 90,000 and 99,000 in an
 overloaded epoch before, and 42,000 to 101,000 with various drafts at other times. Side by side, `11031d5` counted 52,000 and 57,000, and the adopted code, which also has
 cheaper checks, 71,000 and 77,000. In one unpinned pair the old goal won, by 125,000 to 107,000. In those last runs the load was seconds late.
+In the field, with 8 frozen, a draft of the window counted only 98.3%, where earlier code had counted 99.5%. That run had other changes too.
 
 - **A short lead.** The queue's estimate now counts it, and a request leaves the room when its stated wait is over. *Wrong guess:* that the default wait
   could be enforced too. New connections use that line whatever they stated, and were turned away too soon. So a wait of 2.4 s or more on a new connection is still only an estimate.

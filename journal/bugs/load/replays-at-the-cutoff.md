@@ -10,4 +10,4 @@
 But a validator cannot tell them from the votes of clients that have just given up on a slow or lying lane, and those would then be late.
 We would rather have a slower batch than a vote that is not counted.
 
-**Test.** `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace`, in `crates/sim/tests/sim/intake.rs`.
+**Test.** `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace`, in `crates/sim/tests/sim/intake.rs`. It now passes, at 781 ms. That is within the range above, so the cause stands.
