@@ -113,7 +113,7 @@ won, and our wrong guesses.
 
 ## Open bugs
 
-Each has a test that is expected to fail. [The README](../README.md#known-issues) has those that a user is likely to meet.
+Each has a test that is expected to fail, but for the replays, whose test passes narrowly. [The README](../README.md#known-issues) has those that a user is likely to meet.
 
 | bug | found by |
 |---|---|
@@ -143,6 +143,7 @@ These have no test yet:
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A liar or a submitter can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
+- On very slow links, a failover [waits for the first validator's copy](bugs/load/slow-links-multiply-copies.md), so a liar there can make that vote late.
 - A scheduled upgrade can lose a few votes of TypeScript and older clients, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
 - With syncs of a second or more, [clients get `no_quorum`](syncs-in-a-row.md#what-is-left).
 - A server's first search for [a last agreed hash](last-agreed.md) after a start reads back through every quiet epoch.
