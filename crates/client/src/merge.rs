@@ -11,7 +11,7 @@
 use std::collections::HashMap;
 use std::mem::take;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -43,6 +43,8 @@ pub(crate) struct Merger {
     /// How many submissions each validator has had of each submitter, during the epoch `counted_in`.
     counts: HashMap<(ValidatorId, SubmitterId), u32>,
     counted_in: Epoch,
+    /// Each unanswered request holds a clone of its validator's entry.
+    under_way: HashMap<ValidatorId, Arc<()>>,
 }
 
 /// What the parts of one request have in common. A validator replies only when it has answered the
@@ -114,7 +116,8 @@ impl Client {
         if let Some(first) = unqueued {
             let (queue, parts) = unbounded_channel();
             merger.queues.insert(kind, queue);
-            let mut next = NextRequest::to(server.clone());
+            let under_way = merger.under_way.entry(validator).or_default();
+            let mut next = NextRequest::to(server.clone(), Arc::downgrade(under_way));
             next.add(first);
             tokio::spawn(serve_queue(shared.clone(), kind, parts, next));
         }
@@ -148,7 +151,7 @@ async fn serve_queue(
         while let Ok(part) = parts.try_recv() {
             next.add(part);
         }
-        let mut gathering = pin!(timeout(GATHER, next.send()));
+        let mut gathering = pin!(timeout(next.gathering_time(), next.send()));
         loop {
             tokio::select! {
                 Some(part) = parts.recv() => next.add(part),
@@ -167,6 +170,7 @@ async fn serve_queue(
 /// A request that is being filled.
 struct NextRequest {
     server: Server,
+    under_way: Weak<()>,
     submissions: Vec<Submission>,
     /// The longest that any of its parts may queue.
     wait: Duration,
@@ -175,13 +179,20 @@ struct NextRequest {
 }
 
 impl NextRequest {
-    fn to(server: Server) -> Self {
+    fn to(server: Server, under_way: Weak<()>) -> Self {
         Self {
             server,
+            under_way,
             submissions: Vec::new(),
             wait: Duration::ZERO,
             callers: Vec::new(),
         }
+    }
+
+    /// A validator that owes us many replies is slow, and is better sent fewer, larger requests.
+    fn gathering_time(&self) -> Duration {
+        if std::env::var_os("COARSE").is_none() { return GATHER; }
+        GATHER * (self.under_way.strong_count() / 8).clamp(1, 3) as u32
     }
 
     /// Adds a part, after sending what there is if the part cannot follow it.
@@ -204,7 +215,9 @@ impl NextRequest {
         let request = SubmitRequest { submissions, sole };
         let (mut callers, wait) = (take(&mut self.callers), take(&mut self.wait));
         let reply = post(self.server.clone(), request, ValidatorSet::EMPTY, wait);
+        let under_way = self.under_way.upgrade();
         tokio::spawn(async move {
+            let _under_way = under_way;
             let all_have_left = async {
                 for (_, caller) in &mut callers {
                     caller.closed().await;
