@@ -132,6 +132,27 @@ async fn a_fleet_learns_from_its_first_tries_that_all_are_slow_and_sends_few_cop
     );
 }
 
+/// Each validator serves in order, and some take twice as long as others. The last receipt takes 4 s.
+#[tokio::test(start_paused = true)]
+async fn a_fleet_sends_few_copies_of_requests_whose_queues_are_moving() {
+    let mut free_at = [Duration::ZERO; 25];
+    let mesh = Mesh::new(move |visit| {
+        let (index, at) = (visit.validator.index(), visit.at);
+        let queue = free_at[index].saturating_sub(at);
+        if queue > visit.wait {
+            return Response::Queue(queue);
+        }
+        free_at[index] = at + queue + ms(30 + 30 * (index as u64 % 2));
+        visit.receipt(0, queue)
+    });
+    let figures = Figures::of(&wave(&mesh, &located(0)).await);
+    println!("{figures:?}");
+    assert!(
+        figures.receipted == 1.0 && figures.asked < 1.2,
+        "{figures:?}"
+    );
+}
+
 /// The liars are eight of its nearest nine. They serve some requests promptly, which is the best sign
 /// of life that there is, and sit on the others or say `busy`.
 #[tokio::test(start_paused = true)]
