@@ -11,7 +11,7 @@ A release with a new peers' format used to stop the mesh from the ninth operator
   A hard link by the package would have served no container. A copy at every first start would write gigabytes in our tests, so only the unit asks for that.
 - **The switch is an eighth into the epoch,** and not at its start, when the last batch is being agreed. It was a quarter at first, which left clients less time to retry.
 - **A validator goes back and forth until it sees a batch made.** Going back just once stops the mesh for good if 9 to 16 see the first new batch and the rest don't.
-- **A batch counts only if its epoch ended during unbroken contact with a quorum.** A validator also fetches batches over HTTP, in any format.
+- **A batch counts only if its epoch ended during unbroken contact with a quorum,** or after a first contact if it has the validator's own digest. A validator also fetches batches over HTTP, in any format.
 - **Validators don't count who is ready.** Eight may lie about that, so they must be able to go back anyway. Operators count, in `tidemark status`.
 - **The tests' second release is the real program, with the names of its formats rewritten in its file.** That needs no second build and no switch.
 
@@ -39,10 +39,37 @@ No run broke a promise. The switch of 17 costs about 5 s of processor time in al
 - **That clients would ride out a failed upgrade.** They spend their retries within the epoch that has no quorum, and are refused.
 - **That 17 are enough.** In the second trial one of them was 2.3 s late, three had no quorum in time, and the rest waited their two epochs. So the guide says to wait for all.
 
+## Seventeen who switch, and eight who lie
+
+The test for this is commit `5cfc5a9`. It failed in three more runs of three, at a load average of 160. None went back. The 17 were ready again 2.1, 2.1 and 4.3 s after
+the switch, which is before the cutoff, and yet votes were late or had no receipt.
+
+**The lost votes were the client's fault.** A request spends its f + 1 free tries while all restart. Each retry then asked one validator, which was one of the 8 a third of
+the time, and the pause doubled. So f faulty validators could defeat every retry. Now each retry is a round of up to f + 1 tries, and one comes about half way to the cutoff.
+That holds only for a request that began with its whole credit and does not believe the mesh busy, so a long outage costs more only in its first epoch.
+
+In the client's model of the mesh, 200 lone clients each vote at the start of an epoch of 12 s, and 8 validators never return:
+
+| the 17 are back after | late or lost, before | now | validators asked for each vote, before | now |
+|---|---|---|---|---|
+| 2 s | 8 | 0 | 11 | 15 |
+| 5 s | 46 | 0 | 12 | 27 |
+| 9 s | 151 | 0 | 12 | 36 |
+
+On real processes the test then passed five runs of five. **That proves little:** the load average had fallen to between 36 and 87, the restart took about 1.3 s, and the same build
+with rounds turned off passed four of four. The two upgrades that go back each gave 144 receipts of 144, against 73 to 135 in the trials above, on a busier machine.
+
+**Going back had two causes.** We found the first by reading, and a scripted test shows it. With a bare quorum, one peer that is silent for a moment breaks the contact, so a
+validator could help to make two batches, count neither, and go back, leaving 16 who could not. Its own digest in a batch now settles the matter. The second stays: a validator
+that takes a whole epoch to start is a ninth fault, and the others are meant to go back then.
+
+So the real test is still not in the suite. It needs each of 17 processes to restart within 5 s, which a busy machine can deny. The suite has the two scripted ones:
+`after_a_brief_outage_eight_that_stay_away_cost_no_vote_its_epoch` and `a_batch_with_its_own_digest_settles_the_matter_although_its_quorum_faltered`.
+
 ## What is left
 
-- **With 8 validators left behind, a few votes are lost although the upgrade succeeds.** The 17 were ready again 2 s before the cutoff. By our reading, a client spends its free
-  tries while all restart, and then doubles its pause each time it meets one of the 8. The test for it, which fails in some runs only, is not among the others.
+- The TypeScript client and the last release's still retry one validator at a time.
+- Most of a restart passes between the new program's start and its first contact with a quorum. We have not found out why.
 - Liars can help 9 to 16 honest validators to one batch, and then leave. Those cannot go back, so the mesh waits until the other operators run `upgrade --now`.
 - A few that see a new batch which the others miss can be left alone in the new format, until the others upgrade again.
 - The check reads the folder's label, and not its records. Only the label is held back by code. A release that adds a kind of record must itself wait for the label.

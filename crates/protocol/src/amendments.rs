@@ -21,12 +21,10 @@
 //! is small: it travels in the digests, and the new council goes in the batch's header.
 //!
 //! A validator may find that a final header names amendments that it lacks. It then fetches them by
-//! hash, and until it has them it does not open the epochs in which they are in force. It prefers
-//! copies that are rightly signed, since the anchor log would take no others from it, and
-//! [goes on looking](unsigned) for one if it has had to do without.
+//! hash, and until it has them it does not open the epochs in which they are in force. It takes
+//! only copies that are rightly signed, since the anchor log would take no others from it.
 
 mod servers;
-mod unsigned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,25 +35,16 @@ use tidemark_types::{
 };
 
 pub(crate) use self::servers::AmendmentSearch;
-use self::unsigned::SignatureSearch;
 use crate::context::Context;
 use crate::fetch::{Fetcher, Urgency};
 use crate::job::Work;
 use crate::message::Cost;
 use crate::peers::Peers;
 use crate::proposal::{Judged, Proposal, UnjudgedAmendment};
-use crate::timers::SEARCH_FOR_SIGNED_MS;
 use crate::{Fault, Mark, Message, Record};
 
 /// How many valid proposals are remembered. Only a dishonest registrar signs so many with one number.
 const MOST_JUDGED: usize = 1024;
-
-/// The peers that have given us a missing amendment without its signatures, and when the first did.
-struct UnsignedCopies {
-    hash: Hash,
-    givers: ValidatorSet,
-    since: u64,
-}
 
 /// A valid amendment that waits to be adopted. `after` is the membership that it would make.
 struct PendingAmendment {
@@ -71,10 +60,6 @@ pub(crate) struct Amendments {
     newest: Arc<Membership>,
     /// The amendments that must be fetched before the next membership can be computed.
     missing: Option<MissingAmendments>,
-    unsigned: Option<UnsignedCopies>,
-    signatures: SignatureSearch,
-    /// The peers that owe that search an answer. Each answer costs us a signature check.
-    asked_for_signature: ValidatorSet,
     /// Whether a worker is computing the next membership.
     applying: bool,
     /// The amendments that may follow `newest`: the valid one of each kind that has the lowest
@@ -92,15 +77,10 @@ pub(crate) struct Amendments {
 
 impl Amendments {
     pub fn new(founding: Membership, log: AmendmentLog) -> Self {
-        let mut signatures = SignatureSearch::default();
-        signatures.check(log.iter());
         Self {
             log,
             newest: Arc::new(founding),
             missing: None,
-            unsigned: None,
-            signatures,
-            asked_for_signature: ValidatorSet::EMPTY,
             applying: false,
             pending: BTreeMap::new(),
             judged: BTreeSet::new(),
@@ -164,18 +144,10 @@ impl Amendments {
 
     /// Takes an amendment that a final header names. Such amendments may arrive in any order, and
     /// even before the header.
-    pub fn on_named(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
-        match self.log.get(&signed.amendment.hash()) {
-            None => {
-                self.signatures.check([&signed]);
-                self.log.insert(signed);
-                self.missing = None;
-            }
-            // The caller has stored it, but our unsigned copy may still be on its way to the disk.
-            Some(held) if *held != signed && cx.genesis.has_authorized(&signed) => {
-                self.keep(cx, signed)
-            }
-            Some(_) => {}
+    pub fn on_named(&mut self, signed: Arc<SignedAmendment>) {
+        if self.log.get(&signed.amendment.hash()).is_none() {
+            self.log.insert(signed);
+            self.missing = None;
         }
     }
 
@@ -209,12 +181,6 @@ impl Amendments {
         hash: Hash,
         answer: Vec<Arc<SignedAmendment>>,
     ) {
-        if self.signatures.wanted() == Some(hash) && self.asked_for_signature.contains(from) {
-            self.asked_for_signature.remove(from);
-            if let Some(signed) = self.signatures.take(&cx.genesis, &answer) {
-                self.keep(cx, signed);
-            }
-        }
         if !self.fetcher.admit(&hash, from) {
             return;
         }
@@ -223,15 +189,11 @@ impl Amendments {
                 return cx.blame(from, Fault::BadAmendment);
             }
             // The sender is not blamed for bad signatures, since an older program may have kept them.
-            let is_signed = |it: &&Arc<SignedAmendment>| cx.genesis.has_authorized(it);
-            let usable = match answer.iter().take_while(is_signed).count() {
-                0 if self.settles_for_unsigned(cx, from, hash) => {
-                    self.signatures.check(&answer);
-                    answer.len()
-                }
-                signed => signed,
-            };
-            for signed in answer.into_iter().take(usable) {
+            let genesis = cx.genesis.clone();
+            for signed in answer
+                .into_iter()
+                .take_while(|it| genesis.has_authorized(it))
+            {
                 if self.missing.take().is_some() {
                     cx.mark(Mark::AmendmentsFetched);
                 }
@@ -247,21 +209,6 @@ impl Amendments {
         {
             self.judge(cx, Some((from, proposal)), signed);
         }
-    }
-
-    /// Notes that a peer's copy of a missing amendment lacks its signatures, and returns whether to
-    /// take it anyway. Its contents are right, since a final header names their hash. Of f + 1 peers
-    /// one is honest, so liars alone can make us settle only if no honest peer answers for long.
-    fn settles_for_unsigned(&mut self, cx: &Context, from: ValidatorId, hash: Hash) -> bool {
-        self.unsigned.take_if(|it| it.hash != hash);
-        let copies = self.unsigned.get_or_insert(UnsignedCopies {
-            hash,
-            givers: ValidatorSet::EMPTY,
-            since: cx.now,
-        });
-        copies.givers.insert(from);
-        copies.givers.len() > cx.committee().faults()
-            || cx.now >= copies.since + SEARCH_FOR_SIGNED_MS
     }
 
     fn judge(
@@ -375,11 +322,6 @@ impl Amendments {
             cx.broadcast(Message::Proposals(
                 self.pending.values().map(|it| it.proposal).collect(),
             ));
-        }
-        let (held, everyone) = ((&*cx.genesis, &self.log), || Vec::from(cx.peers()));
-        if let Some((peer, ask)) = self.signatures.step(cx.now, held, everyone) {
-            self.asked_for_signature.insert(peer);
-            cx.send(peer, Message::AskAmendments(ask));
         }
         let wanted = self.wanted();
         let missing = self.missing.map(|missing| missing.last);

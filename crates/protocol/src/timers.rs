@@ -100,16 +100,6 @@ pub(crate) const LONGEST_OFFER_MS: u64 = 30 * 60_000;
 /// wait out a timeout this often.
 pub(crate) const SILENCE_COUNTS_MS: u64 = 30_000;
 
-/// For how long we go on asking for a signed copy of a missing amendment, if at most f peers have
-/// given an unsigned one. After a rescue, there may be no other.
-pub(crate) const SEARCH_FOR_SIGNED_MS: u64 = 15_000;
-
-/// How long one source has to give a signed copy of an amendment.
-pub(crate) const SIGNED_COPY_TURN_MS: u64 = 1_500;
-
-/// The pause once every source has been asked for one in vain. No signed copy may be left anywhere.
-pub(crate) const SIGNED_COPY_REST_MS: u64 = 60_000;
-
 /// How long a rescue's orphans wait, after a refusal that may pass.
 pub(crate) const ORPHAN_RETRY_MS: u64 = 250;
 
@@ -134,5 +124,5 @@ const _: () = {
     assert!(DRIFT_MS < WRONG_CLOCK_MS && WRONG_CLOCK_MS < CLOCK_SLACK_MS);
     // A silent source is passed over for much longer than it has kept us waiting.
     assert!(10 * BACKFILL_TIMEOUT_MS <= SILENCE_COUNTS_MS);
-    assert!(SENDING_MS < LONGEST_OFFER_MS && SIGNED_COPY_TURN_MS < SIGNED_COPY_REST_MS);
+    assert!(SENDING_MS < LONGEST_OFFER_MS);
 };

@@ -10,8 +10,7 @@ have refilled a log that had lost its disk, with that amendment or with any befo
 
 **Fix.** A validator or observer makes the same check as the log: the registrar of some era must have signed it. Otherwise it asks another source.
 
-**Cost.** One signature check for each amendment that is fetched. A copy that an older program kept without its signature is [mended if a signed one can be had](short-answers-end-the-search-for-signatures.md),
-and is taken only as [a last resort](unsigned-amendments-halt-an-upgrade.md).
+**Cost.** One signature check for each amendment that is fetched. For a time, an unsigned copy was still taken as [a last resort](unsigned-amendments-halt-an-upgrade.md).
 
 **Test.** `an_amendment_that_a_liar_has_stripped_of_its_signature_is_fetched_from_another`, in `crates/protocol/tests/eras/histories.rs`, and
 `an_amendment_from_a_server_is_kept_only_with_its_registrars_signature`, in `crates/protocol/src/seats/tests.rs`.

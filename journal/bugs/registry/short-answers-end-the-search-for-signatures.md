@@ -2,6 +2,8 @@
 
 **Status:** fixed.  **Found by:** a review.
 
+**Superseded.** No unsigned copy is taken now, and the tests of taking one have become tests of refusing it. [Why](unsigned-amendments-halt-an-upgrade.md#the-last-resort-is-gone).
+
 **How it showed.** An observer lacked seven amendments, and a liar gave it one at a time. It kept the last although that had no signature, and no other server had had
 time to answer. The hash proves the contents, so no answer was wrong. But that process could never refill an emptied anchor log with the amendment.
 

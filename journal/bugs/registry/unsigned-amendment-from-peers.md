@@ -2,6 +2,8 @@
 
 **Status:** fixed.  **Found by:** a tester on real processes.
 
+**Superseded.** No unsigned copy is taken now, and the tests of taking one have become tests of refusing it. [Why](unsigned-amendments-halt-an-upgrade.md#the-last-resort-is-gone).
+
 **How it showed.** [Every copy of an amendment had lost its signature](unsigned-amendments-halt-an-upgrade.md), the validators had no `directory`,
 and the anchor log was down or had a new disk. A validator with a new disk stayed `behind`, although all its peers held the amendment.
 After a rescue, the whole mesh stayed stopped.

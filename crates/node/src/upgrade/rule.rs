@@ -70,12 +70,15 @@ pub enum Stage {
 /// What this run has seen of a quorum, which therefore speaks its format.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Contact {
-    first_ms: Option<u64>,
+    /// When it first had one, and in which epoch.
+    first: Option<(u64, Epoch)>,
     /// The epoch since which it has had one without a break. A batch from before that may have been
     /// made in the other format, and merely fetched.
     since: Option<Epoch>,
     /// The epoch after the last final batch.
     next: Epoch,
+    /// Whether a batch has a digest that this run sent after that first contact.
+    has_taken_part: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -95,7 +98,8 @@ pub enum Step {
 pub fn decide(programs: &Programs, me: &Release, now_ms: u64, contact: Contact) -> Step {
     let plan = programs.next.as_ref();
     let turn = plan.and_then(|it| it.turn_at(now_ms));
-    let has_made_batch = contact.since.is_some_and(|it| contact.next > it);
+    let has_made_batch =
+        contact.has_taken_part || contact.since.is_some_and(|it| contact.next > it);
     let other = programs.current.as_ref().filter(|it| it.release != *me);
     if other.is_some() && has_made_batch {
         return Step::Adopt;
@@ -113,7 +117,7 @@ pub fn decide(programs: &Programs, me: &Release, now_ms: u64, contact: Contact) 
             None => Step::Stay,
         };
     };
-    if let Some(first_ms) = contact.first_ms.filter(|_| turn > 0) {
+    if let Some((first_ms, _)) = contact.first.filter(|_| turn > 0) {
         if has_made_batch && contact.next > plan.epoch {
             return Step::GiveUp;
         }
@@ -186,9 +190,14 @@ impl Programs {
 impl Contact {
     /// Notes how things stand now, in `epoch`, with the batches before `next` final.
     pub fn note(&mut self, now_ms: u64, has_quorum: bool, epoch: Epoch, next: Epoch) {
-        self.first_ms = self.first_ms.or(has_quorum.then_some(now_ms));
+        self.first = self.first.or(has_quorum.then_some((now_ms, epoch)));
         self.since = has_quorum.then(|| self.since.unwrap_or(epoch));
         self.next = next;
+    }
+
+    /// Notes that this epoch's batch was made from the validator's own digest, among others.
+    pub fn note_own_digest(&mut self, epoch: Epoch) {
+        self.has_taken_part |= self.first.is_some_and(|(_, first)| epoch >= first);
     }
 }
 

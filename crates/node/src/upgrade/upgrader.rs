@@ -80,6 +80,18 @@ impl Upgrader {
             let status = report.status();
             let has_quorum = report.is_awake() && has_quorum(&status);
             contact.note(unix_ms(), has_quorum, status.epoch, status.next);
+            for batch in status
+                .recent
+                .iter()
+                .filter(|it| it.epoch >= status.era_from)
+            {
+                if status
+                    .validator
+                    .is_some_and(|it| batch.digests.contains(it))
+                {
+                    contact.note_own_digest(batch.epoch);
+                }
+            }
 
             let upgrader = this.clone();
             let mut pause = POLL;

@@ -1,11 +1,9 @@
 //! Fetches from servers the registry's amendments that the chain names. An observer has no other
 //! source, and nor has a committee of newcomers.
 //!
-//! Each *turn* asks the anchor log and one other server. A copy without its signature is taken only
-//! once every server has had a whole turn to give that very amendment.
+//! Each *turn* asks the anchor log and one other server. A copy without its signatures is not taken.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_types::{
@@ -13,7 +11,6 @@ use tidemark_types::{
     SignedAmendment,
 };
 
-use super::unsigned::SignatureSearch;
 use crate::{Query, Server, Tuning};
 
 pub(crate) struct AmendmentSearch {
@@ -21,15 +18,14 @@ pub(crate) struct AmendmentSearch {
     pub held: Edition,
     /// What we lack after that.
     missing: Option<MissingAmendments>,
-    /// The turns that have begun for each amendment, since a newer one may interrupt the search for
-    /// an older. A turn's number says which server it asks.
-    turns: BTreeMap<Hash, Range<usize>>,
+    /// The next turn of each amendment, since a newer one may interrupt the search for an older. A
+    /// turn's number says which server it asks.
+    turns: BTreeMap<Hash, usize>,
     /// How many turns have begun in all. Each amendment's are numbered from here, so that the same
     /// server is not always first.
     all_turns: usize,
     turn_ms: u64,
     due_at: u64,
-    signatures: SignatureSearch,
 }
 
 impl AmendmentSearch {
@@ -41,7 +37,6 @@ impl AmendmentSearch {
             all_turns: 0,
             turn_ms: tuning.silence_ms,
             due_at: 0,
-            signatures: SignatureSearch::default(),
         }
     }
 
@@ -52,7 +47,6 @@ impl AmendmentSearch {
             Ok(path) => {
                 (self.held, self.missing) = (named.registry, None);
                 self.turns.clear();
-                self.signatures.check(&path);
                 path
             }
             Err(missing) => {
@@ -65,53 +59,38 @@ impl AmendmentSearch {
     }
 
     /// The queries that are due. `servers` lists all but the anchor log, always in the same order.
-    pub fn step(
-        &mut self,
-        now_ms: u64,
-        held: (&Genesis, &AmendmentLog),
-        servers: impl Fn() -> Vec<Server>,
-    ) -> Vec<(Server, Query)> {
-        let with_log = || [vec![Server::Log], servers()].concat();
-        let mut asks = Vec::from_iter(self.signatures.step(now_ms, held, with_log));
-        if let Some(missing) = self.missing.filter(|_| now_ms >= self.due_at) {
-            let (servers, first) = (servers(), self.all_turns);
-            let turns = self.turns.entry(missing.last).or_insert(first..first);
-            let next = turns.end.checked_rem(servers.len());
-            turns.end += 1;
-            (self.all_turns, self.due_at) = (first + 1, now_ms + self.turn_ms);
-            asks.extend(next.map(|it| (servers[it].clone(), missing)));
-            asks.push((Server::Log, missing));
-        }
-        let query = |(server, missing)| (server, Query::Amendments(missing));
-        asks.into_iter().map(query).collect()
+    pub fn step(&mut self, now_ms: u64, servers: impl Fn() -> Vec<Server>) -> Vec<(Server, Query)> {
+        let Some(missing) = self.missing.filter(|_| now_ms >= self.due_at) else {
+            return Vec::new();
+        };
+        let servers = servers();
+        let turn = self.turns.entry(missing.last).or_insert(self.all_turns);
+        let next = turn.checked_rem(servers.len());
+        *turn += 1;
+        (self.all_turns, self.due_at) = (self.all_turns + 1, now_ms + self.turn_ms);
+        let asked = next
+            .map(|it| servers[it].clone())
+            .into_iter()
+            .chain([Server::Log]);
+        asked.map(|it| (it, Query::Amendments(missing))).collect()
     }
 
-    /// The amendments of an answer that should be stored, given how many `servers` there are to ask.
+    /// The amendments of an answer that should be stored.
     pub fn take(
-        &mut self,
-        (genesis, log): (&Genesis, &AmendmentLog),
-        servers: usize,
+        &self,
+        genesis: &Genesis,
+        log: &AmendmentLog,
         answer: Vec<Arc<SignedAmendment>>,
     ) -> Vec<Arc<SignedAmendment>> {
-        let Some(missing) = self.missing.filter(|it| it.are_met_by(&answer)) else {
-            return Vec::from_iter(self.signatures.take(genesis, &answer));
-        };
-        let turns = self.turns.get(&missing.last).cloned().unwrap_or_default();
-        let mut taken = Vec::new();
-        for copy in answer {
-            if !genesis.has_authorized(&copy) {
-                if turns.len() <= servers {
-                    break;
-                }
-                // The turns go on counting, or a history of unsigned copies would wait for every
-                // server at each answer.
-                self.turns.insert(copy.amendment.previous, turns.clone());
-            }
-            if log.get(&copy.amendment.hash()).is_none() {
-                taken.push(copy);
-            }
+        if !self.missing.is_some_and(|it| it.are_met_by(&answer)) {
+            return Vec::new();
         }
-        taken
+        let signed = answer
+            .into_iter()
+            .take_while(|it| genesis.has_authorized(it));
+        signed
+            .filter(|it| log.get(&it.amendment.hash()).is_none())
+            .collect()
     }
 }
 
@@ -122,7 +101,7 @@ mod tests {
     use super::*;
     use crate::fixtures::Network;
 
-    /// No copy of the first amendment is signed. The chain names a new one after each turn.
+    /// Nobody has given the first amendment. The chain names a new one after each turn.
     #[test]
     fn newer_amendments_do_not_restart_the_search_for_an_old_one() {
         let (genesis, tuning) = (Network::new().genesis, Tuning::default());
@@ -135,21 +114,19 @@ mod tests {
                 membership.editions(),
             )
         };
-        let (old, mut log) = (amend().0, AmendmentLog::default());
+        amend();
+        let mut log = AmendmentLog::default();
         let servers = ["a", "b", "c", "d"].map(|it| Server::Url(it.into()));
         let (mut search, mut asked) = (AmendmentSearch::new(&genesis, tuning), Vec::new());
-        let is_taken = |turn: &u64| {
+        for turn in 0..4 {
             let (now_ms, (new, named)) = (turn * tuning.silence_ms, amend());
             search.update(named, &log);
-            search.step(now_ms, (&genesis, &log), || servers.to_vec());
+            search.step(now_ms, || servers.to_vec());
             log.insert(new);
             search.update(named, &log);
-            let mut queries = search.step(now_ms, (&genesis, &log), || servers.to_vec());
+            let mut queries = search.step(now_ms, || servers.to_vec());
             asked.push(queries.remove(0).0);
-            let taken = search.take((&genesis, &log), servers.len(), vec![old.clone()]);
-            !taken.is_empty()
-        };
-        assert_eq!((0..20).find(is_taken), Some(4));
+        }
         assert!(servers.iter().all(|it| asked[..4].contains(it)));
     }
 }

@@ -114,7 +114,7 @@ fn an_amendment_from_a_server_is_kept_only_with_its_registrars_signature() {
 }
 
 #[test]
-fn but_one_without_it_is_taken_once_every_server_has_been_asked_for_a_better() {
+fn one_without_it_is_not_taken_even_when_every_server_has_been_asked() {
     let network = with_registrar();
     let (mut amendments, last) = amended(&network);
     let mut seats = observer(&network, Some(last), None);
@@ -128,7 +128,7 @@ fn but_one_without_it_is_taken_once_every_server_has_been_asked_for_a_better() {
         seats.hear(now, ShellInput::Amendments(amendments.clone()));
         !seats.writes.records.is_empty()
     };
-    assert_eq!((1..20).find(is_taken), Some(4));
+    assert_eq!((1..20).find(is_taken), None);
 }
 
 #[test]

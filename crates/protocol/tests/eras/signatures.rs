@@ -1,5 +1,5 @@
 //! An emptied anchor log takes an amendment only with its signature, which the amendment's hash does
-//! not cover. So nobody may be left with an unsigned copy while a signed one can be had.
+//! not cover. So nobody may keep an unsigned copy.
 
 use std::sync::Arc;
 
@@ -44,29 +44,23 @@ fn the_wait_for_one_amendment_does_not_count_as_a_search_for_the_next() {
 }
 
 #[test]
-fn an_observer_that_had_to_take_an_unsigned_copy_replaces_it_with_a_servers_signed_one() {
-    for restarts in [false, true] {
-        let mut world = World::with_registrar();
-        world.run_for(2);
-        let real = world.amend_the_registry(1).remove(0);
-        world.start(&[OBSERVER]);
-        world.run_for(10);
-        assert!(is_taken(&mut world, &stripped(&real), 1));
-        if restarts {
-            world.start(&[OBSERVER]);
-        }
-        world.run_for(2);
-        let mut forged = real.clone();
-        Arc::make_mut(&mut forged).signatures[0].signature.0[0] ^= 1;
-        assert!(!is_taken(&mut world, &forged, 1));
-        assert!(is_taken(&mut world, &real, 1), "it kept the unsigned copy");
-        assert!(!is_taken(&mut world, &stripped(&real), 1));
-    }
+fn an_observer_waits_for_a_signed_copy_and_keeps_to_it() {
+    let mut world = World::with_registrar();
+    world.run_for(2);
+    let real = world.amend_the_registry(1).remove(0);
+    world.start(&[OBSERVER]);
+    world.run_for(10);
+    assert!(!is_taken(&mut world, &stripped(&real), 1));
+    let mut forged = real.clone();
+    Arc::make_mut(&mut forged).signatures[0].signature.0[0] ^= 1;
+    assert!(!is_taken(&mut world, &forged, 1));
+    assert!(is_taken(&mut world, &real, 1));
+    assert!(!is_taken(&mut world, &stripped(&real), 1));
 }
 
 /// No server gives amendments in this world, and at first only the liar's answers arrive.
 #[test]
-fn a_validator_that_had_to_take_an_unsigned_copy_goes_on_asking_its_peers() {
+fn a_validator_that_is_given_an_unsigned_copy_goes_on_asking_its_peers() {
     for restarts in [false, true] {
         let (mut world, liar) = (World::with_registrar(), 1);
         world.run_for(2);
@@ -85,7 +79,7 @@ fn a_validator_that_had_to_take_an_unsigned_copy_goes_on_asking_its_peers() {
                 world.start(&[0]);
             }
             world.run_for(40);
-            assert_eq!(is_signed(&world, 0, &real), Some(others_answer));
+            assert_eq!(is_signed(&world, 0, &real), others_answer.then_some(true));
         }
     }
 }

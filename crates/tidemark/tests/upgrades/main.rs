@@ -35,14 +35,15 @@ fn assert_no_vote_lost_and_no_batch_an_epoch_late(figures: &Figures) {
     assert!(figures.lag_ms.unwrap().max < EPOCH_MS as f64);
 }
 
-/// Watches these validators switch, and go back with their data as it was.
+/// Watches these validators switch, go back with their data as it was, and give receipts again.
 async fn try_and_go_back(stage: &Stage, who: Range<usize>) {
     stage.until(who.clone(), is(UpgradeStage::WentBack)).await;
     stage.until(0..25, votes_with_old).await;
     stage.assert_label(0..25, FORMAT);
-    for index in who {
+    for index in who.clone() {
         assert_eq!(stage.log(index).matches("handing over").count(), 2);
     }
+    stage.until_each_gives_a_receipt(who).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -10,10 +10,10 @@ use tidemark_lab::audit::{self, Figures};
 use tidemark_lab::load::{self, Plan};
 use tidemark_lab::mesh::{Mesh, MeshSetup, Network, Node, Tether};
 use tidemark_lab::record::{self, RunRecord};
-use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload};
+use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload, submitter_key};
 use tidemark_node::{FORMAT, PEER_FORMAT};
 use tidemark_types::api::{State, Status};
-use tidemark_types::{Epoch, Hash};
+use tidemark_types::{Epoch, Hash, ProjectId, Receipt, ValidatorId, ValidatorSet};
 use tokio::time::{sleep, timeout};
 
 pub const NEXT_PEER_FORMAT: &str = "tidemark/X";
@@ -153,6 +153,33 @@ impl Stage {
             };
             let shown = timeout(Duration::from_secs(90), shown).await;
             assert!(shown.is_ok(), "{node} still says {status}");
+        }
+    }
+
+    /// Waits until each of these validators has packed a new vote, and a quorum has acked that.
+    pub async fn until_each_gives_a_receipt(&self, who: Range<usize>) {
+        let client = self.mesh.client().unwrap();
+        for index in who {
+            let key = submitter_key(DEFAULT_SEED, index as u32);
+            let submitter = client.submitter(key).await.unwrap();
+            let (project, id) = (ProjectId(0), ValidatorId(index as u8));
+            let mut answers = Vec::new();
+            let served = async {
+                loop {
+                    let (epoch, hash) = (client.current_epoch(), Hash(rand::random()));
+                    let vote = [submitter.sign_another(project, epoch, hash)];
+                    answers = client
+                        .submit(&vote, ValidatorSet::of(id), &Default::default())
+                        .await;
+                    match &answers[0] {
+                        Ok(Receipt::Acked { parcel, .. }) if parcel.header.lane == id => break,
+                        // Another may have been quicker. A submitter has few votes in an epoch.
+                        _ => sleep(Duration::from_millis(self.spec.epoch_ms / 2)).await,
+                    }
+                }
+            };
+            let served = timeout(Duration::from_secs(90), served).await;
+            assert!(served.is_ok(), "validator {index} gives none: {answers:?}");
         }
     }
 

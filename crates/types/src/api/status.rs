@@ -20,7 +20,6 @@ json! {
         /// The version of its program.
         pub version: String,
         /// The formats in which that program speaks to peers and stores its data.
-        #[serde(default)]
         pub formats: String,
         /// The upgrade that its operator has scheduled. Null if there is none, or it is complete.
         pub upgrade: Option<UpgradeStatus>,
@@ -38,9 +37,7 @@ json! {
         pub epoch: Epoch,
         /// The epoch after its last final batch.
         pub next: Epoch,
-        /// Whether a quorum has just confirmed that no later batch is final. A status that does not
-        /// say so is unconfirmed.
-        #[serde(default)]
+        /// Whether a quorum has just confirmed that no later batch is final.
         pub confirmed: bool,
         /// The first epoch that the anchor log lacked when the log last answered this validator.
         pub anchor_next: Option<Epoch>,

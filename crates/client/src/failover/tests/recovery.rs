@@ -1,7 +1,7 @@
 //! One submitter, which must return to its usual habits once trouble has passed.
 
 use super::liars::{HOME, newcomer, requests};
-use super::mesh::{Mesh, Record, Response, committee, ms, round_trip};
+use super::mesh::{EPOCH, Mesh, Record, Response, committee, ms, round_trip};
 use crate::timers::PROMPT;
 
 fn sound() -> Mesh {
@@ -70,4 +70,31 @@ async fn a_long_outage_leaves_no_retries_waiting_and_receipts_earn_the_budget_ba
     assert!(asked[0] > 9 && asked[2..] == [9, 9, 9], "{asked:?}");
     requests(&sound(), &experience, 10).await;
     assert_eq!(counts(&requests(&outage, &experience, 2).await), [10, 9]);
+}
+
+/// As in an upgrade: 17 validators restart together, and 8 stay behind without a quorum.
+#[tokio::test(start_paused = true)]
+async fn after_a_brief_outage_eight_that_stay_away_cost_no_vote_its_epoch() {
+    let mut lost = Vec::new();
+    for back_ms in [2_000, 5_000, 9_000] {
+        for away in [Response::Refusal(ms(1_500)), Response::Failure(ms(0))] {
+            let (mut late, mut asked) = (0, 0);
+            for seed in 0..200 {
+                let mesh = Mesh::new(move |visit| match visit.validator.0 {
+                    ..8 => away,
+                    _ if visit.at < ms(back_ms) => Response::Refusal(ms(200)),
+                    _ => visit.receipt(8, ms(0)),
+                });
+                let record = mesh.request(HOME, &newcomer(seed)).await;
+                late += usize::from(record.wait.is_none_or(|it| it >= EPOCH));
+                asked += record.asked.len();
+            }
+            println!(
+                "back after {back_ms} ms: {late} late, {} asked",
+                asked / 200
+            );
+            lost.push(late);
+        }
+    }
+    assert_eq!(lost, [0; 6]);
 }

@@ -124,6 +124,22 @@ fn a_quorum_that_falters_neither_sends_it_back_at_once_nor_holds_it_longer() {
     assert_eq!(look(SWITCH + 2 * EPOCH, true, 11), Step::Run(old()));
 }
 
+/// With a bare quorum, one slow peer breaks the contact. The others would stay, and lack this one.
+#[test]
+fn a_batch_with_its_own_digest_settles_the_matter_although_its_quorum_faltered() {
+    let (ready, end) = (planned(Some(Stage::Ready)), SWITCH + 2 * EPOCH);
+    let after = |had_quorum, own| {
+        let mut contact = Contact::default();
+        contact.note(SWITCH, had_quorum, Epoch(10), Epoch(10));
+        contact.note(end, false, Epoch(12), Epoch(12));
+        contact.note_own_digest(Epoch(own));
+        decide(&ready, &new().release, end, contact)
+    };
+    assert_eq!(after(true, 10), Step::Adopt);
+    assert_eq!(after(true, 9), Step::Run(old()));
+    assert_eq!(after(false, 10), Step::Run(old()));
+}
+
 #[test]
 fn a_clock_that_is_ahead_does_not_call_the_upgrade_off() {
     let now = SWITCH + 2 * EPOCH;
