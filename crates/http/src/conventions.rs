@@ -125,15 +125,17 @@ pub(crate) fn cover<B>(request: &Request<B>) -> bool {
     request.uri().path().starts_with("/v1/")
 }
 
+/// Whether [`apply`] could do anything but pass this request on. Most submissions are spared it.
+pub(crate) fn may_affect<B>(request: &Request<B>) -> bool {
+    cover(request) && (request.method() != Method::POST || request.uri().query().is_some())
+}
+
 /// The middleware that applies the conventions.
 pub(crate) async fn apply(
     State(conventions): State<Arc<Conventions>>,
     request: Request,
     next: Next,
 ) -> Response {
-    if !cover(&request) {
-        return next.run(request).await;
-    }
     if let Some(answer) = cross_origin::preflight(&request) {
         return answer;
     }

@@ -1,14 +1,11 @@
-//! Tells readers that the committee has changed, through the `Tidemark-Era` header and the
-//! `/v1/handovers` route.
+//! Tells readers that the committee has changed, through the `/v1/handovers` route.
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
-use axum::middleware::map_response_with_state;
-use axum::response::Response;
-use axum::{Extension, Router};
 use serde::Deserialize;
-use tidemark_types::api::{ERA_HEADER, MAX_HANDOVERS_BYTES, Problem};
+use tidemark_types::api::{MAX_HANDOVERS_BYTES, Problem};
 use tidemark_types::{Handover, encode};
 use utoipa::IntoParams;
 
@@ -49,16 +46,4 @@ pub(crate) async fn handovers(
         Ok(Json::of(&handovers.collect::<Vec<_>>()))
     };
     reader.pool.run(&account, write).await
-}
-
-/// Adds a header with the newest known era to every reply, unless that is era 0.
-pub fn name_the_era(router: Router, reader: Arc<BatchReader>) -> Router {
-    let name = async |State(reader): State<Arc<BatchReader>>, mut response: Response| {
-        let era = reader.eras().newest().number();
-        if era > 0 {
-            response.headers_mut().insert(ERA_HEADER, era.into());
-        }
-        response
-    };
-    router.layer(map_response_with_state(reader, name))
 }

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::response::IntoResponse;
 use http_body_util::BodyExt;
@@ -16,13 +15,12 @@ use hyper::{Request, Response};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{BusyReason, RefusalCode};
 use tokio::time::timeout;
-use tower_service::Service;
 
 use crate::buffer::Buffer;
 use crate::clients::{Charge, OpenConnection};
 use crate::footprint::Footprint;
 use crate::turns::Backlog;
-use crate::{Error, RETRY_MS, ServerLimits, conventions, cross_origin};
+use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
 const OVERHEAD_BYTES: usize = 2048;
@@ -69,7 +67,7 @@ impl Exchange {
     pub async fn answer(
         self,
         request: Box<Request<Incoming>>,
-        router: &Router,
+        site: &Site,
         limits: &ServerLimits,
         backlog: &Backlog,
     ) -> Response<ResponseBody> {
@@ -78,11 +76,7 @@ impl Exchange {
         // long.
         let reading = Box::pin(self.read(*request, limits, backlog));
         let mut response = match reading.await {
-            Ok(request) => {
-                let handling = Box::pin(router.clone().call(*request));
-                let Ok(response) = handling.await;
-                response
-            }
+            Ok(request) => site.answer(*request).await,
             Err(problem) => Error(problem).into_response(),
         };
         instruct_proxies(&mut response);

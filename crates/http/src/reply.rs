@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{BINARY, Problem};
-use tidemark_types::{RefusalCode, decode, encode};
+use tidemark_types::{RefusalCode, decode};
 
 /// A handler's result.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -107,7 +107,9 @@ impl Format {
 
     /// Writes a reply in the binary encoding.
     pub fn binary(value: &impl BorshSerialize) -> Response {
-        let bytes = Bytes::from(encode(value).into_boxed_slice());
+        // A reply is charged by its length, so its buffer must have no spare capacity.
+        let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it is in memory"));
+        value.serialize(&mut bytes).expect("it is in memory");
         ([(CONTENT_TYPE, HeaderValue::from_static(BINARY))], bytes).into_response()
     }
 }

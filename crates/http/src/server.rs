@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use hyper::Request;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use rustls::ServerConfig;
 use rustls::server::Acceptor;
@@ -16,18 +16,20 @@ use tidemark_types::BusyReason;
 use tidemark_types::api::{Problem, RequestCode};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 use tokio::task::coop::consume_budget;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::clients::{ConnectionSlot, ConnectionTable, OpenConnection};
+use crate::conversation::{Conversation, NewRequests};
+use crate::corked::Corked;
 use crate::exchange::Exchange;
 use crate::footprint::{Footprint, TLS_UNSENT_BYTES};
 use crate::ports::{Newcomer, Ports};
 use crate::turns::{Backlog, Paced, Turns, has_hung_up};
-use crate::{Account, Error};
+use crate::{Account, Error, Site};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
@@ -83,11 +85,11 @@ impl Default for ServerLimits {
     }
 }
 
-/// Serves `router` until `stop` resolves. Each request that is refused whole as `busy` is reported
+/// Serves `site` until `stop` resolves. Each request that is refused whole as `busy` is reported
 /// to `count_busy`.
 pub async fn serve(
     ports: impl Into<Ports>,
-    router: Router,
+    site: impl Into<Site>,
     limits: ServerLimits,
     count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
@@ -95,19 +97,10 @@ pub async fn serve(
     let mut ports = ports.into();
     let room = limits.connections.min(room_for_sockets());
     let clients = ConnectionTable::new(room, limits.held_bytes);
-    let mut http = Builder::new(TokioExecutor::new());
-    http.http1()
-        .max_buf_size(MAX_HEAD_BYTES as usize)
-        .header_read_timeout(None);
-    http.http2()
-        .max_header_list_size(MAX_HTTP2_HEAD_BYTES)
-        .max_pending_accept_reset_streams(MAX_EARLY_CANCELLATIONS)
-        .max_concurrent_streams(MAX_STREAMS);
     let (turns, stopping) = (Turns::start(&limits), watch::Sender::new(false));
     let server = Arc::new(ConnectionServer {
-        http,
-        router,
-        withholder: Router::new().fallback(withhold),
+        site: site.into(),
+        withholder: Router::new().fallback(withhold).into(),
         limits,
         turns,
         count_busy: Box::new(count_busy),
@@ -135,7 +128,7 @@ pub async fn serve(
                     connections.spawn(server.clone().converse(newcomer, seat));
                     newcomers += 1;
                     if newcomers.is_multiple_of(NEWCOMERS_IN_TURN) {
-                        server.turns.catch_up().await;
+                        yield_now().await;
                     }
                 }
                 Err(error) => {
@@ -148,6 +141,19 @@ pub async fn serve(
     drop(ports);
     server.stopping.send_replace(true);
     while connections.join_next().await.is_some() {}
+}
+
+/// The settings of both versions of HTTP.
+fn http(executor: NewRequests) -> Builder<NewRequests> {
+    let mut http = Builder::new(executor);
+    http.http1()
+        .max_buf_size(MAX_HEAD_BYTES as usize)
+        .header_read_timeout(None);
+    http.http2()
+        .max_header_list_size(MAX_HTTP2_HEAD_BYTES)
+        .max_pending_accept_reset_streams(MAX_EARLY_CANCELLATIONS)
+        .max_concurrent_streams(MAX_STREAMS);
+    http
 }
 
 async fn withhold() -> Error {
@@ -168,10 +174,9 @@ fn room_for_sockets() -> usize {
 }
 
 struct ConnectionServer {
-    http: Builder<TokioExecutor>,
-    router: Router,
+    site: Site,
     /// It answers in place of the routes that are not public.
-    withholder: Router,
+    withholder: Site,
     limits: ServerLimits,
     turns: Turns,
     count_busy: Box<dyn Fn(BusyReason) + Send + Sync>,
@@ -253,16 +258,14 @@ impl ConnectionServer {
             let is_withheld = withheld.contains(&request.uri().path());
             let exchange = Exchange::open(client.clone(), &request);
             let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
-            let unstarted = self.turns.unstarted_request();
             async move {
-                drop(unstarted);
-                let router = if is_withheld {
+                let site = if is_withheld {
                     &server.withholder
                 } else {
-                    &server.router
+                    &server.site
                 };
                 let response = exchange
-                    .answer(request, router, &server.limits, &backlog)
+                    .answer(request, site, &server.limits, &backlog)
                     .await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
@@ -270,18 +273,21 @@ impl ConnectionServer {
                 Ok::<_, Infallible>(response)
             }
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(socket), service));
+        let (socket, requests) = (Corked::new(socket, client.clone()), NewRequests::default());
+        let mut conversation = Conversation::new(socket.clone(), requests.clone());
+        let http = http(requests);
+        let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;
             () = client.evicted() => return,
-            _ = &mut connection => return,
+            () = conversation.run(connection.as_mut()) => return,
             () = self.stalled(client) => {}
             () = self.stopped() => {}
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {
             () = client.evicted() => {}
-            _ = timeout(PARTING, connection) => {}
+            _ = timeout(PARTING, conversation.run(connection)) => {}
         }
     }
 

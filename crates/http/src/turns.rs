@@ -1,14 +1,13 @@
 //! Reads busy connections in turns, a few kilobytes at a time, so that quiet ones are served first.
 //!
-//! By default, HTTP/2 reads all that a connection has sent and starts a task for each request. If
-//! requests come faster than they can even be refused, every client then waits behind those tasks.
-//! We read only as fast as tasks are started. So a flood waits in its own sockets, and disappears
-//! when its connections close.
+//! By default, HTTP/2 reads all that a connection has sent and starts every request in it. If
+//! requests come faster than they can even be refused, every client then waits behind those. With
+//! turns, a flood waits in its own sockets, and disappears when its connections close.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -23,9 +22,6 @@ use crate::ServerLimits;
 use crate::clients::OpenConnection;
 use crate::ports::Newcomer;
 
-/// How many requests may wait for their tasks to start before backlogged connections are left
-/// unread.
-const MOST_UNSTARTED: usize = 256;
 /// How long a connection must have had unread data before its requests count as stale.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 
@@ -63,9 +59,6 @@ impl Backlog {
 pub(crate) struct Turns {
     line: mpsc::Sender<oneshot::Sender<()>>,
     bytes: usize,
-    /// Each request that has been read holds a clone of this until its task first runs, so the
-    /// reference count is the number of unstarted requests.
-    unstarted: Arc<()>,
 }
 
 impl Turns {
@@ -75,30 +68,17 @@ impl Turns {
         // A closed connection stays in the queue until its turn comes, so the queue has room for
         // twice as many as can be open.
         let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
-        let unstarted = Arc::new(());
-        let requests = Arc::downgrade(&unstarted);
         tokio::spawn(async move {
             while let Some(next) = waiting.recv().await {
                 if next.send(()).is_ok() {
-                    catch_up(&requests).await;
+                    tokio::task::yield_now().await;
                 }
             }
         });
         Self {
             line,
             bytes: limits.turn_bytes,
-            unstarted,
         }
-    }
-
-    /// To be held from when a request is read until its task first runs.
-    pub fn unstarted_request(&self) -> Arc<()> {
-        self.unstarted.clone()
-    }
-
-    /// Lets other tasks run, until few requests wait to be started.
-    pub async fn catch_up(&self) {
-        catch_up(&Arc::downgrade(&self.unstarted)).await;
     }
 
     /// Wraps a new socket so that it is read in turns. If it already has a whole turn's bytes
@@ -129,15 +109,6 @@ impl Turns {
             call: None,
             paused: false,
         }
-    }
-}
-
-/// Yields until few requests wait to be started. Yielding once is not enough: a runtime with
-/// several threads returns after some tens of tasks, and one turn can start hundreds.
-async fn catch_up(unstarted: &Weak<()>) {
-    tokio::task::yield_now().await;
-    while unstarted.strong_count() > MOST_UNSTARTED {
-        tokio::task::yield_now().await;
     }
 }
 

@@ -74,13 +74,16 @@ impl Handle {
                 .receipt_seconds
                 .observe(start.elapsed().as_secs_f64());
         }
-        let refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
-        for refusal in refusals {
-            self.count_refusal(refusal.code);
-            refusal
-                .busy
-                .into_iter()
-                .for_each(|reason| self.count_busy(reason));
+        // A request is usually refused whole, and finding a counter costs more than a refusal.
+        let why = |answer: &Result<_, Refusal>| answer.as_ref().err().map(|it| (it.code, it.busy));
+        for run in answers.chunk_by(|one, next| why(one) == why(next)) {
+            let (metrics, count) = (&self.report.metrics, run.len() as u64);
+            if let Some((code, busy)) = why(&run[0]) {
+                labelled(&metrics.refusals, "code", code.name()).inc_by(count);
+                if let Some(reason) = busy {
+                    labelled(&metrics.busy, "reason", reason.name()).inc_by(count);
+                }
+            }
         }
         answers
     }

@@ -2,13 +2,15 @@
 //!
 //! There are two checks. The first shows that a parcel is *authentic*: its owner signed its header,
 //! its contents match the header, and any certificate that it carries is genuine. Every validator
-//! makes this check of every parcel. The second verifies the submitters' signatures. That is far
-//! more work, so a validator does it only when it has to: see `epoch/intake.rs`.
+//! makes this check of every parcel. The second verifies the submitters' signatures, and a claim that
+//! the registry does not allow counts as forged. That is far more work, so a validator does it only
+//! when it has to: see `epoch/intake.rs`.
 
 use std::sync::Arc;
 
 use tidemark_types::{
-    Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, ValidatorId, bundles,
+    Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, Submission, ValidatorId,
+    bundles,
 };
 
 use crate::message::Pull;
@@ -171,8 +173,10 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
         } in &task.parcels
         {
             if !matches!(task.purpose, Purpose::Audit) {
-                authenticate(genesis, registry, parcel, &mut checks)?;
+                authenticate(genesis, parcel, &mut checks)?;
             }
+            let submitter = |&place: &u32| parcel.submissions[place as usize].claim.submitter;
+            registry.prefetch(signatures.iter().map(submitter));
             for &place in signatures {
                 let bundle = bundles(&parcel.submissions[place as usize..]).next();
                 let bundle = bundle.expect("a bundle begins there");
@@ -183,16 +187,9 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
     checks.all_pass().then_some(()).ok_or(Invalid::Signature)
 }
 
-fn authenticate(
-    genesis: &Genesis,
-    registry: &Registry,
-    parcel: &Parcel,
-    checks: &mut Checks,
-) -> Result<(), Invalid> {
-    let is_allowed = |claim: tidemark_types::Claim| {
-        registry.signer(&claim).is_ok() && claim.window(genesis).contains(&parcel.header().epoch)
-    };
-    if !parcel.matches_header() || !parcel.submissions.iter().all(|it| is_allowed(it.claim)) {
+fn authenticate(genesis: &Genesis, parcel: &Parcel, checks: &mut Checks) -> Result<(), Invalid> {
+    let is_in_time = |it: &Submission| it.claim.window(genesis).contains(&parcel.header().epoch);
+    if !parcel.matches_header() || !parcel.submissions.iter().all(is_in_time) {
         return Err(Invalid::Contents);
     }
     parcel.signed.check(genesis, checks)?;

@@ -4,6 +4,9 @@
 //! chain, called its lane. Two different parcels at the same height are evidence of a fork.
 
 use std::collections::BTreeMap;
+use std::io;
+
+use borsh::BorshDeserialize;
 
 use crate::merkle::Tree;
 use crate::{
@@ -58,6 +61,7 @@ data! {
         /// past its last certificate, so publishing a new one lets it go on.
         pub shown: Option<Certificate>,
         /// The submissions.
+        #[borsh(deserialize_with = "read_submissions")]
         pub submissions: Vec<Submission>,
     }
 
@@ -70,6 +74,17 @@ data! {
         /// Another with the same epoch, lane and height.
         pub second: SignedParcelHeader,
     }
+}
+
+/// Reads a parcel's submissions into no more memory than they need, since they are kept for an epoch.
+/// The library would grow the list by doubling it.
+fn read_submissions(reader: &mut impl io::Read) -> io::Result<Vec<Submission>> {
+    let count = u32::deserialize_reader(reader)?;
+    let mut submissions = Vec::with_capacity(count.min(Limits::LARGEST_PARCEL) as usize);
+    for _ in 0..count {
+        submissions.push(Submission::deserialize_reader(reader)?);
+    }
+    Ok(submissions)
 }
 
 impl ParcelHeader {

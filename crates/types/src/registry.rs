@@ -245,6 +245,14 @@ impl Registry {
         }
     }
 
+    /// Brings these submitters' records into the processor's cache, ahead of [`signer`](Self::signer).
+    /// In a large registry each takes two misses, and only a loop as tight as this lets them overlap.
+    pub fn prefetch(&self, submitters: impl Iterator<Item = SubmitterId>) {
+        for record in submitters.filter_map(|it| self.submitters.get(it.0 as usize)) {
+            std::hint::black_box((record.key, record.projects.first().copied()));
+        }
+    }
+
     /// How many of this submitter's submissions one lane may carry in an epoch. That is two for
     /// each assigned project plus two, up to one `submitter_quota` for every 32 projects or part of 32.
     /// A submitter with no assignments gets one quota.

@@ -21,8 +21,7 @@ mod worth;
 
 use std::sync::Arc;
 
-use axum::Router;
-use tidemark_http::{BatchReader, Line, Pool, Ports, Ration, ServerLimits};
+use tidemark_http::{BatchReader, Line, Pool, Ports, Ration, ServerLimits, Site};
 use tidemark_types::api::Addresses;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -75,7 +74,7 @@ fn router(
     validator: Handle,
     addresses: Option<Addresses>,
     threads: usize,
-) -> Router {
+) -> Site {
     let (title, submitting) = if validator.report.is_observer() {
         ("Tidemark observer", OpenApiRouter::new())
     } else {
@@ -113,6 +112,5 @@ fn router(
         .routes(routes!(operate::metrics))
         .with_state(Arc::new(api))
         .merge(tidemark_http::batch_routes(reader.clone()));
-    let router = tidemark_http::finish(title, routes.merge(page::routes().into()));
-    tidemark_http::name_the_era(router, reader)
+    tidemark_http::finish(title, routes.merge(page::routes().into())).naming_the_era(reader)
 }

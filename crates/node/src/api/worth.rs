@@ -52,6 +52,10 @@ impl RecentReceipts {
     fn is_new(&self, claim: &Claim) -> bool {
         let hash = self.hasher.hash_one(claim);
         let fingerprint = (hash >> 48) as u16 | 1;
-        self.slots[hash as usize % SLOTS].swap(fingerprint, Ordering::Relaxed) != fingerprint
+        // An atomic swap would wait for each cache miss before the next could begin.
+        let slot = &self.slots[hash as usize % SLOTS];
+        let is_new = slot.load(Ordering::Relaxed) != fingerprint;
+        slot.store(fingerprint, Ordering::Relaxed);
+        is_new
     }
 }

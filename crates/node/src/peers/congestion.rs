@@ -23,9 +23,8 @@ use super::half_speed::to_quic;
 
 /// One lost byte is ignored for every this many bytes that are delivered.
 const DELIVERED_PER_LOST: u64 = 20;
-/// How many more bytes than that may be lost by chance before CUBIC is told. It is about ten
-/// packets.
-const CHANCE: u64 = 14_000;
+/// How many more packets than that may be lost by chance before CUBIC is told.
+const CHANCE: u64 = 10;
 /// The congestion window of a new connection. It holds the busiest lane's rush at the end of an
 /// epoch. Packets are paced by the window, so a larger one would send each parcel in a burst that
 /// overflows a narrow uplink.
@@ -142,7 +141,7 @@ impl Controller for LossTolerant {
                 delivered: self.delivered,
                 ..Self::new(now, self.mtu)
             };
-        } else if marked || self.unforgiven > CHANCE {
+        } else if marked || self.unforgiven >= CHANCE * u64::from(self.mtu) {
             self.unforgiven = 0;
             (self.rounds_until_calm, self.round_began) = (CALM_ROUNDS, now);
             self.cubic.on_congestion_event(now, sent, false, lost);

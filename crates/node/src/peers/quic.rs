@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{
-    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream,
-    ServerConfig, TransportConfig, VarInt,
+    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, MtuDiscoveryConfig,
+    RecvStream, SendStream, ServerConfig, TransportConfig, VarInt,
 };
 use quinn_proto::RandomConnectionIdGenerator;
 use socket2::SockRef;
@@ -32,6 +32,11 @@ const FIRST_WINDOW: u32 = 32 << 10;
 /// The size that we request for the socket's buffers. Many kernels grant only a twentieth of it,
 /// which also works.
 const SOCKET_BUFFER: usize = 4 << 20;
+/// The largest packet that is tried on a path. Most paths take only 1,452 bytes, but those within a
+/// cloud or between data centres often take jumbo frames. The library hands the kernel ten packets at
+/// once, and loses them all if together they pass 64 KiB. See journal/packets.md.
+const LARGEST_PACKET: u16 = 6500;
+const _: () = assert!(10 * LARGEST_PACKET as u32 <= 65_507);
 /// A connection ends when nothing at all has come on it for this long.
 const IDLE: Duration = Duration::from_secs(30);
 /// The round trip that is assumed until it has been measured, as the QUIC standard advises.
@@ -74,6 +79,9 @@ pub(super) fn endpoint_with(socket: UdpSocket, crew: Option<Crew>) -> io::Result
     // new call could be given the ID of an open connection, and would then never be heard.
     let mut config = EndpointConfig::default();
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(8)));
+    config
+        .max_udp_payload_size(LARGEST_PACKET)
+        .expect("QUIC allows it");
     Endpoint::new(config, None, socket, Arc::new(HalfSpeed::new(crew)))
 }
 
@@ -207,8 +215,11 @@ fn transport(streams: u8) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(ACK_AFTER_PACKETS.into())
         .max_ack_delay(Some(to_quic(ACK_AFTER)));
+    let mut sizes = MtuDiscoveryConfig::default();
+    sizes.upper_bound(LARGEST_PACKET);
     let mut config = TransportConfig::default();
     config
+        .mtu_discovery_config(Some(sizes))
         .congestion_controller_factory(Arc::new(congestion::LossTolerantFactory))
         .ack_frequency_config(Some(acks))
         .initial_rtt(to_quic(FIRST_ROUND_TRIP))

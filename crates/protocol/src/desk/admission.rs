@@ -40,7 +40,8 @@ impl Desk {
 
     /// Takes as many from the room as the window has space for, which is twice as many when our
     /// lane is about to close. Those that are left at their cutoff are refused, since they would
-    /// take the places of the next epoch's votes.
+    /// take the places of the next epoch's votes. So are those whose stated wait is over, since the
+    /// queue can be longer than was foretold.
     pub(super) fn call_in(&mut self, cx: &mut Context, ended: Option<Epoch>) {
         self.in_flight = self.count_in_flight(cx);
         let most = if ended.is_some() {
@@ -62,24 +63,24 @@ impl Desk {
                 });
             }
         }
-        if let Some(ended) = ended {
-            let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
-            self.room.retain(|waiter| {
-                let is_late = waiter.bundle.epoch() <= ended;
-                if is_late {
-                    self.requests.refuse(cx, waiter.slots(), refusal);
-                }
-                !is_late
-            });
-        }
+        let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
+        self.room.retain(|waiter| {
+            let must_leave = Some(waiter.bundle.epoch()) <= ended
+                || waiter.waits_until < cx.now.saturating_sub(2 * cx.tuning.slack_ms);
+            if must_leave {
+                self.requests.refuse(cx, waiter.slots(), refusal);
+            }
+            !must_leave
+        });
         self.check(cx, &called);
     }
 
     /// Those that wait for another lane are left out, since they cost the mesh nothing more, and a
     /// liar could fill the window with them.
     fn count_in_flight(&self, cx: &Context) -> u64 {
-        let unpacked = self.checking.values().flatten().chain(&self.queue);
+        let unpacked = self.checking.values().flat_map(|(_, it)| it);
         let unpacked = unpacked
+            .chain(&self.queue)
             .filter(|it| !it.deferred)
             .map(|it| it.size().into());
         let packed = self.parties.iter();
@@ -89,8 +90,6 @@ impl Desk {
 
     /// Tells the window that one of our parcels has its certificate.
     pub(super) fn note_landing(&mut self, cx: &Context, party: &ParcelWaiters, peers: &Peers) {
-        let reachable = peers.reachable(cx).iter();
-        let round_trips = reachable.filter_map(|it| peers.round_trip_ms(it));
         let parcel = Landing {
             in_flight: party
                 .waiters
@@ -98,9 +97,10 @@ impl Desk {
                 .map(|it| it.waiter.in_flight)
                 .max()
                 .unwrap_or(0),
-            flight_ms: cx.now - party.since,
-            distance_ms: peers.distance_ms(),
-            farthest_ms: round_trips.max().unwrap_or(0),
+            flight_ms: self.check_ms + cx.now - party.since,
+            // A full uplink delays heartbeats too, and must not excuse itself.
+            round_trip_ms: peers.longest_ms().min(2 * peers.distance_ms()),
+            backlog_ms: peers.backlog_ms(),
         };
         self.in_flight = self.in_flight.saturating_sub(party.size());
         self.window

@@ -16,11 +16,14 @@ use crate::context::Context;
 
 /// The window always has space for one full request.
 const NARROWEST: u64 = 256;
-/// It also has space for this many a second over the round trip to the farthest peer, up to the next
-/// constant. Liars that seem near and ack nothing can make every parcel wait for that peer, which no
-/// narrowing would cure. The rate is a little over one validator's share of the rated load.
+/// It also has space for this many a second over a delay that no narrowing would cure, up to the next
+/// constant. Liars cause one if they seem near and ack nothing, and so does a slow disk. The rate is a
+/// little over one validator's share of the rated load.
 const LEAST_PER_SECOND: u64 = 500;
-const MOST_FOR_THE_FARTHEST: u64 = 1200;
+const MOST_FOR_A_DELAY: u64 = 1200;
+/// The window is wider by one for this many that want a place. All windows share one bottleneck, so
+/// this gives the longer queues more of it, and they clear together.
+const WANTING_PER_PLACE: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -30,31 +33,35 @@ pub(super) struct Window {
     flight_ms: u64,
     /// How long it takes for as many to be answered as the window holds.
     round_ms: u64,
+    /// How long a flight takes when nothing queues here.
+    quiet_ms: u64,
 }
 
 /// One of our parcels, which has just got its certificate.
 pub(super) struct Landing {
     /// How many submissions were in flight when its own set out, counting those.
     pub in_flight: u64,
+    /// How long they took to be checked, and then certified.
     pub flight_ms: u64,
-    /// The round trips of heartbeats to the nearest quorum, and to the farthest peer.
-    pub distance_ms: u64,
-    pub farthest_ms: u64,
+    /// How long heartbeats take to a quorum and back.
+    pub round_trip_ms: u64,
+    /// How long the other lanes' parcels are queueing for our workers.
+    pub backlog_ms: u64,
 }
 
 impl Window {
     /// How many submissions may be in flight.
     pub fn width(&self, cx: &Context) -> u64 {
-        let open = 4 * u64::from(cx.limits().lead_submissions).max(NARROWEST);
+        let open = (4 * lead(cx)).max(NARROWEST);
         self.narrowed.map_or(open, |it| open.min(it))
     }
 
     /// How many more may set out now. Each parcel costs the mesh signatures, so a queue in the room
-    /// waits until a quarter of the window is free.
+    /// waits until a good part of the window is free.
     pub fn space(&self, cx: &Context, in_flight: u64, in_room: u64) -> u64 {
         let width = self.width(cx);
         let free = width.saturating_sub(in_flight);
-        if free < in_room.min(width / 4) {
+        if free < in_room.min((width / 8).max(NARROWEST / 4)) {
             0
         } else {
             free
@@ -69,16 +76,23 @@ impl Window {
     /// the window.
     pub fn queue_ms(&self, cx: &Context, wanting: u64) -> u64 {
         let width = self.width(cx);
-        wanting.saturating_sub(width) * self.round_ms / width
+        // However wide the window is, our lane carries only one lead in a flight, or in a beat.
+        wanting.saturating_sub(width) * self.round_ms.max(cx.tuning.fill_ms) / width.min(lead(cx))
     }
 
     /// Sets the width from one parcel. `wanting` is how many are still in flight or in the room.
     pub fn on_landing(&mut self, cx: &Context, parcel: &Landing, wanting: u64) {
-        let goal_ms = 2 * (parcel.distance_ms + cx.tuning.slack_ms);
-        let flight_ms = parcel.flight_ms.max(1);
-        let least = parcel.farthest_ms * LEAST_PER_SECOND / 1000;
-        let least = least.clamp(NARROWEST, MOST_FOR_THE_FARTHEST);
-        let fitting = least.max(parcel.in_flight * goal_ms / flight_ms);
+        let goal_ms = parcel.round_trip_ms + cx.tuning.slack_ms;
+        // Our own parcels pass the other lanes' that queue here. If we are the bottleneck, that would
+        // hide it from us alone, and we would take more clients than anyone.
+        let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);
+        let is_quiet = parcel.in_flight <= NARROWEST / 2 && parcel.backlog_ms < cx.tuning.fill_ms;
+        if is_quiet || flight_ms < self.quiet_ms {
+            self.quiet_ms = flight_ms;
+        }
+        let least = (self.quiet_ms * LEAST_PER_SECOND / 1000).clamp(NARROWEST, MOST_FOR_A_DELAY);
+        let fitting =
+            least.max(parcel.in_flight * goal_ms / flight_ms + wanting / WANTING_PER_PLACE);
         self.narrowed = if flight_ms > goal_ms {
             let is_late_wave = self.narrowed.is_none() && is_last_third(cx);
             (wanting > 0 && !is_late_wave).then_some(fitting)
@@ -92,6 +106,10 @@ impl Window {
             (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))
         });
     }
+}
+
+fn lead(cx: &Context) -> u64 {
+    cx.limits().lead_submissions.into()
 }
 
 /// Whether the epoch is in its last third, which lasts while our lane may stay open.

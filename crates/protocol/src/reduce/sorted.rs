@@ -92,11 +92,7 @@ impl SortedClaims {
     pub fn with(&self, more: &[Authentic]) -> Self {
         let mut parcels = self.parcels.clone();
         let fresh = more.iter().filter(|parcel| parcels.insert(parcel.hash()));
-        let claims = sort(
-            fresh
-                .flat_map(|parcel| &parcel.submissions)
-                .map(|s| &s.claim),
-        );
+        let claims = sort_roughly(&Vec::from_iter(fresh));
 
         let votes = Vec::with_capacity(self.votes.len() + claims.len());
         let mut merged = Self {
@@ -105,21 +101,26 @@ impl SortedClaims {
             ..Self::default()
         };
         let mut old = self.groups().peekable();
-        for claims in claims.chunk_by(|a, b| GroupKey::of(a) == GroupKey::of(b)) {
-            let subject = GroupKey::of(&claims[0]);
-            while let Some(untouched) = old.next_if(|group| group.subject < subject) {
-                merged.push_group(untouched, &[]);
+        for project in claims.chunk_by(|a, b| a.0 >> 32 == b.0 >> 32) {
+            // The claims are copied in a loop of their own, so that its cache misses overlap.
+            let mut project = Vec::from_iter(project.iter().map(|(_, claim)| **claim));
+            project.sort();
+            for claims in project.chunk_by(|a, b| a.epoch == b.epoch) {
+                let subject = GroupKey::of(&claims[0]);
+                while let Some(untouched) = old.next_if(|group| group.subject < subject) {
+                    merged.push_group(untouched, &[]);
+                }
+                let empty = ClaimGroup {
+                    subject,
+                    hashes: &[],
+                    votes: &[],
+                };
+                merged.push_group(
+                    old.next_if(|group| group.subject == subject)
+                        .unwrap_or(empty),
+                    claims,
+                );
             }
-            let empty = ClaimGroup {
-                subject,
-                hashes: &[],
-                votes: &[],
-            };
-            merged.push_group(
-                old.next_if(|group| group.subject == subject)
-                    .unwrap_or(empty),
-                claims,
-            );
         }
         old.for_each(|untouched| merged.push_group(untouched, &[]));
         merged
@@ -203,19 +204,20 @@ impl ClaimGroup<'_> {
     }
 }
 
-/// Sorts claims by first sorting integers, which is several times quicker than comparing claims.
-fn sort<'a>(claims: impl Iterator<Item = &'a Claim>) -> Vec<Claim> {
-    let claims: Vec<_> = claims.collect();
-    let key = |(claim, place): (&&Claim, u64)| u64::from(claim.project.0) << 32 | place;
-    let mut keys: Vec<_> = claims.iter().zip(0..).map(key).collect();
-    keys.sort_unstable();
-    let mut claims: Vec<_> = keys
-        .into_iter()
-        .map(|key| *claims[key as u32 as usize])
-        .collect();
-    claims
-        .chunk_by_mut(|a, b| a.project == b.project)
-        .for_each(<[_]>::sort_unstable);
+/// Sorts claims by project and then by submitter, which make the high and low halves of each one's
+/// key. That is nearly their whole order, and several times quicker than comparing claims.
+fn sort_roughly<'a>(parcels: &[&'a Authentic]) -> Vec<(u64, &'a Claim)> {
+    let key = |it: &Claim| u64::from(it.project.0) << 32 | u64::from(it.submitter.0);
+    let mut claims = Vec::with_capacity(parcels.iter().map(|it| it.submissions.len()).sum());
+    for parcel in parcels {
+        claims.extend(
+            parcel
+                .submissions
+                .iter()
+                .map(|it| (key(&it.claim), &it.claim)),
+        );
+    }
+    claims.sort_unstable_by_key(|(key, _)| *key);
     claims
 }
 

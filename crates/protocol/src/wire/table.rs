@@ -40,7 +40,10 @@ impl Table {
     fn slot(&mut self, project: ProjectId) -> &mut Option<Hash> {
         let place = project.0 as usize % PROJECTS;
         if place >= self.0.len() {
-            self.0.resize((place + 1).next_power_of_two(), None);
+            // The rest of the capacity is not touched, so it takes no memory.
+            self.0
+                .reserve_exact((place + 1).next_power_of_two() - self.0.len());
+            self.0.resize(place + 1, None);
         }
         &mut self.0[place]
     }

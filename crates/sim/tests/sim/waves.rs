@@ -2,8 +2,8 @@
 //! load, on validators so slow that its crest is more than they can serve promptly.
 
 use tidemark_lab::workload::Workload;
-use tidemark_sim::Scenario;
 use tidemark_sim::scenario::{Aftermath, Blow, Harm};
+use tidemark_sim::{Hardware, Scenario};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use crate::fleet::{EPOCH_MS, Figures, play_spreading};
@@ -22,7 +22,7 @@ fn wave(slowness: u64, harms: Vec<Harm>) -> Figures {
         blows: harms.into_iter().map(blow).collect(),
         ..mesh(1, None)
     };
-    play_spreading(&scenario, slowness, 3, rows).remove(0)
+    play_spreading(&scenario, Hardware::even(slowness), 3, rows).remove(0)
 }
 
 #[test]

@@ -13,7 +13,7 @@ struct Model {
     cx: Context,
     window: Window,
     distance_ms: u64,
-    /// A further delay of every ack, because liars make each parcel wait for the farthest peer.
+    /// A further delay of every ack, which heartbeats do not show.
     hidden_ms: u64,
     per_second: u64,
     /// How long the clients will queue.
@@ -24,6 +24,9 @@ struct Model {
     parcels: VecDeque<(u64, u64, Landing)>,
     /// The microsecond at which the mesh will have checked all that it has been given.
     free_at: u64,
+    /// When each submission that has no receipt yet arrived, and the longest that any took to get one.
+    arrivals: VecDeque<u64>,
+    longest_wait_ms: u64,
 }
 
 impl Model {
@@ -46,6 +49,8 @@ impl Model {
             in_flight: 0,
             parcels: VecDeque::new(),
             free_at: 0,
+            arrivals: VecDeque::new(),
+            longest_wait_ms: 0,
         }
     }
 
@@ -58,6 +63,8 @@ impl Model {
             let cx = &self.cx;
             while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= cx.now) {
                 self.in_flight -= size;
+                self.longest_wait_ms = self.longest_wait_ms.max(cx.now - self.arrivals[0]);
+                self.arrivals.drain(..size as usize);
                 self.window
                     .on_landing(cx, &parcel, self.in_flight + self.in_room);
                 longest_ms = longest_ms.max(parcel.flight_ms);
@@ -66,6 +73,7 @@ impl Model {
             let fits = |more: &u64| self.window.queue_ms(cx, wanting + more) <= self.wait_ms;
             let admitted = (0..per_second / 25).take_while(fits).count() as u64;
             (taken, self.in_room) = (taken + admitted, self.in_room + admitted);
+            self.arrivals.extend((0..admitted).map(|_| cx.now));
             self.pack(
                 self.window
                     .space(cx, self.in_flight, self.in_room)
@@ -80,13 +88,12 @@ impl Model {
             (self.in_room, self.in_flight) = (self.in_room - size, self.in_flight + size);
             self.free_at =
                 self.free_at.max(1000 * self.cx.now) + size * 1_000_000 / self.per_second;
-            let farthest_ms = self.distance_ms + self.hidden_ms;
-            let acked_at = self.free_at / 1000 + farthest_ms;
+            let acked_at = self.free_at / 1000 + self.distance_ms + self.hidden_ms;
             let landing = Landing {
                 in_flight: self.in_flight,
                 flight_ms: acked_at - self.cx.now,
-                distance_ms: self.distance_ms,
-                farthest_ms,
+                round_trip_ms: self.distance_ms,
+                backlog_ms: 0,
             };
             self.parcels.push_back((acked_at, size, landing));
         }
@@ -106,6 +113,36 @@ fn too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
         let (taken, longest_ms) = model.offer(load, 30);
         assert!(
             taken > capacity * 95 / 100 && longest_ms < 1000,
+            "{taken} of {capacity} a second, in up to {longest_ms} ms"
+        );
+    }
+}
+
+/// Its clients will not queue, so their whole wait is the flight and the little that the room holds.
+#[test]
+fn a_little_too_much_costs_no_more_than_twice_the_slack() {
+    let mut model = Model::new(200, 2000);
+    model.wait_ms = 0;
+    model.offer(500, 2);
+    model.offer(2700, 10);
+    model.longest_wait_ms = 0;
+    let (taken, longest_ms) = (model.offer(2700, 60).0, model.longest_wait_ms);
+    assert!(
+        taken > 1900 && longest_ms <= 600,
+        "{taken} a second, in up to {longest_ms} ms"
+    );
+}
+
+#[test]
+fn five_times_too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
+    for capacity in [1000, 4000, 40_000] {
+        let mut model = Model::new(200, capacity);
+        model.wait_ms = 0;
+        model.offer(5 * capacity, 15);
+        model.longest_wait_ms = 0;
+        let (taken, longest_ms) = (model.offer(5 * capacity, 30).0, model.longest_wait_ms);
+        assert!(
+            taken > capacity * 9 / 10 && longest_ms < 1000,
             "{taken} of {capacity} a second, in up to {longest_ms} ms"
         );
     }

@@ -108,6 +108,27 @@ fn a_mangled_bundle_is_a_forgery_even_to_a_validator_that_has_checked_the_whole(
 }
 
 #[test]
+fn a_signed_claim_that_the_registry_does_not_allow_is_never_vouched_for_or_listed() {
+    let unknown_project = Claim {
+        project: ProjectId(9),
+        ..claim(0, 0, 2)
+    };
+    for claims in [&[claim(0, 0, 1), unknown_project][..], &[claim(20, 0, 1)]] {
+        for is_checker in [false, true] {
+            let mut scene = Scene::with_limits(4, ROOMY);
+            let parcel = scene.network.parcel_of(None, scene.network.bundle(claims));
+            scene.push(&parcel, is_checker);
+            scene.seal();
+            assert!(!scene.acks().contains(&(0, true)));
+            let listed = scene.open().acker.sealed().unwrap().digest.height(LANE);
+            assert_eq!(listed, Height(0));
+            let blame = Event::Fault(LANE, Fault::ForgedParcel);
+            assert!(scene.cx.out.events.contains(&blame));
+        }
+    }
+}
+
+#[test]
 fn half_a_bundle_gets_no_receipt_even_if_the_whole_is_packed() {
     let mut scene = Scene::with_limits(4, ROOMY);
     let bundle = scene.bundle(0, &[1, 2, 3]);
