@@ -140,6 +140,7 @@ Each has a test that is expected to fail, but for the replays, whose test passes
 These have no test yet:
 
 - [The waiting room](waiting-room.md#open) recovers slowly from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
+- Eight validators that return at the crest of a tenfold wave [cost 0.5% of its votes](field.md#a-second-trial).
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A liar or a submitter can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.

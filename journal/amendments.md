@@ -80,3 +80,8 @@ check of the signatures asks the registry again, so the parcel still never count
 
 `crates/tidemark/tests/scenarios/registry.rs` runs the registrar's command against real processes: under load, with a lost disk, through a rescue, and across a
 handover of every seat.
+
+## Why an unsigned amendment is still taken as a last resort
+
+`18834b5` deletes that, and the defaults for a status's missing fields. We did not adopt it. `81a23fb` can store an unsigned copy, and a rescued mesh whose only disk
+has one would then stall for ever. Its status also lacks two fields, so `tidemark status` would call every validator broken until it was upgraded.

@@ -79,3 +79,39 @@ Validators now do less for each submission, send fewer packets, and get fewer co
 2. Do lone signatures, and 250,000 a second, now hold?
 3. Does a wave at the brief's load hold on 200 Mbit/s with 0.5% loss and 1,500-byte packets? The links of the benchmark lose nothing.
 4. With 8 frozen, a draft of the window's new goal did worse than we had done before. Is the goal to blame, or the cheaper checks?
+
+The set-up was the same, but that the lossy run had eight smaller machines for clients. Each letter is one set of machines, and its runs are in order.
+`b68f8cc` has the cheaper checks and requests, and a draft of the window. `0c5ec1b` has them with the old window and client. `9322e9a` adds the
+[adopted window](waiting-room.md#one-goal-for-all-and-waits-that-hold), fewer copies, and retries in rounds. No run broke a promise.
+
+| | `wave --scale 10`, unless it says otherwise | commit | counted | receipt p99, and by epoch | worst lag | asks | no receipt | cores |
+|---|---|---|---|---|---|---|---|---|
+| A | | `b68f8cc` | all | 2,849: 3,722, 734, 652, 721, 1,023 | 793 | 1.33 | none | 16.2 |
+| A | 8 frozen | `b68f8cc` | 98.32% | 6,728: 2,222, 5,038, 5,134, 5,252, 8,352 | 1,410 | 2.46 | 19,491 | 17.0 |
+| A | `quarry --scale 25` | `b68f8cc` | 99.86% | 3,349: 933, 3,386, 4,542, 1,970, 829 | 5,145 | 1.74 | 4.8% | 45.7 |
+| B | 8 frozen | `9322e9a` | 99.95% | 4,220: 3,764, 4,679, 4,153, 4,172, 4,099 | 1,426 | 1.95 | 37 | 17.3 |
+| B | 8 frozen | `0c5ec1b` | 98.95% | 6,605: 2,604, 4,844, 5,023, 6,731, 7,504 | 1,871 | 2.50 | 11,772 | 19.9 |
+| B | | `9322e9a` | all | 1,819: 2,018, 934, 913, 801, 1,911 | 830 | 1.34 | none | 17.3 |
+| B | | `0c5ec1b` | all | 2,914: 2,629, 1,038, 1,011, 742, 3,388 | 913 | 1.56 | none | 19.0 |
+| B | 8 killed, and back | `9322e9a` | 99.52% | 4,958: 1,977, 4,476, 4,334, 5,757, 2,420 | 1,317 | 2.16 | 5,586 | 16.3 |
+| B | `--singles`, no fleets | `9322e9a` | 99.97% | 6,140: 6,949, 3,982, 3,697, 3,091, 6,217 | 1,142 | 3.37 | 506 | 31.6 |
+| C | `wave` on lossy links | `9322e9a` | all | 532: 601, 491, 513, 458, 521 | 604 | 1.00 | none | 5.4 |
+
+**The adopted window and client win both pairs.** *Wrong guess:* we suspected the lower goal. The old one does about as badly as the draft. It also does worse than it did
+in the first trial, on other machines, so we have not cleared the cheaper checks.
+
+**A wave takes 17 cores where it took 23,** and its ordinary epochs meet the aim. The first and the heavy one do not. A crest still fills 3.6 to 3.8 of 4 cores,
+of which the validator has 2.3.
+
+**The first epoch pays for fresh memory.** About an eighth of its busy time was the kernel preparing new pages. It was slowest in the first run on new machines,
+both times. Its lanes also ask everyone to check, and its lone clients have yet to learn that the mesh is slow.
+
+**With 8 frozen, the three machines that we traced were not full.** In the draft they used 2 to 3.4 cores for six seconds, and tails were held back 570 to 880 times a lane, against about 400 with none down.
+So a slower machine, the tails or the window sets the pace. We have not found which.
+
+**Validators that return at a crest now cost more votes than before,** when 99.98% were counted. All that got no receipt were in that epoch, and their last answers were
+`busy` (4,213), `recovering` (1,153) and `no_quorum` (220). We have one run, and no cause.
+
+**At 250,000 a second the machines are still full,** at 7.7 µs for each submission listed. The profile is flat, and fresh pages are again among its largest parts.
+
+Two trials that gained nothing are `010d83d` (coarser merging, and peers' parcels first) and `d6d836f` (refusing what has lain in a socket).
