@@ -131,14 +131,11 @@ Each has a test that is expected to fail, but for the replays, whose test passes
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bugs/operating/sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | the simulator |
 
-[The outside checker](../tests/outside/README.md) has scenes for two more:
-
-- Followers at over 5,000 addresses [keep every later one out of a server](bugs/bounds/followers-evict-each-other.md). That scene fails.
-- Behind a short lead or a thin link, requests queued past their wait in four scenes. [Both causes have fixes](waiting-room.md#one-goal-for-all-and-waits-that-hold),
-  but a pass is recorded only for the thin link. A late wave, or a new connection that states a long wait, can still wait longer.
+[The outside checker](../tests/outside/README.md) has a failing scene for one more: followers at over 5,000 addresses [keep every later one out of a server](bugs/bounds/followers-evict-each-other.md).
 
 These have no test yet:
 
+- A request can [queue past its wait](waiting-room.md#one-goal-for-all-and-waits-that-hold) in a late wave, if it states no wait, or if it states a long one on a new connection.
 - [The waiting room](waiting-room.md#open) recovers slowly from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
 - Eight validators that return at the crest of a tenfold wave [cost 0.5% of its votes](field.md#a-second-trial).
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
@@ -156,7 +153,7 @@ These have no test yet:
 
 ## Limits
 
-Each page proves that no fix can keep the five promises, so [faults.md](../docs/faults.md#what-is-not-promised) states these as limits. Their tests are kept, and are expected to fail.
+Each page proves that no fix can keep the five promises, so [promises.md](../docs/promises.md#what-is-not-promised) states these as limits. Their tests are kept, and are expected to fail.
 
 | limit | found by |
 |---|---|

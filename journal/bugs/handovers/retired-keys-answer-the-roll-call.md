@@ -25,7 +25,7 @@ The difference has to come from outside its disks and the network, and only the 
 - To close it for every folder, the operator would have to vouch at every start and after every partition. A log that is killed and restarted
   would then anchor nothing until a person came, though the whole mesh is well.
 
-It takes a quorum of one committee's keys, which is beyond the f that [the promises allow for](../../../docs/faults.md).
+It takes a quorum of one committee's keys, which is beyond the f that [the promises allow for](../../../docs/promises.md).
 
 **What was tried.** [One honest answer](retired-keys-fill-the-log.md) now keeps the founders from being counted, and rival
 handovers stop the log with an error. A log that starts with the handover, on its disk or from `--handovers`, takes nothing from the forger, even if

@@ -10,7 +10,7 @@ clocks put right, nothing became final until the true time had caught up, yet al
 **Fix.** There is a new state, `early`, with a warning, an alert and a 503 from `/readyz`. The early batches themselves
 cannot be prevented. To a validator, a year's step of all clocks looks exactly like a year in which all the machines
 were switched off or suspended, after which the mesh must resume within two epochs. Nor can the batches be taken back,
-since an epoch never has two. So [the list of limits](../../../docs/faults.md#what-is-not-promised) has this, and the guide
+since an epoch never has two. So [the list of limits](../../../docs/promises.md#what-is-not-promised) has this, and the guide
 asks operators not to share one source of time.
 
 **Cost.** A program that reads `state` must know the new word.
