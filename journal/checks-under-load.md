@@ -90,3 +90,14 @@ Microseconds a submission, for release builds that ran alternately on a quiet EP
 - That the registry and the index were the cure, since they head the field's profile. The signatures are spread over twenty functions.
 - That waiting longer for slow checkers is enough. It makes the fewest checks, but leaves them with the slowest machines.
 - Our second model of the processor put too much on the links' one thread. That was then the limit, and everyone checking seemed nearly free.
+
+## The rule at `2046395`
+
+The owner asks f+2 of its
+nearer peers to check each parcel. It chooses these **checkers** from the peers that have checked for it before, and
+until there are enough of those, it asks everyone. If its checkers fail it, it asks everyone to check the waiting
+parcels, and chooses new checkers. It stops doing that while the mesh is overloaded, that is, when more than f have
+failed it in one epoch and its own checks are queueing too.
+
+Once 2,048 of its submissions lack a certificate, a lane is **loaded** for the rest of the epoch. It then draws on all its
+peers, and first tries replacing only the slow checkers. With f validators down, it asks just f.

@@ -109,3 +109,23 @@ Two rows beat the chosen one, and were still left.
 | pick one (`c698298`) | 616 / 639 | 692 / 745 | 792 / 904 | 1,347 / 2,137 |
 
 With liars the time goes mostly to fetching what they show late to a few, which the model has no payloads for.
+
+## Steps and costs of the algorithm that we kept
+
+These are the steps that an epoch takes once the digests have been sent. Each is one message delay, apart from the
+patient wait. [subset.md](../docs/subset.md) explains the messages.
+
+| the favourite is | steps |
+|---|---|
+| honest and timely | pick, ECHO, **sign** |
+| unreachable | pick, ECHO, READY, AUX and NEVER, **sign** |
+| reachable, but sends no pick | the patient wait, NEVER, **sign** |
+| seen by some, but delivered by none | the patient wait, AUX(0), BVAL(0), **sign** |
+| delivered by some, too late | the patient wait, and then on to the first real coin or beyond: nine steps or more |
+
+At n = 25, our model sends each peer about 20 ballots of 5 KB an epoch. Each validator checks about 2n signatures, and handles about n² hashes. `Ballot::cost_us` bounds a ballot's work.
+After a bad signature or coin share, no more of that sender's are checked in that epoch.
+
+**Lying digests.** A liar may give each honest validator another fork of its lane, which all must then fetch. But [vouching](../docs/subset.md#forks-and-vouching) lets honest picks list the forks of only one digest
+of each liar, nothing is fetched before the epoch's end, and a long fork [is held back](../docs/protocol.md#how-much-is-acked-without-a-certificate). Beyond its own digest's, a peer is asked for
+only about n branches at a time. A pick that is slow to fetch loses, and each fork gets its lane barred.

@@ -91,3 +91,15 @@ These are single runs of 25 real validators on one machine, of 3 or 5 epochs. Al
 | `wave` with fleets, and the worst liars | 1,652 | a lag of 1,105 |
 | `quarry` with 8 crashed | 776 | |
 | `cutoff`; `burst` | 386; 320 | 99.25% and 99.85% of the last moment |
+
+## The rule at `2046395`
+
+Suppose that a client sends to Ash, Birch and Cedar at the same moment, so that none of them holds a copy yet.
+They are its **crowd**, and stand in a line. The first packs, and the others wait for its copy. If that is overdue the
+second packs, and soon after so do the rest. Nobody waits past the cutoff.
+
+| the request | the line |
+|---|---|
+| names its crowd | is drawn by hash, afresh in each epoch |
+| says nothing | is in order of arrival. Each validator sends its peers a notice of five bytes. While those show that crowds are common, the first pauses, to be sure that it is the first |
+| is sole | has one validator. But if a round trip to a quorum takes over 1.5 s, an early failover waits for the first validator's copy |

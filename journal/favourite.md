@@ -115,3 +115,20 @@ The price is that a proven favourite which turns slow serves twice before it is 
   coin in every epoch, and a spoiled one costs 4 ms for each share. Its view already gives its estimate, so it does not look.
 - *Liars' distances can be ignored.* They can make honest ones anything between the ninth and the seventeenth
   nearest peer, and do so to suit themselves. That is why a handicap is a lag, and not an excess over the fair lag.
+
+## The order in full
+
+Each digest has a **hint** about the last epoch: its favourite, the *lag* from the owner's closing its lane until it had the final batch, and the owner's *distance*, or
+round trip to a quorum. We take the (f+1)-th greatest lag and the (f+1)-th least distance, which liars cannot move beyond an honest report.
+A lag is **fair** if it is at most 2.5 distances plus 250 ms.
+
+The order is sorted by **handicap**. Among equals, those with a digest in the subset go first, and otherwise none moves. A handicap falls by 1 ms an epoch, down to 1, which means *untried*.
+
+- A favourite whose lag was not fair gets it as its handicap, up to 3 s.
+- A validator whose pick lost to a later one gets at least the fair lag. So does a favourite whose own hint is clearly farther than the (f+1)-th farthest.
+- A fair favourite with no other handicap gets zero, or *proven*, while it stays the favourite. A network's first starts so.
+
+A favourite is judged one batch late. So an untried one serves for one epoch, and then gives way to the best validator whose handicap is at most 1.5 fair lags, or else to the next untried one.
+
+Liars can get their turns sooner by keeping honest digests out of a pick, which breaks ties.
+When they first attack, every validator gets a turn, in every other epoch for about 50. A proven favourite that turns slow serves twice before it is judged.

@@ -105,3 +105,25 @@ an offence before the cutoff.
   learned, or no longer waited for, on real processes. We had blamed the machine, and had looked only at runs too short to show it. The cause is not found.
   Both the trials that a crowd must now pass and the rule that no late copy teaches one are newer than that commit.
   Validators also gave 1.6 million `busy` refusals in that run, so look at `tidemark_busy_total` first.
+
+## The rules for tails and packing at `2046395`
+
+A validator acks only a limited tail of each lane. That is 40 kB in any case, or a few hundred submissions. It is more if the
+lane has lately been carrying much. It also acks whatever a quorum say that they have stored. Liars can say that falsely,
+so near the cutoff such a tail is limited to half a lead, and to less the more peers lack it.
+
+A few busy clients could give an honest lane a long tail too, and so delay everyone else's receipts. So while its tail
+is over half of what its peers accept, an owner packs only each submitter's first five submissions of the epoch. At the
+cutoff it packs the rest behind them, as far as its peers accept.
+
+Many keys can do the same with a few submissions each. So in an epoch's last sixth, an owner packs only so much in each
+beat: about 50 kB in a quiet lane of 25, and more in a busy one or a smaller mesh. The submissions that arrived in different beats take turns, so a
+vote does not wait behind an earlier flood. And each lane begins at another part of a flood, so that if all are sent the
+same one, they soon hold each other's copies and need not pack the rest. At the cutoff, whatever is left is packed last.
+
+Liars could also fill their lanes in every open epoch while a validator is cut off, and it would have to fetch them all before the mesh
+could resume. So while an earlier epoch is open, a validator acks only the start of each lane, until it seals. That is 2/f of a full lane, or of
+200,000 submissions if that is more: 50,000 in a mesh of 25. It acks the rest as soon as the earlier batch is final.
+
+An owner also stops packing for a submitter that has used as much of the lane as is still free. So one key cannot fill
+a lane, however large its quota is.

@@ -41,3 +41,20 @@ lane's receipts for 12 s. A pause starts at two timeouts and doubles.
   each again in full. Lag went from 2.7 s to 29 s in four epochs. A holder no longer repeats an answer that may still be queued.
 - After a rescue, a validator pushed parcels of its own that it had pulled from peers, and that its digest did not list.
   The simulator's watch on acks caught it in 14 of 1,500 seeds.
+
+## When a lane is fetched from someone else
+
+Suppose that validator Ash finds itself behind in Birch's lane, for longer than
+a round trip can explain:
+
+- If f+1 peers hold more, Birch's link to Ash really is slow. Ash **pulls** the missing parcels from one of them, and
+  asks Birch to pause for a while, so that the same parcels don't come from two sources.
+- One peer's word is enough for a pull only if Ash cannot reach Birch, or has signed its digest (section 3).
+- If that is so for more than f lanes, the trouble is Ash's own link. Copies would only fill it further, so Ash pulls
+  only the lanes whose owners it cannot reach.
+
+### Fetching a long stretch
+
+Suppose that Ash was cut off for three epochs, and that eight liars filled their lanes meanwhile. Ash now lacks 2.6 million
+submissions, which take 7.5 s on its link. Every pull would time out, and asking more peers would only bring copies. So Ash hauls such a lane
+instead, by the rules at the head of `epoch/hauls.rs`.

@@ -8,7 +8,7 @@ After the healing the mesh took 55 to 273 s to resume. The promise is 24 s.
 **Cause.** The lanes take 14 s on the returning validator's link. Answers queued there, its pulls timed out, and it asked f + 1 holders for
 copies. It also checked every submitter's signature, which takes one core up to 34 s.
 
-**Fix.** Such a lane is now [hauled](../../../docs/protocol.md#fetching-a-long-stretch): one answer at a time, from one holder after another, and
+**Fix.** Such a lane is now [hauled](../../../crates/protocol/src/epoch/hauls.rs): one answer at a time, from one holder after another, and
 only as far as a certificate covers it. Two earlier tries failed. Putting off every timeout whenever a full answer came took 135 s when
 senders share the link, and let liars raise the lag to 7.3 s with no partition at all. Hauling without certificates, from wherever the last
 answer ended, took 62 s once work was charged for, and 175 s when liars answered with the start of each lane.
