@@ -27,9 +27,9 @@ mod stalls;
 mod stamp;
 mod state;
 mod survivors;
+mod timers;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use config::Config;
 pub use log::FORMAT;
@@ -40,10 +40,7 @@ use tidemark_types::files::read_genesis;
 use tokio::sync::mpsc;
 
 use crate::log::{Log, Rejection};
-
-/// How long offers wait for validators to answer the roll call, before the log refuses them or goes by
-/// its operator's word. Validators ask twice a second.
-const WAIT_FOR_VALIDATORS: Duration = Duration::from_secs(3);
+use crate::timers::WAIT_FOR_VALIDATORS;
 
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {

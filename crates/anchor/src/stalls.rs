@@ -1,11 +1,10 @@
 //! Notices a disk that hangs. Such a disk gives no error, so only the time that a write takes shows it.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
-/// A sound disk syncs in milliseconds, and a busy one within a second or two.
-const LONGEST_WRITE: Duration = Duration::from_secs(5);
+use crate::timers::LONGEST_WRITE;
 
 #[derive(Default)]
 pub struct Stalls {

@@ -2,7 +2,7 @@
 //! log all serve them, each from its own [`BatchSource`].
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
@@ -19,15 +19,8 @@ use utoipa_axum::routes;
 
 use crate::audience::Audience;
 use crate::cache::Cache;
+use crate::timers::{DOUBT_POLL, LONGEST_DOUBT, POLL_MS};
 use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
-
-/// The shortest retry time that a client is given for a batch that is not final yet.
-const POLL_MS: u64 = 250;
-/// How long a read waits for the server to learn that no rescue has replaced the batch. One that has
-/// just started or woken needs a second or two.
-const LONGEST_DOUBT: Duration = Duration::from_secs(4);
-/// How often such a read looks again.
-const GLANCE: Duration = Duration::from_millis(50);
 
 /// Where a service keeps its final batches.
 pub trait BatchSource: Send + Sync + 'static {
@@ -206,7 +199,7 @@ impl BatchReader {
     pub async fn wait_until_it_stands(&self, epoch: Epoch) -> Result<()> {
         let give_up = Instant::now() + LONGEST_DOUBT;
         while self.source.require_standing(epoch).is_err() && Instant::now() < give_up {
-            sleep(GLANCE).await;
+            sleep(DOUBT_POLL).await;
         }
         self.source.require_standing(epoch)
     }

@@ -4,7 +4,6 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::response::IntoResponse;
@@ -19,6 +18,7 @@ use tokio::time::timeout;
 use crate::buffer::Buffer;
 use crate::clients::{Charge, OpenConnection};
 use crate::footprint::Footprint;
+use crate::timers::DISCARD_PATIENCE;
 use crate::turns::Backlog;
 use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
 
@@ -33,7 +33,6 @@ const BYTES_A_WAIT: usize = 1 << 20;
 /// How much of an oversized body is read and discarded before the refusal is sent. The next
 /// constant is the longest pause allowed in it.
 const MOST_DISCARDED_BYTES: u64 = 64 << 20;
-const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A request in progress, from its first header until the last of its response has been handed to
 /// the connection.

@@ -12,17 +12,14 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_types::BusyReason;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::timers::LINE_PATIENCE;
 use crate::{Account, RETRY_MS, Result};
-
-/// How long a request may wait for its turn.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Limits how much work runs at once, and shares it fairly. The caller chooses the unit of work.
 pub struct Line {
@@ -74,7 +71,7 @@ impl Line {
                 _connection,
             }
         };
-        Ok(timeout(PATIENCE, turn)
+        Ok(timeout(LINE_PATIENCE, turn)
             .await
             .map_err(|_| BusyReason::Readers.retry_after(RETRY_MS))?)
     }
@@ -137,6 +134,8 @@ impl<K: Copy + Eq + Hash> Drop for QueuePlace<K> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::task::JoinSet;
     use tokio::time::{Instant, sleep};
 

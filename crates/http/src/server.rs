@@ -28,6 +28,7 @@ use crate::corked::Corked;
 use crate::exchange::Exchange;
 use crate::footprint::{Footprint, TLS_UNSENT_BYTES};
 use crate::ports::{Newcomer, Ports};
+use crate::timers::{PARTING, USUAL_IDLE};
 use crate::turns::{Backlog, Paced, Turns, has_hung_up};
 use crate::{Account, Error, Site};
 
@@ -43,8 +44,6 @@ const MAX_STREAMS: u32 = 4096;
 const MAX_EARLY_CANCELLATIONS: usize = 1024;
 /// After accepting this many connections, the server pauses to serve those that it already has.
 const NEWCOMERS_IN_TURN: u64 = 8;
-/// How long responses in progress may take to finish when their connection is being closed.
-const PARTING: Duration = Duration::from_secs(1);
 
 /// The routes that the port for TLS does not serve, since they are for the operator alone.
 const NOT_PUBLIC: &[&str] = &["/metrics"];
@@ -80,7 +79,7 @@ impl Default for ServerLimits {
             turn_bytes: 4096,
             accept_timeout: Duration::from_secs(5),
             request_timeout: Duration::from_secs(10),
-            idle_timeout: Duration::from_secs(60),
+            idle_timeout: USUAL_IDLE,
         }
     }
 }

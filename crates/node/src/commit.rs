@@ -15,8 +15,8 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{Disk, Output, SyncTimes, Unsynced};
 
-/// After a sync that takes longer than this, syncs move to the second thread.
-const SLOW_SYNC: Duration = Duration::from_millis(5);
+use crate::timers::SLOW_SYNC;
+
 /// How many steps may wait for the disk. Beyond this the driver blocks, so a hung disk stops it
 /// too.
 const MAX_WAITING: usize = 1024;

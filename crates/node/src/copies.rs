@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidemark_client::Server;
@@ -12,9 +11,7 @@ use tidemark_types::{Epoch, Genesis, Teller};
 use tokio::time::timeout;
 
 use crate::anchoring::offer;
-
-/// A server that takes longer than this to give its status counts as out of reach.
-const PATIENCE: Duration = Duration::from_secs(3);
+use crate::timers::OUT_OF_REACH;
 
 /// Anchors what these servers, and the validators of these eras, hold beyond the log's end. Returns
 /// the epoch after the last batch that any of them proved to be final, anchored or not.
@@ -34,7 +31,11 @@ pub async fn anchor_copies(log: &Server, eras: &[&Genesis], urls: &[String]) -> 
 
 /// Returns `None` as soon as the server turns out to be of no use.
 async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoch> {
-    let end = timeout(PATIENCE, server.status()).await.ok()?.ok()?.next;
+    let end = timeout(OUT_OF_REACH, server.status())
+        .await
+        .ok()?
+        .ok()?
+        .next;
     let mut next = log.anchor_status().await.ok()?.next;
     let read = |epochs: RangeInclusive<u64>| async move {
         let reply = server.header(Epoch(*epochs.end())).await;

@@ -3,12 +3,10 @@
 //! itself.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crate::inbox::Peer;
-
-/// How long one peer's packets may keep the driver between two steps.
-const SLICE: Duration = Duration::from_millis(1);
+use crate::timers::PEER_SLICE;
 
 /// Each peer's packets, in the order in which they came. A waiting packet holds its sender's
 /// flow-control credit, which bounds these queues.
@@ -42,7 +40,7 @@ impl<T> PeerQueues<T> {
             let started = Instant::now();
             while let Some(packet) = queue.pop_front() {
                 handle(peer, packet);
-                if started.elapsed() >= SLICE {
+                if started.elapsed() >= PEER_SLICE {
                     break;
                 }
             }
@@ -66,7 +64,7 @@ mod tests {
         let mut handled = Vec::new();
         for _ in 0..2 {
             queues.round(|peer, packet| {
-                std::thread::sleep(SLICE);
+                std::thread::sleep(PEER_SLICE);
                 handled.push((peer, packet));
             });
         }

@@ -16,16 +16,13 @@ use tidemark_types::{
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use crate::timers::{CALL_DELAY, PACKET_DELAY};
+
 /// The most submissions that may wait for the driver.
 const MAX_QUEUED: usize = 65_536;
 /// The most submissions that the driver takes in one turn, so that clients cannot keep it from its
 /// peers for long.
 const MAX_IN_TURN: usize = 8192;
-/// A client's call does not wake the driver if the driver will wake within this time anyway.
-const CALL_DELAY: Duration = Duration::from_millis(50);
-/// A [routine](is_routine) packet does not wake the driver if the driver will wake within this time
-/// anyway.
-const PACKET_DELAY: Duration = Duration::from_millis(3);
 const MAX_AMENDMENTS: usize = 4;
 const MAX_NEWS: usize = 256;
 const MAX_QUESTIONS: usize = 1024;

@@ -45,6 +45,7 @@ mod rescue;
 mod run;
 mod salvage;
 mod survivors;
+mod timers;
 mod upgrade;
 mod upkeep;
 mod urls;

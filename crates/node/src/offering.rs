@@ -15,18 +15,16 @@ use tracing::debug;
 use crate::Handle;
 use crate::history::History;
 use crate::observer::validator_urls;
+use crate::timers::{OFFER_RETRY, SHORTEST_OFFER_ROUND};
 
 /// The most that one offer holds, which leaves room in a request for the batches' lengths.
 pub(crate) const MOST_BYTES: usize = 1000 << 10;
-/// A validator checks only one offer at a time.
-const PAUSE: Duration = Duration::from_millis(200);
 /// How often a piece is sent to a busy validator before its whole upload is left for the next round.
 const TRIES: usize = 5;
-const SHORTEST_ROUND: Duration = Duration::from_secs(1);
 
 /// The time between two rounds. Validators wait for two epochs before they give entries up.
 pub(crate) fn round(epoch: Duration) -> Duration {
-    (epoch / 4).max(SHORTEST_ROUND)
+    (epoch / 4).max(SHORTEST_OFFER_ROUND)
 }
 
 /// Asks each validator in each [`round`]. It never returns.
@@ -90,7 +88,7 @@ pub(crate) async fn offer_wanted(history: &Arc<History>, validator: &Server) -> 
                 }
                 sent => wanted.from = sent.map(|()| rest)?,
             }
-            sleep(PAUSE).await;
+            sleep(OFFER_RETRY).await;
         }
     }
     Ok(())
@@ -113,7 +111,7 @@ async fn offer_in_pieces(batch: &[u8], most_bytes: usize, validator: &Server) ->
                 return Err(error);
             }
             tries += 1;
-            sleep(PAUSE).await;
+            sleep(OFFER_RETRY).await;
         }
     }
     Ok(())

@@ -26,14 +26,12 @@ use crate::offering::offer_history;
 use crate::outbox::{Outbox, nap};
 use crate::queries::Queries;
 use crate::reclaiming::reclaim_entries;
+use crate::timers::API_SHUTDOWN;
 use crate::upgrade::upgrader::{Upgrader, exec, own_file};
 use crate::{Handle, api, upkeep};
 
 /// How many runs of old batches may wait for the disk.
 const WAITING_RUNS: usize = 8;
-
-/// How long we wait for the API's threads to end, since some may be reading the disk.
-const API_SHUTDOWN: Duration = Duration::from_secs(1);
 
 /// How far the API's threads give way to voting when the processor is full. They then get a third
 /// as much time as any other thread. With less, they could not even refuse a flood. See

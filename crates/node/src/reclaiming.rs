@@ -15,9 +15,8 @@ use tracing::debug;
 use crate::history::History;
 use crate::observer::validator_urls;
 use crate::offering::round;
+use crate::timers::RECLAIMING_TURN;
 
-/// No request is begun after this much of a server's turn, so that a liar holds up no other for long.
-const LONGEST_TURN: Duration = Duration::from_secs(10);
 /// A turn also ends after this many requests that bring nothing, since the entries may be gone for good.
 const MOST_IN_VAIN: usize = 8;
 
@@ -57,7 +56,7 @@ pub(crate) async fn reclaim(
     let (started, mut in_vain) = (Instant::now(), 0);
     let lacking = server.wanted().await?;
     for Range { mut start, end } in runs {
-        while start < end && in_vain < MOST_IN_VAIN && started.elapsed() < LONGEST_TURN {
+        while start < end && in_vain < MOST_IN_VAIN && started.elapsed() < RECLAIMING_TURN {
             if let Some(run) = lacking.iter().find(|it| (it.from..=it.to).contains(&start)) {
                 start = run.to.min(end).next();
                 continue;

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_client::Server;
@@ -17,8 +16,7 @@ use tracing::info;
 use crate::Handle;
 use crate::disk::Writer;
 use crate::history::{History, NotHeld};
-
-const RETRY: Duration = Duration::from_millis(500);
+use crate::timers::SALVAGE_RETRY;
 
 /// Extends a signer's archive towards the anchor log's end, as far as its records allow.
 pub async fn extend_archive(
@@ -70,7 +68,7 @@ pub async fn offer(log: Server, handle: Handle, remains: BTreeMap<Epoch, Remains
         while is_wanted(epoch) && signed.is_none() {
             match log.header(epoch).await {
                 Ok(Some(reply)) => signed = Some(reply.batch),
-                _ => sleep(RETRY).await,
+                _ => sleep(SALVAGE_RETRY).await,
             }
         }
         let history = handle.history.clone();
@@ -84,7 +82,7 @@ pub async fn offer(log: Server, handle: Handle, remains: BTreeMap<Epoch, Remains
             info!(%epoch, "computed an anchored batch again, from the write-ahead log");
             while is_wanted(epoch) {
                 handle.inbox.news(ShellInput::Offer(vec![bytes.clone()]));
-                sleep(RETRY).await;
+                sleep(SALVAGE_RETRY).await;
             }
         }
     }

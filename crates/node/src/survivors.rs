@@ -25,12 +25,10 @@ use tracing::{info, warn};
 
 use crate::disk::Writer;
 use crate::history::History;
+use crate::timers::{LOG_RETRY, OUT_OF_REACH};
 
 /// How many lanes are downloaded at a time.
 const AT_ONCE: usize = 4;
-const RETRY: Duration = Duration::from_millis(250);
-/// A start gives up on a log that has been silent for an epoch, and for at least this long.
-const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 
 type Place = (Epoch, ValidatorId);
 type Parcels = BTreeMap<Hash, Arc<Parcel>>;
@@ -191,7 +189,7 @@ pub async fn copy(
         heard_at: &heard_at,
     };
     // Only silence ends the wait, so that liars' long lanes cannot use up the others' time.
-    let patience = Duration::from_millis(eras.charter().epoch_ms.into()).max(LEAST_PATIENCE);
+    let patience = Duration::from_millis(eras.charter().epoch_ms.into()).max(OUT_OF_REACH);
     let silence = async {
         while heard_at.get().elapsed() < patience {
             sleep_until(heard_at.get() + patience).await;
@@ -251,7 +249,7 @@ impl Source<'_> {
                 self.heard_at.set(Instant::now());
                 return answer;
             }
-            sleep(RETRY).await;
+            sleep(LOG_RETRY).await;
         }
     }
 

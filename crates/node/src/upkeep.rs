@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use tidemark_protocol::{OldBatch, ShellInput};
 use tidemark_store::Error;
@@ -15,11 +14,7 @@ use tokio::time::sleep;
 use tracing::info;
 
 use crate::Handle;
-
-const PAUSE: Duration = Duration::from_secs(1);
-/// The pause between two rounds while the archive is being read back. It leaves the disk mostly
-/// free for the syncs that receipts wait for.
-const PAUSE_WHILE_CHECKING: Duration = Duration::from_millis(100);
+use crate::timers::{READ_BACK_PAUSE, UPKEEP_PAUSE};
 
 /// Repeats the chores until the disk fails, and returns that error.
 pub async fn keep_up(
@@ -52,8 +47,8 @@ pub async fn keep_up(
             _ => {}
         }
         let pause = match history.unchecked {
-            0 => PAUSE,
-            _ => PAUSE_WHILE_CHECKING,
+            0 => UPKEEP_PAUSE,
+            _ => READ_BACK_PAUSE,
         };
         run = tokio::select! {
             Some(run) = fetched.recv() => run,

@@ -4,7 +4,6 @@
 //! protocol. The protocol then checks it again for itself.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Bytes;
@@ -15,9 +14,7 @@ use tidemark_types::{AmendmentError, BusyReason, Hash, SignedAmendment};
 use tokio::time::timeout;
 
 use super::Api;
-
-/// How long the protocol may take to judge an amendment and write it down.
-const PATIENCE: Duration = Duration::from_secs(3);
+use crate::timers::AMENDMENT_PATIENCE;
 
 /// Hands in a signed amendment, of either kind. This validator passes it on to the others.
 ///
@@ -42,7 +39,11 @@ pub(super) async fn amend(
 
     let mut stored = api.validator.library().watch();
     api.validator.inbox.amendment(signed);
-    let waited = timeout(PATIENCE, stored.wait_for(|log| log.get(&hash).is_some())).await;
+    let waited = timeout(
+        AMENDMENT_PATIENCE,
+        stored.wait_for(|log| log.get(&hash).is_some()),
+    )
+    .await;
     waited
         .map_err(|_| BusyReason::QueueFull.retry_after(1000))?
         .expect("we hold the library");

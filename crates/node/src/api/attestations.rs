@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
-use tidemark_http::{Account, EpochOrLatest, Json, Path, Query, Result};
+use tidemark_http::{Account, EpochOrLatest, Json, Path, Query, RETRY_MS, Result};
 use tidemark_types::Epoch;
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::attestation::{Attestation, ShortSignature, SignaturePart, Statement};
@@ -15,8 +15,6 @@ use utoipa::IntoParams;
 use super::Api;
 use crate::attesting::{self, PAGE, Slot};
 use crate::history::History;
-
-const RETRY_MS: u64 = 1000;
 
 /// A batch's attestation, which is what the contract takes, or the newest that this server has.
 ///

@@ -4,17 +4,16 @@
 //! dropping the oldest, so a stranger cannot hold a place against others.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tidemark_http::{Result, malformed};
 use tidemark_types::api::{Piece, Problem, RequestCode, Wanted};
 use tidemark_types::{Epoch, FinalBatch, Genesis, Hash};
 use tokio::time::Instant;
 
+use crate::timers::UPLOAD_IDLE;
+
 /// What the uploads may hold besides the largest, which its signed header bounds.
 const MOST_BYTES: usize = 128 << 20;
-/// An upload is dropped once no piece has come for this long.
-pub(super) const MOST_IDLE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Uploads {
@@ -85,7 +84,7 @@ impl Uploads {
 
     pub fn drop_idle(&mut self) {
         self.unfinished
-            .retain(|it| it.grew_at.elapsed() < MOST_IDLE);
+            .retain(|it| it.grew_at.elapsed() < UPLOAD_IDLE);
     }
 
     fn sizes(&self) -> impl Iterator<Item = usize> {

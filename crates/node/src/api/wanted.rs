@@ -4,7 +4,6 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Bytes;
@@ -20,12 +19,9 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::Api;
-use super::uploads::{MOST_IDLE, Uploads};
+use super::uploads::Uploads;
+use crate::timers::{LONGEST_OFFER_CHECK, OFFER_GAP, UPLOAD_IDLE};
 
-/// The least time between two offers. Each costs signature checks.
-const PACE: Duration = Duration::from_millis(100);
-/// How long the next offer waits at most for the check of the one before.
-const LONGEST_CHECK: Duration = Duration::from_secs(30);
 /// How many runs of epochs a reply lists.
 const MOST_LISTED: usize = 64;
 
@@ -108,13 +104,13 @@ impl Api {
             let history = self.validator.history.clone();
             drop(spawn_blocking(move || history.take_entries(&run)).await);
         }
-        sleep(PACE).await;
+        sleep(OFFER_GAP).await;
         let checked = async {
             while report.offers_done.load(SeqCst) < due {
-                sleep(PACE / 5).await;
+                sleep(OFFER_GAP / 5).await;
             }
         };
-        drop(timeout(LONGEST_CHECK, checked).await);
+        drop(timeout(LONGEST_OFFER_CHECK, checked).await);
     }
 
     /// The batches that the protocol lacks, and has not been able to fetch.
@@ -200,7 +196,7 @@ pub(super) async fn offer_piece(
         api.offers.are_under_way.store(true, SeqCst);
         let later = api.clone();
         tokio::spawn(async move {
-            sleep(MOST_IDLE).await;
+            sleep(UPLOAD_IDLE).await;
             later.offers.uploads.lock().drop_idle();
         });
         Ok(whole.map(|batch| vec![batch]))

@@ -16,10 +16,10 @@ use super::sweep::Sweep;
 use super::{Slot, at_leisure, attesters, standing_header};
 use crate::history::History;
 use crate::observer::urls_of;
+use crate::timers::SHORTEST_GATHERING_ROUND;
 
 /// How often in each epoch we look for signatures that we lack.
 const ROUNDS_AN_EPOCH: u32 = 12;
-const SHORTEST_ROUND: Duration = Duration::from_millis(250);
 
 pub async fn keep_gathering(
     history: &Arc<History>,
@@ -47,7 +47,7 @@ pub async fn keep_gathering(
         if has_gained {
             sweep.hurry();
         } else {
-            sleep((epoch / ROUNDS_AN_EPOCH).max(SHORTEST_ROUND)).await;
+            sleep((epoch / ROUNDS_AN_EPOCH).max(SHORTEST_GATHERING_ROUND)).await;
         }
     }
 }

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 pub use self::slots::{PAGE, Slot, Slots};
 use crate::history::History;
 use crate::keys::KeyFolder;
+use crate::timers::SWEEP_PAUSE;
 
 /// A chore rests this many times as long as it has worked, so that a backlog leaves the machine mostly free.
 const REST: u32 = 4;
@@ -74,7 +75,7 @@ async fn at_leisure<T: Send + 'static>(
     let (history, start) = (history.clone(), Instant::now());
     match spawn_blocking(move || work(&history)).await {
         Ok(outcome) => {
-            sleep((start.elapsed() * REST).min(sweep::PAUSE)).await;
+            sleep((start.elapsed() * REST).min(SWEEP_PAUSE)).await;
             outcome
         }
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tidemark_store::Error;
 use tidemark_types::attestation::{Attester, Statement};
@@ -11,18 +11,11 @@ use tidemark_types::{Epoch, Genesis};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::sweep::{PAUSE, Sweep, pages};
+use super::sweep::{Sweep, pages};
 use super::{Slot, at_leisure, attesters, handover, standing_header};
 use crate::history::{History, NotHeld};
 use crate::keys::KeyFolder;
-
-/// How often we look whether another batch has been anchored.
-const GLANCE: Duration = Duration::from_millis(100);
-/// How long the share of a retired key is kept for the sake of its attestations. Whoever steals a
-/// quorum of such shares can forge batches of their era, so no fault may keep them for ever.
-pub const LONGEST_WAIT: Duration = Duration::from_hours(24);
-/// After this long, the operator is told what the share is being kept for.
-const USUAL_WAIT: Duration = Duration::from_mins(10);
+use crate::timers::{ANCHORED_POLL, LONGEST_RETIREMENT, SWEEP_PAUSE, USUAL_RETIREMENT};
 
 /// An observer has no key folder, and only notes which epochs are gaps.
 pub async fn keep_signing(
@@ -50,10 +43,10 @@ pub async fn keep_signing(
         if !has_signed {
             let another = async {
                 while history.anchored_before() == anchored {
-                    sleep(GLANCE).await;
+                    sleep(ANCHORED_POLL).await;
                 }
             };
-            _ = timeout(PAUSE / 2, another).await;
+            _ = timeout(SWEEP_PAUSE / 2, another).await;
         }
     }
 }
@@ -85,13 +78,13 @@ impl Retirement {
             self.since.get_or_insert(now);
         }
         let waited = now - self.since.unwrap_or(now);
-        if waited >= USUAL_WAIT && !std::mem::replace(&mut self.has_warned, true) {
+        if waited >= USUAL_RETIREMENT && !std::mem::replace(&mut self.has_warned, true) {
             warn!(
                 "the share of a retired coin is kept for up to a day, until its batches are signed and its \
                  handover is attested: check that the history is complete, and that the URLs in `directory` answer"
             );
         }
-        match (waited >= LONGEST_WAIT, gathers) {
+        match (waited >= LONGEST_RETIREMENT, gathers) {
             (true, _) => WaitFor::OurHandoverShares,
             (false, false) => WaitFor::AllOurShares,
             (false, true) => WaitFor::WholeHandovers,

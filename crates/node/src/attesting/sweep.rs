@@ -2,15 +2,14 @@
 //! and round. So a backlog delays no new batch, and nothing need be remembered across a restart.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tidemark_types::{Epoch, Genesis};
 
 use super::{PAGE, Slot};
 use crate::history::History;
+use crate::timers::SWEEP_PAUSE;
 
-/// How long the older epochs are left alone after a look at them that achieved nothing.
-pub const PAUSE: Duration = Duration::from_secs(2);
 /// The most older pages that one look reads, which is 256 KiB.
 const MOST_PAGES: usize = 64;
 
@@ -37,7 +36,7 @@ impl Sweep {
             return Vec::new();
         };
         let mut older = None;
-        if self.looked_at.is_none_or(|it| it.elapsed() >= PAUSE) {
+        if self.looked_at.is_none_or(|it| it.elapsed() >= SWEEP_PAUSE) {
             self.looked_at = Some(Instant::now());
             if self.below == 0 {
                 self.below = newest.start;

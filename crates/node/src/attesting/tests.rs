@@ -16,9 +16,10 @@ use tidemark_types::files::{write_key, write_secret};
 use tidemark_types::*;
 
 use super::gathering::combine;
-use super::signing::{LONGEST_WAIT, Retirement, Signer, WaitFor};
+use super::signing::{Retirement, Signer, WaitFor};
 use super::sweep::Sweep;
 use super::*;
+use crate::timers::LONGEST_RETIREMENT;
 use crate::{Config, disk};
 
 /// The validators' keys, and two coins that they share.
@@ -313,7 +314,7 @@ fn a_batch_that_nobody_keeps_and_a_handover_that_is_never_whole_delay_an_erasure
     let (start, mut retirement) = (Instant::now(), Retirement::default());
     let mut finished = |waits: u32| {
         let signer = desk.signer(&[0, 1]);
-        let wait = retirement.wait(&signer, true, start + LONGEST_WAIT * waits);
+        let wait = retirement.wait(&signer, true, start + LONGEST_RETIREMENT * waits);
         signer.finished(wait).unwrap()
     };
     // The time counts from the era's end, and the handover is signed however late it is.

@@ -10,7 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
 
 use tidemark_client::Server;
 use tidemark_store::{Error, failed};
@@ -20,11 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::History;
-
-/// The log usually has a batch within moments, so it is first asked after this long, and then less
-/// and less often.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+use crate::timers::{FIRST_STANDING_POLL, LONGEST_STANDING_POLL};
 
 pub(super) struct Standing {
     before: AtomicU64,
@@ -108,21 +103,23 @@ impl History {
 
     /// Keeps comparing our last batches with the anchor log's. It never returns.
     pub async fn confirm_with(self: Arc<Self>, log: Server) {
-        let (mut finals, mut pause) = (self.watch(), FIRST_PAUSE);
+        let (mut finals, mut pause) = (self.watch(), FIRST_STANDING_POLL);
         loop {
             let next = *finals.borrow_and_update();
             if next == Epoch(0) || self.stands(next.minus(1)) {
                 drop(finals.changed().await);
-                pause = FIRST_PAUSE;
+                pause = FIRST_STANDING_POLL;
                 continue;
             }
             sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 3 / 2);
+            pause = LONGEST_STANDING_POLL.min(pause * 3 / 2);
             // A log that is down or hangs is reported by those who offer it batches.
-            if let Ok(Some((epoch, hash))) = timeout(5 * LONGEST_PAUSE, self.ask(&log)).await {
+            if let Ok(Some((epoch, hash))) =
+                timeout(5 * LONGEST_STANDING_POLL, self.ask(&log)).await
+            {
                 let this = self.clone();
                 drop(spawn_blocking(move || this.note_anchored(epoch, hash)).await);
-                pause = pause.min(10 * FIRST_PAUSE);
+                pause = pause.min(10 * FIRST_STANDING_POLL);
             }
         }
     }

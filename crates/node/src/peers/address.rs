@@ -3,16 +3,12 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-/// How long a call waits for a lookup, if it could go where the peer last answered.
-const PATIENCE: Duration = Duration::from_millis(500);
-/// The pause after a lookup has failed.
-const PAUSE: Duration = Duration::from_secs(1);
+use crate::timers::{LOOKUP_PATIENCE, LOOKUP_RETRY};
 
 pub struct Address {
     pub name: String,
@@ -50,7 +46,7 @@ impl Address {
         let Some(answered) = *self.answered.lock() else {
             return self.look_up(lookup).await;
         };
-        let found = timeout(PATIENCE, self.look_up(lookup)).await;
+        let found = timeout(LOOKUP_PATIENCE, self.look_up(lookup)).await;
         Ok(found.ok().and_then(Result::ok).unwrap_or(answered))
     }
 
@@ -63,7 +59,7 @@ impl Address {
         let start = || {
             tokio::spawn(async move {
                 if had_failed {
-                    sleep(PAUSE).await;
+                    sleep(LOOKUP_RETRY).await;
                 }
                 lookup.await
             })
@@ -105,7 +101,7 @@ mod tests {
         for _ in 0..3 {
             assert!(address.resolve(fail()).await.is_err());
         }
-        assert!(start.elapsed() >= 2 * PAUSE);
+        assert!(start.elapsed() >= 2 * LOOKUP_RETRY);
         address.answered_at(at(1));
         for _ in 0..5 {
             assert_eq!(address.resolve(fail()).await.unwrap(), at(1));
@@ -117,11 +113,11 @@ mod tests {
         let address = Address::from(&"ash:1".into());
         address.answered_at(at(1));
         let slow = async {
-            sleep(20 * PATIENCE).await;
+            sleep(20 * LOOKUP_PATIENCE).await;
             Ok(at(2))
         };
         assert_eq!(address.resolve(slow).await.unwrap(), at(1));
-        sleep(20 * PATIENCE).await;
+        sleep(20 * LOOKUP_PATIENCE).await;
         assert_eq!(address.resolve(pending()).await.unwrap(), at(2));
         assert_eq!(address.resolve(ready(Ok(at(3)))).await.unwrap(), at(3));
     }

@@ -20,6 +20,7 @@ use quinn::congestion::{Controller, ControllerFactory, CubicConfig};
 use quinn_proto::RttEstimator;
 
 use super::half_speed::to_quic;
+use crate::timers::{SHORTEST_ROUND_TRIP, TRAFFIC_SAMPLE};
 
 /// One lost byte is ignored for every this many bytes that are delivered.
 const DELIVERED_PER_LOST: u64 = 20;
@@ -32,12 +33,8 @@ const INITIAL_WINDOW: u64 = 512 << 10;
 /// How far a wave may open the window before any of it is acknowledged. With 24 peers across the
 /// world, that fills 1 Gbit/s.
 const WAVE_WINDOW: u64 = 2 << 20;
-/// How long we count what is sent, to tell its rate. A lane sends one parcel in this time.
-const SAMPLE: Duration = Duration::from_millis(40);
 /// A path is calm after this many round trips in which CUBIC was told of no loss.
 const CALM_ROUNDS: u32 = 4;
-/// A round trip counts as at least this long, so that it has a few parcels in it.
-const SHORTEST_ROUND: Duration = Duration::from_millis(100);
 
 /// Makes the controller of each new connection.
 pub struct LossTolerantFactory;
@@ -107,11 +104,11 @@ impl LossTolerant {
 
 impl Controller for LossTolerant {
     fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
-        if now >= self.sample_began + to_quic(SAMPLE) {
+        if now >= self.sample_began + to_quic(TRAFFIC_SAMPLE) {
             (self.sample_began, self.sent_in_sample) = (now, 0);
         }
         self.sent_in_sample += bytes;
-        let samples = self.round_trip.div_duration_f64(to_quic(SAMPLE));
+        let samples = self.round_trip.div_duration_f64(to_quic(TRAFFIC_SAMPLE));
         let needed = (self.sent_in_sample as f64 * samples) as u64;
         if (INITIAL_WINDOW..needed).contains(&self.window()) {
             self.double_if_calm(now, WAVE_WINDOW);
@@ -123,7 +120,7 @@ impl Controller for LossTolerant {
         self.forgive(bytes);
         self.cubic.on_ack(now, sent, bytes, idle, rtt);
         self.round_trip = rtt.get();
-        if now >= self.round_began + self.round_trip.max(to_quic(SHORTEST_ROUND)) {
+        if now >= self.round_began + self.round_trip.max(to_quic(SHORTEST_ROUND_TRIP)) {
             self.round_began = now;
             self.rounds_until_calm = self.rounds_until_calm.saturating_sub(1);
             self.double_if_calm(now, INITIAL_WINDOW);

@@ -13,21 +13,20 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::thread::available_parallelism;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
 
+use crate::timers::{SURGE_LINGERS, TRAFFIC_SAMPLE};
+
 /// More threads than this would only wait for the one socket.
 const MOST_THREADS: usize = 4;
 /// A surge begins when this many bytes of messages, in their usual encoding, are sent or received
-/// within `SURGE_WITHIN`. That is about 230,000 submissions a second, or four times what the busiest
+/// within `TRAFFIC_SAMPLE`. That is about 230,000 submissions a second, or four times what the busiest
 /// validator sends at the rated load.
 const SURGE_BYTES: usize = 1 << 20;
-const SURGE_WITHIN: Duration = Duration::from_millis(40);
-/// A surge outlasts its traffic by this much, so that tasks do not move between two parcels.
-const SURGE_LINGERS: Duration = Duration::from_millis(200);
 
 pub type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -54,7 +53,7 @@ impl Traffic {
             self.bytes = 0;
             let now = clock();
             let since = self.counted_since.replace(now);
-            if since.is_some_and(|since| now < since + SURGE_WITHIN) {
+            if since.is_some_and(|since| now < since + TRAFFIC_SAMPLE) {
                 self.surges_until = Some(now + SURGE_LINGERS);
             }
         }
@@ -167,6 +166,7 @@ impl Drop for Threads {
 #[cfg(test)]
 mod tests {
     use std::thread;
+    use std::time::Duration;
 
     use tokio::sync::{mpsc, oneshot};
     use tokio::time::sleep;
@@ -183,12 +183,12 @@ mod tests {
         let mut now = Instant::now();
         let mut traffic = Traffic::default();
         for _ in 0..100 {
-            now += SURGE_WITHIN / 2;
+            now += TRAFFIC_SAMPLE / 2;
             traffic.count(SURGE_BYTES / 3, || now);
             assert_eq!(traffic.place(|| now), Place::Home);
         }
         (0..24).for_each(|_| traffic.count(SURGE_BYTES / 10, || now));
-        assert_eq!(traffic.place(|| now + SURGE_WITHIN), Place::Crew);
+        assert_eq!(traffic.place(|| now + TRAFFIC_SAMPLE), Place::Crew);
         assert_eq!(traffic.place(|| now + SURGE_LINGERS), Place::Home);
     }
 

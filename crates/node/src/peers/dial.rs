@@ -21,20 +21,11 @@ use super::address::Address;
 use super::formats::warn_if_other;
 use super::leash::Leashed;
 use super::quic::{Port, Session, look_up};
-use super::{HANDSHAKE, RETRY};
+use crate::timers::{BRIEF_CALL, HANDSHAKE, HEAD_START, KNOCKING, REDIAL};
 
-/// The timeout of a brief call. It is enough for a handshake's one round trip between any two
-/// places on Earth.
-const BRIEF: Duration = Duration::from_millis(500);
 /// How many calls may be turned away before we log a warning. Around a handover, validators take
 /// and leave their seats a moment apart, so a few refusals are normal.
 const TOLERATED: usize = 8;
-/// How long the usual calls are given before each knock, and again before it is answered. So where
-/// the address is right, they win.
-pub const HEAD_START: Duration = BRIEF.saturating_add(RETRY);
-/// The timeout of a knock, and of the call that answers it. QUIC soon backs off, so a new call finds
-/// a healed path sooner than a long one would.
-const KNOCKING: Duration = Duration::from_secs(2);
 
 /// The address from which a peer last knocked.
 pub type Knocks = watch::Sender<Option<SocketAddr>>;
@@ -64,7 +55,7 @@ impl Dialer {
         loop {
             let (connection, called_back) = tokio::select! {
                 it = self.persist(HANDSHAKE) => (it, None),
-                it = async { sleep(RETRY).await; self.persist(BRIEF).await } => (it, None),
+                it = async { sleep(REDIAL).await; self.persist(BRIEF_CALL).await } => (it, None),
                 it = self.call_back() => (it.clone(), Some(it.remote_address())),
             };
             // Only the winner opens its streams, and the other side adopts a connection only then.
@@ -73,13 +64,13 @@ impl Dialer {
                 *self.called_back.lock() = called_back;
                 return session;
             }
-            sleep(RETRY).await;
+            sleep(REDIAL).await;
         }
     }
 
     /// Makes one brief call.
     pub async fn dial_once(&self) -> Option<Session> {
-        self.connect(0, BRIEF).await
+        self.connect(0, BRIEF_CALL).await
     }
 
     /// If the connection came of a knock, waits for a knock from elsewhere, which shows a second
@@ -144,7 +135,7 @@ impl Dialer {
     async fn persist(&self, patience: Duration) -> Leashed {
         let mut attempt = 0;
         loop {
-            let next = Instant::now() + RETRY;
+            let next = Instant::now() + REDIAL;
             match self.call(attempt, patience).await {
                 Ok(connection) => return connection,
                 Err(error) => self.note_failure(attempt, error),

@@ -6,7 +6,6 @@
 //! receive the report. So if a process does receive it, two processes hold the key.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -15,13 +14,11 @@ use tokio::time::Instant;
 use tracing::warn;
 
 use crate::metrics::{Metrics, labelled};
+use crate::timers::BETWEEN_WARNINGS;
 
 /// The code with which a connection is closed when one from another address replaces it. The
 /// reason that goes with it is that address.
 const REPLACED_FROM_ELSEWHERE: VarInt = VarInt::from_u32(1);
-/// Warnings are limited, because two processes with one key take the link from each other several
-/// times a second.
-const BETWEEN_WARNINGS: Duration = Duration::from_secs(60);
 
 /// Closes a connection that `fresh` replaces, and says so if `fresh` comes from another address.
 pub fn close_replaced(old: &Connection, fresh: &Connection) {

@@ -7,10 +7,10 @@ use tidemark_types::ValidatorId;
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::HANDSHAKE;
 use super::quic::{self, Port};
 use super::tls::WHICH_FORMAT;
 use crate::release::PEER_FORMAT;
+use crate::timers::HANDSHAKE;
 
 /// Answers a call, and returns true, if it is that question.
 pub fn answer(call: &Connection) -> bool {

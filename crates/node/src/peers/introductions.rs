@@ -12,7 +12,6 @@
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use quinn::{ClientConfig, Connection, Endpoint};
@@ -20,21 +19,16 @@ use tidemark_types::{Genesis, PublicKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use super::HANDSHAKE;
 use super::leash::Leashed;
 use super::listen::SLOTS;
 use super::quic;
 use super::tls::{self, Tls};
+use crate::timers::{HANDSHAKE, INTRODUCTION_GAP, RINGING};
 
 /// The most bytes of news in one introduction. Two of the largest handovers fit.
 pub const MOST_NEWS: usize = 128 << 10;
-/// How long a call waits for an answer. After that QUIC tries so seldom that a new call is quicker.
-const RINGING: Duration = Duration::from_secs(4);
-/// The least time between two introductions that are passed on. Checking one takes a millisecond or
-/// two.
-pub const TURN: Duration = Duration::from_millis(25);
 // Even if every slot has a caller from another address, the last has its turn before it times out.
-const _: () = assert!(TURN.as_millis() * (SLOTS as u128) < HANDSHAKE.as_millis());
+const _: () = assert!(INTRODUCTION_GAP.as_millis() * (SLOTS as u128) < HANDSHAKE.as_millis());
 
 /// Introductions wait for this in the order in which they came.
 pub type Line = tokio::sync::Mutex<()>;
@@ -128,7 +122,7 @@ impl Introductions {
         };
         let _turn = (own.lock().await, shared.lock().await);
         // The pause comes first, so that a caller cannot skip it by being evicted.
-        sleep(TURN).await;
+        sleep(INTRODUCTION_GAP).await;
         self.host.hear(&news);
         Ok(())
     }

@@ -7,16 +7,13 @@
 use std::cell::Cell;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
 
 use quinn::{Connecting, Connection, ConnectionError};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::crew::{Crew, Task};
-
-/// The time that the task is given to tell the other side that the connection is closed.
-const PARTING: Duration = Duration::from_millis(100);
+use crate::timers::PARTING;
 
 thread_local! {
     /// The leash for the task that the library is about to spawn. It gives us no other way to know

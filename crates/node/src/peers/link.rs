@@ -19,11 +19,12 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
 use tracing::debug;
 
-use super::dial::{Dialer, HEAD_START};
-use super::health::{BEAT, Gauges, Health};
+use super::dial::Dialer;
+use super::health::{Gauges, Health};
 use super::pipe::{Pipe, PipeError};
 use super::quic::Session;
-use super::{Arrival, Deliver, RETRY, congestion, duplicate};
+use super::{Arrival, Deliver, congestion, duplicate};
+use crate::timers::{HEAD_START, LINK_CHECK, REDIAL};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LinkState {
@@ -60,7 +61,7 @@ impl Link {
         let (mut session, _) = self.next(&mut source).await;
         loop {
             // A peer that reconnects is sent our votes again, so we limit how often it may do so.
-            let earliest = Instant::now() + RETRY;
+            let earliest = Instant::now() + REDIAL;
             self.start_afresh(LinkState::Live);
             deliver(Arrival::Connected(self.peer));
 
@@ -143,7 +144,7 @@ impl Link {
     }
 
     async fn watch(&self, connection: &Connection, origin: Instant) -> PipeError {
-        let mut beats = interval_at(origin, BEAT);
+        let mut beats = interval_at(origin, LINK_CHECK);
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let (mut health, mut frames_sent) = (Health::new(&self.gauges), 0);
         loop {

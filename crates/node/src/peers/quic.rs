@@ -5,7 +5,6 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
 
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{
@@ -23,6 +22,7 @@ use super::crew::Crew;
 use super::half_speed::{HalfSpeed, to_quic};
 use super::leash::{Leashed, leashed};
 use super::tls::{self, Tls};
+use crate::timers::{ACK_AFTER, CONNECTION_IDLE, FIRST_ROUND_TRIP};
 
 /// How far a peer may send on one channel beyond what we have read. It allows 100 Mbit/s across the
 /// world.
@@ -37,10 +37,6 @@ const SOCKET_BUFFER: usize = 4 << 20;
 /// once, and loses them all if together they pass 64 KiB. See journal/packets.md.
 const LARGEST_PACKET: u16 = 6500;
 const _: () = assert!(10 * LARGEST_PACKET as u32 <= 65_507);
-/// A connection ends when nothing at all has come on it for this long.
-const IDLE: Duration = Duration::from_secs(30);
-/// The round trip that is assumed until it has been measured, as the QUIC standard advises.
-const FIRST_ROUND_TRIP: Duration = Duration::from_millis(333);
 /// How many incoming calls may wait for [`listen`](super::listen) to look at them. `WAITING_BYTES`
 /// is how much each may buffer.
 const WAITING_CALLS: usize = 1024;
@@ -48,7 +44,6 @@ const WAITING_BYTES: u64 = 16 << 10;
 /// A QUIC acknowledgement waits for an outgoing packet to carry it, until this many packets have
 /// come or `ACK_AFTER` has passed. An acknowledgement that is sent alone wakes both machines.
 const ACK_AFTER_PACKETS: u32 = 16;
-const ACK_AFTER: Duration = Duration::from_millis(50);
 
 /// A validator's UDP port, with the settings for its calls in one era.
 pub struct Port {
@@ -223,7 +218,11 @@ fn transport(streams: u8) -> Arc<TransportConfig> {
         .congestion_controller_factory(Arc::new(congestion::LossTolerantFactory))
         .ack_frequency_config(Some(acks))
         .initial_rtt(to_quic(FIRST_ROUND_TRIP))
-        .max_idle_timeout(Some(to_quic(IDLE).try_into().expect("it is short enough")))
+        .max_idle_timeout(Some(
+            to_quic(CONNECTION_IDLE)
+                .try_into()
+                .expect("it is short enough"),
+        ))
         .max_concurrent_bidi_streams(streams.into())
         .max_concurrent_uni_streams(0u8.into())
         .receive_window(FIRST_WINDOW.into())

@@ -10,12 +10,9 @@ use tidemark_types::Epoch;
 
 use super::programs::{Shelf, this_release};
 use super::rule::{Plan, Stage};
-use super::upgrader::{CLOSE_POLL, LONGEST_CHECK};
 use crate::identity::Identity;
+use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::{Config, disk};
-
-/// An epoch that is further ahead than this is a typing slip.
-const FURTHEST: Duration = Duration::from_hours(90 * 24);
 
 /// Checks that this program can use a validator's settings, keys and data folder. It changes
 /// nothing, so the validator may be running.
@@ -46,7 +43,7 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
         "it is epoch {now} already: name a later one, or give --now if the others have switched"
     );
     ensure!(
-        epoch <= genesis.epoch_at(unix_ms() + FURTHEST.as_millis() as u64),
+        epoch <= genesis.epoch_at(unix_ms() + FURTHEST_UPGRADE.as_millis() as u64),
         "it is epoch {now}, so epoch {epoch} is more than 90 days away"
     );
     ensure!(
@@ -65,12 +62,12 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
         Ok(programs.next.insert(plan).switch_ms)
     })?;
 
-    let deadline = Instant::now() + LONGEST_CHECK * 3 / 2;
+    let deadline = Instant::now() + LONGEST_UPGRADE_CHECK * 3 / 2;
     while Instant::now() < deadline {
         let programs = shelf.read()?;
         ensure!(!programs.is_current(&me), "the validator runs {me} already");
         match programs.next.map(|it| it.stage) {
-            Some(Stage::Asked) => sleep(CLOSE_POLL),
+            Some(Stage::Asked) => sleep(SWITCH_POLL),
             Some(Stage::Ready) => {
                 return Ok((
                     epoch,

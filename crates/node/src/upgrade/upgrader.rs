@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::{printable, unix_ms};
@@ -22,12 +21,7 @@ use super::programs::{OWN_FILE, Shelf, this_release};
 use super::rule::{Contact, Programs, Stage, Step, decide};
 use crate::Config;
 use crate::report::Report;
-
-/// How often the plan is read, and how often once the switch is nearer than that.
-const POLL: Duration = Duration::from_secs(1);
-pub const CLOSE_POLL: Duration = Duration::from_millis(50);
-/// How long the next program may take over its check.
-pub const LONGEST_CHECK: Duration = Duration::from_secs(20);
+use crate::timers::{FILE_POLL, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 
 /// Replaces this process with the same command, run by this program. It returns only if that fails.
 pub fn exec(program: PathBuf) -> io::Error {
@@ -94,7 +88,7 @@ impl Upgrader {
             }
 
             let upgrader = this.clone();
-            let mut pause = POLL;
+            let mut pause = FILE_POLL;
             let step = async {
                 let programs = spawn_blocking(move || upgrader.step(contact, is_first)).await??;
                 if programs.as_ref().is_some_and(|it| it.is_current(&me)) {
@@ -106,8 +100,8 @@ impl Upgrader {
                 Ok(None) => return,
                 Ok(Some(programs)) => {
                     report.upgrading(programs.status(&me));
-                    if programs.is_due_at(unix_ms() + POLL.as_millis() as u64) {
-                        pause = CLOSE_POLL;
+                    if programs.is_due_at(unix_ms() + FILE_POLL.as_millis() as u64) {
+                        pause = SWITCH_POLL;
                     }
                 }
                 Err(error) if format!("{error:#}") == last_error => {}
@@ -185,7 +179,7 @@ fn run_check(program: PathBuf) -> Result<()> {
     let (done, output) = mpsc::channel();
     thread::spawn(move || done.send(same_command(program).arg("--check").output()));
     let output = output
-        .recv_timeout(LONGEST_CHECK)
+        .recv_timeout(LONGEST_UPGRADE_CHECK)
         .context("its check hangs")?;
     let output = output.context("its copy in the data folder cannot be run")?;
     let said = printable(String::from_utf8_lossy(&output.stderr).trim());

@@ -1,0 +1,12 @@
+//! The anchor log's timers. None of them depends on another.
+
+use std::time::Duration;
+
+/// How long offers wait for validators to answer the roll call, before the log refuses them or goes by
+/// its operator's word. Validators ask twice a second.
+pub const WAIT_FOR_VALIDATORS: Duration = Duration::from_secs(3);
+/// A write that takes longer than this has stalled. A sound disk syncs in milliseconds, and a busy one
+/// within a second or two.
+pub const LONGEST_WRITE: Duration = Duration::from_secs(5);
+/// The least time between two like lines that a stranger's requests can make us log.
+pub const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);

@@ -1,0 +1,37 @@
+//! The server's timers, and the relations between them. The timeouts that an operator can set are in
+//! [`ServerLimits`](crate::ServerLimits).
+
+use std::time::Duration;
+
+/// How long a connection may be idle, unless the operator says otherwise.
+pub const USUAL_IDLE: Duration = Duration::from_secs(60);
+/// How long responses in progress may take to finish when their connection is being closed.
+pub const PARTING: Duration = Duration::from_secs(1);
+/// The longest pause in an oversized body that we read only to discard it.
+pub const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long a client that is refused as `busy` is told to wait, if nothing better is known.
+pub const RETRY_MS: u64 = 1000;
+/// The shortest retry time that a client is given for a batch that is not final yet.
+pub const POLL_MS: u64 = 250;
+
+/// How long a request may wait for its turn in a [`Line`](crate::Line).
+pub const LINE_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a request may queue for a [`Ration`](crate::Ration). The wait also slows down a flood.
+pub const RATION_PATIENCE: Duration = Duration::from_secs(1);
+/// How often the first request in that queue checks whether the fund has refilled.
+pub const RATION_POLL: Duration = Duration::from_millis(2);
+
+/// How long a read waits for the server to learn that no rescue has replaced the batch. One that has
+/// just started or woken needs a second or two.
+pub const LONGEST_DOUBT: Duration = Duration::from_secs(4);
+/// How often such a read looks again.
+pub const DOUBT_POLL: Duration = Duration::from_millis(50);
+
+const _: () = {
+    // Whoever polls looks many times before giving up.
+    assert!(10 * RATION_POLL.as_millis() < RATION_PATIENCE.as_millis());
+    assert!(10 * DOUBT_POLL.as_millis() < LONGEST_DOUBT.as_millis());
+    // A read that meets both waits is answered before its connection would count as idle.
+    assert!(LONGEST_DOUBT.as_millis() + LINE_PATIENCE.as_millis() < USUAL_IDLE.as_millis());
+};
