@@ -31,6 +31,10 @@ sender can do that. An honest lane holds only genuine bundles, and no signature 
 | The relay between two seats passed on only the refused claims | Nobody had foreseen this one. It now passes whole bundles |
 | A client's retry dropped the settled item between a bundle and a forgery with its signature | A review found this one. That item is now sent again too |
 | The relay between two seats did the same, with an item that the old seat had answered | An attempt to break that fix found this one. The item is now passed on too, and keeps its first answer |
+| The API did the same, with a JSON item that it could not parse | An attempt to break the relay's fix found this one. A spacer now takes the item's place, as among orphans. So a malformed item inside a bundle now cuts it in two |
+
+That attempt left the relay's fix standing. It tried all 32,768 cases of five items, drawn from a bundle, its forgery and another's vote, with any of them handed over.
+It also read every other place that drops or joins items: the client's retries, merging and cutting of requests, the desk, the orphans and the links' short form.
 
 Two costs remain. An orphan cannot be signed again, so it is lost if the rescued registry disallows a claim beside it. And while a lane's tail is long, a bundle
 that takes its submitter past five claims waits whole, where its first five would have gone at once.

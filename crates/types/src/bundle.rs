@@ -34,6 +34,15 @@ pub fn bundles(mut rest: &[Submission]) -> impl Iterator<Item = Bundle<&[Submiss
     })
 }
 
+/// What to put between two submissions so that they are not read as one bundle, if they might be.
+/// A forgery that copies a genuine bundle's signature would otherwise get both refused. The spacer
+/// has another signature, and is refused in its turn.
+pub fn spacer(last: &Submission, next: &Submission) -> Option<Submission> {
+    let mut spacer = *last;
+    spacer.signature.0[0] ^= 1;
+    (last.signature == next.signature).then_some(spacer)
+}
+
 /// Signs claims with as few signatures as their order allows: neighbours with the same submitter
 /// and epoch share one. The submissions are in the order of the claims, and must be sent so.
 pub fn sign_bundles(claims: &[Claim], membership: &Membership, key: &SecretKey) -> Vec<Submission> {

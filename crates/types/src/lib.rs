@@ -45,7 +45,9 @@ pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
 };
-pub use bundle::{Bundle, MAX_BUNDLE, UnsignedBundle, bundles, sign_bundles, unsigned_bundles};
+pub use bundle::{
+    Bundle, MAX_BUNDLE, UnsignedBundle, bundles, sign_bundles, spacer, unsigned_bundles,
+};
 pub use council::{Contact, Council};
 pub use era::{Era, Handover, News, Teller};
 pub use fate::{Fate, FateProof};

@@ -8,7 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_types::{Bundle, Claim, Epoch, Genesis, Parcel, Submission, ValidatorSet, bundles};
+use tidemark_types::{
+    Bundle, Claim, Epoch, Genesis, Parcel, Submission, ValidatorSet, bundles, spacer,
+};
 
 use crate::ledger::Ledger;
 use crate::timers::ORPHAN_RETRY_MS;
@@ -120,16 +122,11 @@ impl Orphans {
 /// The submissions of a request that the desk will split into these same bundles.
 ///
 /// A liar's parcel may have been stored unchecked, with a forgery that copies a genuine bundle's
-/// signature. Side by side the two would be read as one, and both refused. So a submission with
-/// another signature, which is refused in its turn, goes between them.
+/// signature. So a [`spacer`] goes between them.
 fn end_to_end(bundles: &[Bundle]) -> Vec<Submission> {
     let mut submissions = Vec::<Submission>::new();
     for bundle in bundles {
-        let last = submissions.last().copied();
-        if let Some(mut spacer) = last.filter(|it| it.signature == *bundle.signature()) {
-            spacer.signature.0[0] ^= 1;
-            submissions.push(spacer);
-        }
+        submissions.extend(submissions.last().and_then(|it| spacer(it, &bundle[0])));
         submissions.extend_from_slice(bundle);
     }
     submissions

@@ -87,7 +87,7 @@ fn is_handed_over(answer: &SubmissionAnswer) -> bool {
 #[cfg(test)]
 mod tests {
     use tidemark_types::RefusalCode::{Busy, HandedOver, Retired, TooLate};
-    use tidemark_types::ValidatorSet;
+    use tidemark_types::{Submission, ValidatorSet};
 
     use super::*;
     use crate::fixtures::{Network, claim};
@@ -135,5 +135,52 @@ mod tests {
             panic!("nothing was passed on");
         };
         assert!(bundles(&request.submissions).any(|it| *it == bundle));
+    }
+
+    /// Tries every request of five items from a bundle, a forgery with its signature and another's
+    /// vote, with every choice of those that the old seat hands over.
+    #[test]
+    fn the_new_seat_reads_each_item_in_the_same_bundle_and_its_answer_goes_to_that_item() {
+        let (network, ticket, mut relay) = (Network::new(), Ticket(0), Relay::default());
+        let bundle = network.bundle(&[claim(0, 0, 1), claim(0, 0, 2)]);
+        let (other, mut forgery) = (network.bundle(&[claim(1, 0, 1)])[0], bundle[0]);
+        forgery.claim = claim(0, 0, 3);
+        let items = [bundle[0], bundle[1], forgery, other];
+        // An answer's retry time spells out its item, and the bundle that it was read in.
+        let new_seat = |submissions: &[Submission]| {
+            let digit = |it| 1 + items.iter().position(|item| *item == it).unwrap() as u64;
+            let mut answers = Vec::new();
+            for bundle in bundles(submissions) {
+                let spell = |&it| bundle.iter().fold(digit(it), |n, &it| 10 * n + digit(it));
+                answers.extend(bundle.iter().map(|it| Err(Busy.retry_after(spell(it)))));
+            }
+            answers
+        };
+        for (choice, handed) in (0..1 << 10).flat_map(|it| (0..1 << 5).map(move |m| (it, m))) {
+            let submissions = Vec::from_iter((0..5).map(|at| items[choice >> (2 * at) & 3]));
+            let (mut answers, mut expected) = (Vec::new(), new_seat(&submissions));
+            for (at, expected) in expected.iter_mut().enumerate() {
+                if handed >> at & 1 == 1 {
+                    answers.push(Err(HandedOver.into()));
+                } else {
+                    answers.push(Err(TooLate.into()));
+                    *expected = Err(TooLate.into());
+                }
+            }
+            relay.remember(&Request {
+                ticket,
+                submissions,
+                sole: true,
+                crowd: ValidatorSet::EMPTY,
+                wait_ms: None,
+            });
+            let mut relayed = relay.on_reply(Reply { ticket, answers });
+            if let Relayed::ToNewSeat(request) = relayed {
+                let answers = new_seat(&request.submissions);
+                relayed = relay.on_reply(Reply { ticket, answers });
+            }
+            let is_right = matches!(relayed, Relayed::ToClient(it) if it.answers == expected);
+            assert!(is_right, "items {choice:010b}, handed over {handed:05b}");
+        }
     }
 }

@@ -123,6 +123,38 @@ async fn malformed_items_fail_alone_and_the_rest_share_one_copy_of_their_acks() 
 }
 
 #[tokio::test]
+async fn a_malformed_item_keeps_a_bundle_apart_from_a_forgery_that_copies_its_signature() {
+    let api = Fixture::start();
+    let claims = [claim(0, 0, 1), claim(1, 0, 1)];
+    let bundle = sign_bundles(&claims, api.genesis(), &api.keys[0]);
+    let forgery = Submission {
+        claim: claim(2, 0, 1),
+        ..bundle[0]
+    };
+    let last = api.submission(3);
+    let items = json!([forgery, 0, bundle[0], bundle[1], 0, 0, forgery, 0, last]);
+
+    let desk = async {
+        let call = api.turn().await.calls.remove(0);
+        let answers = bundles(&call.submissions).flat_map(|it| {
+            let code = match it.verify(api.genesis(), &api.keys[0].public()) {
+                true => RefusalCode::TooLate,
+                false => RefusalCode::BadSignature,
+            };
+            vec![Err(code.into()); it.len()]
+        });
+        call.answer.send(answers.collect()).unwrap();
+    };
+    let request = api.post("/v1/submissions", json!({"submissions": items}));
+    let reply: serde_json::Value = parse(tokio::join!(request, desk).0).await.unwrap();
+    let outcomes = reply["outcomes"].as_array().unwrap().iter();
+    let codes = Vec::from_iter(outcomes.map(|it| it["refused"]["code"].as_str().unwrap()));
+    let (forged, junk, signed) = ("bad_signature", "malformed", "too_late");
+    assert_eq!(codes[..4], [forged, junk, signed, signed]);
+    assert_eq!(codes[4..], [junk, junk, forged, junk, signed]);
+}
+
+#[tokio::test]
 async fn one_submission_gets_a_whole_receipt_and_may_name_its_content_by_cid() {
     let api = Fixture::start();
     let claim = Claim {
