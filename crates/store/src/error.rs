@@ -10,7 +10,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Another process holds the folder's lock.
-    #[error("the data folder {0} is in use by another process: stop it, or choose another folder")]
+    #[error("the data folder {0} is in use by another process: stop that first")]
     InUse(PathBuf),
     /// The folder holds something else, or another version of the format.
     #[error(

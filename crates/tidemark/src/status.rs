@@ -99,6 +99,14 @@ impl StatusCommand {
                 "{voting} more vote and count toward those, but lack old batches. Replace no disk until they are ready."
             ));
         }
+        let (recovering, faults) = (count(State::Recovering), roster.committee().faults());
+        if recovering > faults {
+            lines.push(format!(
+                "WARNING: {recovering} validators are recovering, and the mesh can do without only \
+                 {faults}. If that lasts, see \"Rescue\" in docs/operators.md, or \"Running it\" if \
+                 no validator has ever been ready."
+            ));
+        }
         for (Member { name, .. }, answer) in members.iter().zip(&validators) {
             if let StatusOrError::Given(status) = answer {
                 lines.extend(duplicate_key_warning(name, status, members));
@@ -110,14 +118,14 @@ impl StatusCommand {
         if let StatusOrError::Given(log) = &anchor {
             lines.extend(anchor_warning(log, &validators));
         }
-        let plans = members
+        let statuses = members
             .iter()
             .zip(&validators)
             .map(|(member, answer)| match answer {
-                StatusOrError::Given(status) => (&*member.name, status.upgrade.as_ref()),
+                StatusOrError::Given(status) => (&*member.name, Some(status)),
                 StatusOrError::Failed { .. } => (&*member.name, None),
             });
-        lines.extend(crate::upgrade::summary(&Vec::from_iter(plans), quorum));
+        lines.extend(crate::upgrade::summary(&Vec::from_iter(statuses), quorum));
         let (era, known) = (roster.era.number(), client.eras());
         if era > 0 {
             lines.push(format!(

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::json;
 use tidemark_client::printable;
 use tidemark_types::Epoch;
-use tidemark_types::api::{UpgradeStage, UpgradeStatus};
+use tidemark_types::api::{Status, UpgradeStage, UpgradeStatus};
 
 use crate::config::ValidatorFlags;
 use crate::output::OutputArgs;
@@ -58,9 +58,21 @@ impl Upgrade {
 }
 
 /// A line for each upgrade that some of these validators have scheduled, and one for the rest.
-pub fn summary(validators: &[(&str, Option<&UpgradeStatus>)], quorum: usize) -> Vec<String> {
+pub fn summary(validators: &[(&str, Option<&Status>)], quorum: usize) -> Vec<String> {
+    let scheduled = || validators.iter().filter_map(|it| it.1?.upgrade.as_ref());
     let (mut plans, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for &(name, plan) in validators {
+    for &(name, status) in validators {
+        // A restart is enough to take up a program with the same formats, and leaves nothing to schedule.
+        let plan = status.and_then(|status| {
+            let is_done = |it: &&UpgradeStatus| {
+                (it.stage, &it.version, &it.formats)
+                    == (UpgradeStage::Ready, &status.version, &status.formats)
+            };
+            status
+                .upgrade
+                .as_ref()
+                .or_else(|| scheduled().find(is_done))
+        });
         let Some(plan) = plan else {
             rest.push(name);
             continue;

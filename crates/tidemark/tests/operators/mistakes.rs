@@ -222,3 +222,39 @@ fn keygen_can_be_run_again_after_it_was_killed_before_it_wrote() {
     desk.run("keygen my.key");
     desk.refuses("keygen my.key", "already holds another secret");
 }
+
+#[test]
+fn signing_a_rescue_overwrites_no_file_but_an_earlier_signature() {
+    let network = Network::founded();
+    let (ash, mut servers) = (&network.operators[0], network.start());
+    let sign = |file| format!("rescue sign {file} --accept-the-risk");
+    let too_soon = error_of(&mut ash.command(&sign("ash.json")));
+    eventually("a batch is anchored", || {
+        get(network.ports.anchor(), "/v1/batches/0").is_some()
+    });
+    for validator in &mut servers[1..] {
+        terminate(validator);
+    }
+    for file in ["validator.key", "coin.share", "genesis.json"] {
+        ash.refuses(&sign(file), "would be overwritten");
+    }
+    assert!(too_soon.contains("stop that first"), "{too_soon}");
+    ash.run(&sign("ash.json"));
+    ash.run(&sign("ash.json"));
+}
+
+#[test]
+fn status_says_what_to_read_once_too_many_disks_are_lost() {
+    let network = Network::founded();
+    let mut servers = Vec::new();
+    for (seat, desk) in network.operators[..2].iter().enumerate() {
+        fs::remove_dir_all(desk.folder.join("data")).unwrap();
+        servers.push(network.spawn(desk, "validator"));
+        let mut table = String::new();
+        eventually("it is recovering", || {
+            table = String::from_utf8(network.outsider.attempt("status").stdout).unwrap();
+            table.matches("  recovering").count() == seat + 1
+        });
+        assert_eq!(table.contains("see \"Rescue\""), seat == 1, "{table}");
+    }
+}

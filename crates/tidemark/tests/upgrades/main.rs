@@ -130,6 +130,20 @@ async fn a_crash_at_each_step_leaves_the_right_program_running() {
     stage.clear_away();
 }
 
+#[tokio::test]
+async fn one_that_runs_the_new_program_already_counts_as_ready() {
+    let stage = Stage::start("early", 4, 2_000).await;
+    stage.install("new");
+    stage.crash(0);
+    stage
+        .until(0..1, |it| it.formats.starts_with(NEXT_PEER_FORMAT))
+        .await;
+    stage.upgrade(1..4, "--at 100000");
+    stage.until(1..4, is(UpgradeStage::Ready)).await;
+    stage.assert_status_says("4 of 4 ready: ");
+    stage.clear_away();
+}
+
 #[track_caller]
 fn refuses(stage: &Stage, index: usize, flags: &str, words: &str) {
     let output = stage.try_upgrade(index..index + 1, flags).remove(0);
