@@ -20,6 +20,7 @@ use tidemark_types::{Hash, Member, SecretKey};
 
 use crate::output::read;
 
+pub const PROPOSAL: &str = "proposal.json";
 const SECRET: &str = "secret";
 const ENDORSED: &str = "endorsed";
 
@@ -36,6 +37,10 @@ impl PublicFiles<'_> {
                 cards.push(read_json(&path, "a card")?);
             }
         }
+        ensure!(
+            !cards.is_empty() || !self.0.join(PROPOSAL).exists(),
+            "{dir} is a proposal's folder: give it to `tidemark ceremony join`"
+        );
         Roster::new(cards).with_context(|| format!("cannot use the cards in {dir}"))
     }
 

@@ -99,7 +99,10 @@ pub enum RefusalCode {
     TooLarge,
     #[error("The signature does not verify; check the key, and that you signed for this genesis.")]
     BadSignature,
-    #[error("The registry has no such submitter; check your number, or ask the registrar.")]
+    #[error(
+        "The registry has no such submitter; check your key or number, or ask the registrar. One \
+         that was just added must wait a few epochs."
+    )]
     UnknownSubmitter,
     #[error("The registry has no such project; check its name or number.")]
     UnknownProject,

@@ -37,7 +37,7 @@ pub struct ProcessSetup {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
 pub enum SeatObstacle {
-    #[error("it has no share of that committee's coin")]
+    #[error("it has no share of that committee's coin, which `tidemark ceremony join` writes")]
     Share,
     #[error("that committee speaks version {0} of the protocol, which takes a newer program")]
     Version(u32),

@@ -13,9 +13,8 @@ use tidemark_client::printable;
 use tidemark_types::encode;
 use tidemark_types::files::{is_written, write_whole};
 
-use crate::ceremony_files::{read_json, write_json_whole};
+use crate::ceremony_files::{PROPOSAL, read_json, write_json_whole};
 
-const PROPOSAL: &str = "proposal.json";
 const CHOICE: &str = "choice.json";
 
 pub struct Folder {

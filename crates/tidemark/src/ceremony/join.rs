@@ -12,13 +12,13 @@ use tidemark_ceremony::proposed::{Body, Letter, Stage};
 use tidemark_client::unix_ms;
 use tidemark_node::Config;
 use tidemark_types::files::read_genesis;
-use tidemark_types::{Charter, Hash};
+use tidemark_types::{Charter, Contact, Hash};
 
 use super::mailbox::POLL;
 use super::post::Post;
 use super::propose::usual_folder;
 use super::report::{Ticker, show_proposal};
-use super::settings::Settings;
+use super::settings::{Settings, tls_advice};
 use crate::amend::{Approver, show_applied};
 use crate::ceremony_files::PrivateFiles;
 use crate::config::ValidatorFlags;
@@ -89,11 +89,12 @@ impl Join {
         part.post
             .keep_a_copy_in(&config.key.with_file_name(usual_folder(board.hash())))?;
 
-        let (mut approver, mut advice) = (None, "");
+        let (mut approver, mut advice) = (None, String::new());
         if let Some(succession) = &board.proposal().succession {
             if part.write_settings(&board.proposal().charter)? {
-                advice = "\nYour settings are written. Leave this running, and in another terminal \
-                          run `tidemark init`, once, and `tidemark validator`.";
+                advice = part.tls_advice()?
+                    + "\nYour settings are written. Leave this running, and in another terminal \
+                       run `tidemark init`, once, and `tidemark validator`.";
             }
             // A newcomer's settings have just changed, so they are read again.
             let config = self.flags.clone().resolve()?;
@@ -104,7 +105,7 @@ impl Join {
                 succession,
             )?);
         }
-        show_proposal(&self.output, &board, advice)?;
+        show_proposal(&self.output, &board, &advice)?;
         self.follow(part, approver).await
     }
 
@@ -143,7 +144,7 @@ impl Join {
             match applied {
                 _ if needs_share && share.is_none() => {}
                 Some((era, first)) => break show_applied(&self.output, era, first)?,
-                None if approver.is_none() => break self.show_founded(&part.settings)?,
+                None if approver.is_none() => break self.show_founded(&part)?,
                 None => {}
             }
             if part.post.board.progress(unix_ms()).stage == Stage::Split {
@@ -157,11 +158,13 @@ impl Join {
         Ok(ExitCode::SUCCESS)
     }
 
-    fn show_founded(&self, settings: &Settings) -> Result<()> {
-        let hash = read_genesis(&settings.genesis)?.hash();
+    fn show_founded(&self, part: &Part) -> Result<()> {
+        let hash = read_genesis(&part.settings.genesis)?.hash();
         let text = format!(
-            "Genesis {hash}\nYour settings are in {}. Next: tidemark init",
-            settings.config.display()
+            "Whoever has not finished can still join.\nGenesis {hash}{}\n\
+             Your settings are in {}. Next: tidemark init",
+            part.tls_advice()?,
+            part.settings.config.display()
         );
         self.output.show(&json!({ "genesis": hash }), text)
     }
@@ -218,12 +221,24 @@ impl Part<'_> {
 
     /// Returns whether ours is a new validator, which alone needs a `validator.toml`.
     fn write_settings(&self, charter: &Charter) -> Result<bool> {
-        let (proposal, key) = (self.post.board.proposal(), self.private.key().public());
+        let proposal = self.post.board.proposal();
         self.settings.write_public(proposal, charter)?;
-        let Some(ours) = proposal.enrolments.iter().find(|it| it.key == key) else {
+        let Some(ours) = self.enrolled_as() else {
             return Ok(false);
         };
-        self.settings.complete(proposal, &ours.contact)?;
+        self.settings.complete(proposal, ours)?;
         Ok(true)
+    }
+
+    fn tls_advice(&self) -> Result<String> {
+        self.enrolled_as()
+            .map_or(Ok(String::new()), |it| tls_advice(&it.api))
+    }
+
+    /// Our name and addresses, if ours is a new validator.
+    fn enrolled_as(&self) -> Option<&Contact> {
+        let (proposal, key) = (self.post.board.proposal(), self.private.key().public());
+        let ours = proposal.enrolments.iter().find(|it| it.key == key)?;
+        Some(&ours.contact)
     }
 }

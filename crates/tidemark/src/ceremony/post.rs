@@ -29,7 +29,10 @@ impl Post {
             let json = server
                 .download("ceremony/proposal", MOST_PROPOSAL_BYTES)
                 .await;
-            let proposal = serde_json::from_slice(&json.context("cannot fetch the proposal")?);
+            let proposal = serde_json::from_slice(&json.context(
+                "cannot fetch the proposal (if the mailbox has gone for good, name a copy of \
+                 another operator's ceremony folder)",
+            )?);
             // The parser's error would quote whatever the mailbox chose.
             (
                 proposal.ok().context("the mailbox sent no proposal")?,
@@ -37,6 +40,10 @@ impl Post {
                 Some(server),
             )
         } else {
+            ensure!(
+                Path::new(mailbox).exists(),
+                "{mailbox} is neither a folder nor an http:// or https:// URL"
+            );
             let (folder, proposal) = Folder::open(mailbox.as_ref())?;
             (proposal, Some(folder), None)
         };

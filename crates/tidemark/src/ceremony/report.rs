@@ -59,7 +59,8 @@ fn founding_terms(proposal: &Proposal) -> Result<Vec<String>> {
         ));
     }
     terms[1..].sort();
-    let list = String::from_iter(submitters.iter().map(|key| format!("{key}\n")));
+    // These are the lines that `keygen` prints, so `sha256sum` of the proposer's file agrees.
+    let list = String::from_iter(submitters.iter().map(|key| key.marked() + "\n"));
     terms.push(format!(
         "has {projects} open projects and {} submitters, whose list has the SHA-256 {}",
         submitters.len(),
@@ -147,7 +148,7 @@ fn in_words(
             or wrong. If that lasts, start another on any operator's folder."
                 .into()
         }
-        Stage::Choice => "A quorum has dealt. `tidemark ceremony mailbox` must now choose.".into(),
+        Stage::Choice => "A quorum has dealt. Waiting for the mailbox to choose.".into(),
         Stage::Endorsements => count("Endorsements", members),
         Stage::Split => "The operators were shown different choices.".into(),
         Stage::Approvals => count("Approvals", proposal.senders().count()),

@@ -101,6 +101,18 @@ impl Settings {
     }
 }
 
+/// What an operator must still set up so that this URL leads to its validator, as a line of advice.
+pub fn tls_advice(api: &str) -> Result<String> {
+    let url: Uri = api.parse()?;
+    if url.scheme_str() != Some("https") {
+        return Ok(String::new());
+    }
+    Ok(format!(
+        "\nClients will call {api}, which takes a proxy, or `[tls]` with a certificate, its key and listen = \"{}\".",
+        listener(&url, api.contains('['))
+    ))
+}
+
 /// Adds settings to a file's text. Plain ones go first, since at the end they would fall in a table.
 fn with_missing(text: &str, wanted: Table) -> Result<String> {
     let present: Table = text.parse()?;
@@ -121,7 +133,8 @@ fn listener(address: &Uri, has_ipv6: bool) -> String {
         _ if has_ipv6 => Ipv6Addr::UNSPECIFIED.into(),
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
-    SocketAddr::new(ip, address.port_u16().unwrap_or_default()).to_string()
+    // Only an https URL comes here without a port.
+    SocketAddr::new(ip, address.port_u16().unwrap_or(443)).to_string()
 }
 
 /// How one file names another: from its own folder if the other is inside that, and else in full.

@@ -9,6 +9,7 @@ mod company;
 mod desk;
 mod founding;
 mod mailbox;
+mod mistakes;
 #[expect(dead_code, reason = "the `operators` tests use the rest")]
 #[path = "../operators/network.rs"]
 mod network;
