@@ -15,6 +15,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{Disk, Output, SyncTimes, Unsynced};
 
+use crate::memory::keep_freed_pages;
 use crate::timers::SLOW_SYNC;
 
 /// How many steps may wait for the disk. Beyond this the driver blocks, so a hung disk stops it
@@ -64,7 +65,10 @@ pub fn with_committer<S: Sink, T>(
     let (queue, waiting) = sync_channel(MAX_WAITING);
     thread::scope(|scope| {
         let syncer = thread::Builder::new().name("syncer".into());
-        let syncer = syncer.spawn_scoped(scope, move || shared.sync_in_groups(&waiting))?;
+        let syncer = syncer.spawn_scoped(scope, move || {
+            keep_freed_pages();
+            shared.sync_in_groups(&waiting)
+        })?;
         let driven = drive(Committer { shared, queue });
         syncer
             .join()

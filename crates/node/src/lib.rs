@@ -31,6 +31,7 @@ mod history;
 mod identity;
 mod inbox;
 mod keys;
+mod memory;
 mod metrics;
 mod observer;
 mod offering;

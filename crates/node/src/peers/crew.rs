@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
 
+use crate::memory::keep_freed_pages;
 use crate::timers::{SURGE_LINGERS, TRAFFIC_SAMPLE};
 
 /// More threads than this would only wait for the one socket.
@@ -81,10 +82,13 @@ enum Left {
 impl Crew {
     /// Starts the threads, which sleep until the first surge, and end with the current runtime.
     pub fn start() -> io::Result<Self> {
+        // Between surges, the calling thread decodes the parcels.
+        keep_freed_pages();
         let count = available_parallelism().map_or(1, NonZero::get);
         let runtime = Builder::new_multi_thread()
             .worker_threads(count.min(MOST_THREADS))
             .thread_name("links")
+            .on_thread_start(keep_freed_pages)
             .build()?;
         let threads = runtime.handle().clone();
         let owner = Threads(Some(runtime));
