@@ -12,7 +12,7 @@ pass, and most others only compute, yet they ran one part after another. A failu
 - Each test of real processes has a loopback of its own, so that none can take a port that another has let go of.
 - The parts that only compute have idle priority, and are paused while the checker measures an overload.
 - The run goes on after a failure, and its last lines name each failed check with its evidence.
-- The fuzzers and the schema tests have fixed seeds, and count inputs and not seconds. One fuzz target [still drifts](../fuzz/README.md).
+- The fuzzers and the schema tests have fixed seeds, and count inputs and not seconds.
 
 No limit or workload of a test changed.
 
@@ -60,5 +60,23 @@ Level 1 (47 s), level `s` (45 s) and no LTO (39 s) would slow the tests that hav
 ## Why the fuzzers drifted
 
 libFuzzer learns from every comparison, so any random number that is compared changes its search. `validator` drifted by the seeds of its hash tables,
-`oversize` also by Tokio's `block_on`, and `ceremony` by its threads or the weights of its checks. Three runs of each now end with the same corpus.
-`peer_port` now starts from the same seeds too, but still drifts. Fixed addresses do not stop that.
+`oversize` also by Tokio's `block_on`, and `ceremony` by its threads or the weights of its checks. Three runs of each then ended with the same corpus, and we believed that only `peer_port` was left.
+
+Two runs of all 16, with their logs compared line by line, showed that `oversize` and `ceremony` still drifted too. We found most causes by listing one input's comparisons
+in a debugger, twice, and by comparing the edges that the seeds reach. The cures were not tried one by one, except where the table says so.
+
+| target | what differed | cure |
+|---|---|---|
+| `peer_port` | A frame that is too large has the time compared with a deadline | It asks whether any time is left. By itself this did not end the drift |
+| `peer_port` | TLS shuffles a hello's extensions, so our allocator saw other sizes | TLS draws zeros in a fuzzer's build. Its key shares stay random, and no comparison showed them |
+| `peer_port`, `oversize` | Making the port reads the clock and drops a hash table. libFuzzer keeps what a start compares, and may write it into an input much later | The port is made at the start, which ends by overwriting those tables |
+| `ceremony` | Its library seeds its hash tables by ahash, from an address | A fixed seed |
+| all, by reading | Seeds of one size are tried in the order in which the disk lists them, which differs between machines | They are given by name |
+
+Three runs of all 16 now have the same logs and corpora, and so do eight more of each of those three. All ran on one machine.
+
+*Wrong guess:* the ceremony's tables were hashbrown's, so we patched in a foldhash with a fixed seed. Seventeen runs then gave no other corpus, but their counts of edges still differed by up to three.
+*Rejected:* `setarch -R`. It cured `oversize` alone.
+
+The schema tests send the same number of requests in every run: 9,821 in each of two. Of those, 849 differed, since Schemathesis also uses keys, hashes and numbers from the
+devnet's replies. With such values masked, seven differed. We left that, since those values are how a request reaches things that exist. Hypothesis, which draws the requests, is now pinned.

@@ -6,6 +6,7 @@ pub mod network;
 use std::alloc::System;
 use std::fmt::Debug;
 use std::fs;
+use std::hint::black_box;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,11 +20,22 @@ use tidemark_types::{Hash, decode, encode};
 pub static HEAP: Cap<System> = Cap::new(System, 64 << 20);
 
 /// Writes a target's seeds into its corpus. They are made at each start, so they never go stale.
+/// This is the last step of a start.
 pub fn sow(target: &str, seeds: impl IntoIterator<Item = Vec<u8>>) {
     let corpus = Path::new("corpus").join(target);
     fs::create_dir_all(&corpus).unwrap();
     for seed in seeds {
         fs::write(corpus.join(Hash::of(&seed).to_string()), seed).unwrap();
+    }
+    forget_comparisons();
+}
+
+/// libFuzzer writes numbers that were lately compared into its inputs. A target's start compares
+/// some that differ between runs, such as the time. This overwrites all 32 places of both tables.
+fn forget_comparisons() {
+    for place in 0..32_u32 {
+        black_box(black_box(place) == 0);
+        black_box(black_box(u64::from(place)) == 0);
     }
 }
 

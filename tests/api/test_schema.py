@@ -1,7 +1,8 @@
 """Schemathesis makes requests from each server's own description, valid and not.
 
 Any status of 500 or more fails, and so does any reply that the description does not allow.
-The requests are drawn from a fixed seed. To try others, set SCHEMA_SEED.
+The requests are drawn from a fixed seed. To try others, set SCHEMA_SEED. Some also hold keys,
+hashes or numbers from the devnet's replies, which differ from run to run.
 """
 
 import json

@@ -4,6 +4,7 @@
 
 use std::sync::LazyLock;
 
+use ahash::random_state::{RandomSource, set_random_source};
 use commonware_codec::{Copying, DecodeExt};
 use libfuzzer_sys::fuzz_target;
 use tidemark_ceremony::{
@@ -33,7 +34,17 @@ static LETTERS: LazyLock<[Vec<Option<Letter>>; 3]> = LazyLock::new(|| {
 
 fuzz_target!(init: start(), |bytes: &[u8]| check(bytes));
 
+/// Seeds the hash tables of the ceremony's library, which would otherwise use an address.
+struct FixedSeed;
+
+impl RandomSource for FixedSeed {
+    fn gen_hasher_seed(&self) -> usize {
+        0
+    }
+}
+
 fn start() {
+    set_random_source(FixedSeed).unwrap();
     // With more threads, what an input covers would depend on how they shared out the work.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1);
     pool.use_current_thread().build_global().unwrap();

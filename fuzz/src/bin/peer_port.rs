@@ -45,6 +45,8 @@ fn leading_plain_frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    // Making the port reads the clock, which the first input must not see.
+    LazyLock::force(&PORT);
     // A replay gets as far as a stranger can, so the search starts from there.
     let [call, answer] = HANDSHAKE.transcripts().map(|it| without_chance(&it));
     assert_eq!(HANDSHAKE.meet(Side::Called, &call), Reached::Proof);

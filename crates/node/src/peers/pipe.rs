@@ -116,7 +116,9 @@ impl Pipe {
             let (length, kind) = (buffer.get_u32_le() as usize, buffer.get_u8());
             let mut _oversize_turn = None;
             if length > MAX_PACKET {
-                if kind != PLAIN || Instant::now() >= *self.batches_until.lock() {
+                // A fuzzer learns from what is compared, so comparing instants would make it drift.
+                let time_left = self.batches_until.lock().duration_since(Instant::now());
+                if kind != PLAIN || time_left.is_zero() {
                     return Err(io::Error::other("it sent too large a packet"));
                 }
                 fill(&mut reader, &mut buffer, MAX_PACKET).await?;

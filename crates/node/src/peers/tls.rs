@@ -86,7 +86,24 @@ impl Tls {
 }
 
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    Arc::new(CryptoProvider {
+        #[cfg(fuzzing)]
+        secure_random: &Zeros,
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+/// A fuzzer's run must repeat, and TLS would put a hello's extensions in a random order.
+#[cfg(fuzzing)]
+#[derive(Debug)]
+struct Zeros;
+
+#[cfg(fuzzing)]
+impl rustls::crypto::SecureRandom for Zeros {
+    fn fill(&self, bytes: &mut [u8]) -> Result<(), rustls::crypto::GetRandomFailed> {
+        bytes.fill(0);
+        Ok(())
+    }
 }
 
 /// Accepts whichever key the other side shows, if it can sign with it.
