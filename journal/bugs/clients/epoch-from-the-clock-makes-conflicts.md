@@ -25,4 +25,7 @@ Claims are kept by the submitter's number, as a batch counts them, so a replaced
 
 **Limit.** The memory is one client's, and ends with its process. Each run of `tidemark submit` is a new client, and its help says so.
 
+**An attempt to break it** got no second hash out of `submit --keys`: not by a project's name beside its number, by a copy of the key's file, after a restart, or with `--keep` at 0 or 1.
+Times in milliseconds, with an offset or with no zone were refused.
+
 **Tests.** `crates/client/tests/hostile/signing.rs`, `crates/client/src/signed.rs`, and `crates/tidemark/tests/operators/block_time.rs`.

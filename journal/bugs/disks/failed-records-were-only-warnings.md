@@ -16,5 +16,7 @@ A share that cannot be erased still stops nothing, since stopping would not eras
 
 **A test that saw nothing.** The first test passed without the fix. Its disk stayed broken, so the write-ahead log stopped the validator a moment later. It now also fails single syncs.
 
+**An attempt to break it** made a running validator's key folder read-only, and left its data folder alone. It stopped within an epoch, and named the file.
+
 **Tests.** `so_does_one_whose_key_folder_fails` and `and_one_that_cannot_record_how_far_its_batches_are_anchored`, in `crates/tidemark/tests/disks/failing.rs`.
 `a_validator_that_cannot_record_an_eras_end_stops_and_records_it_at_its_next_start`, in `crates/tidemark/tests/operators/key_folder.rs`.

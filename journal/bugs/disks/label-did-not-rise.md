@@ -11,4 +11,6 @@ program refuses it at once. A test keeps a fingerprint of the stored types for e
 
 **Cost.** Going back to the older program takes an empty data folder.
 
+**A check with the real `81a23fb`.** It refused a newer validator's folder and a newer log's at once, and named the format as the cause.
+
 **Tests.** `crates/tidemark/tests/stored`.

@@ -24,5 +24,8 @@ Validators could wait for the log's parcels, but one lost disk at the log would 
 **Cost.** Some operators may have to sign twice. That happens if a good disk has a parcel that the earlier signers lack, and too few sign after it to make a quorum.
 With four validators and the good disks first, it never does. During a change of committee a signer's file has one more field.
 
+**What is left.** The log does not make this check, since the lists in a signer's file are not signed. So a liar that collects the files can post the rescue itself, and skip it.
+By reading, a receipt then breaks only if, besides the loss of more than f disks, the log's deposits are lost or out of reach, and the signers that hold the parcel do not start with the rest.
+
 **Test.** `a_receipt_is_honoured_although_the_one_signer_that_says_it_has_a_copy_lies`, and for the fork
 `a_rescue_waits_until_more_than_f_others_have_copied_the_branch_of_a_forked_lane`, in `crates/tidemark/tests/disks/rescue.rs`.
