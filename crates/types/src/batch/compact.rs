@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use super::entries::{EntryRow, Statement};
 use super::{Entries, EntriesBuilder, Entry, Listing};
 use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
@@ -16,38 +17,44 @@ const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Confli
 /// hash.
 pub(crate) const MOST_ENTRY_BYTES: usize = (5 + 10 + 1) + 5 + 1 + 32;
 
+/// Encodes entries. The batch waits for this, so it looks at each statement only once in a group.
 pub(super) fn write(entries: &Entries, out: &mut Vec<u8>) {
-    let key = |entry: &Entry| (entry.claim.project, entry.claim.epoch);
-    let mut group = Vec::new();
-    let mut entries = entries.iter().peekable();
-    while let Some(entry) = entries.next() {
-        group.push(entry);
-        if entries.peek().map(key) != Some(key(&entry)) {
-            write_group(&group, out);
-            group.clear();
+    let statement = |row: &EntryRow| &entries.statements[row.statement as usize];
+    let key = |row: &EntryRow| (statement(row).project, statement(row).epoch);
+    // Each statement's code, and the number of the group in which it has that code.
+    let mut codes = vec![(0, usize::MAX); entries.statements.len()];
+    out.reserve(4 * entries.len());
+    for (number, group) in entries.rows.chunk_by(|a, b| key(a) == key(b)).enumerate() {
+        let (project, epoch) = key(&group[0]);
+        write_number(project.0.into(), out);
+        write_number(epoch.0, out);
+        write_number(group.len() as u64, out);
+        let (mut hashes, mut last) = (BTreeMap::new(), 0);
+        for row in group {
+            write_number((row.submitter.0 - last).into(), out);
+            last = row.submitter.0;
+            match &mut codes[row.statement as usize] {
+                (code, group) if *group == number => write_number(*code, out),
+                unknown => *unknown = (write_statement(statement(row), &mut hashes, out), number),
+            }
         }
     }
 }
 
-fn write_group(group: &[Entry], out: &mut Vec<u8>) {
-    write_number(group[0].claim.project.0.into(), out);
-    write_number(group[0].claim.epoch.0, out);
-    write_number(group.len() as u64, out);
-    let mut hashes = BTreeMap::new();
-    let mut last = 0;
-    // Neighbouring entries mostly have the same hash, so it is looked up once for each run.
-    for run in group.chunk_by(|a, b| a.claim.hash == b.claim.hash) {
-        let fresh = hashes.len() as u64;
-        let index = *hashes.entry(&run[0].claim.hash).or_insert(fresh);
-        for (place, Entry { claim, listing }) in run.iter().enumerate() {
-            write_number((claim.submitter.0 - last).into(), out);
-            last = claim.submitter.0;
-            write_number(index * LISTINGS.len() as u64 + *listing as u64, out);
-            if index == fresh && place == 0 {
-                out.extend(claim.hash.0);
-            }
-        }
+/// Writes a statement's code, and its hash if that is not yet among the group's. Returns the code.
+fn write_statement(
+    Statement { hash, listing, .. }: &Statement,
+    hashes: &mut BTreeMap<Hash, u64>,
+    out: &mut Vec<u8>,
+) -> u64 {
+    let fresh = hashes.len() as u64;
+    let index = *hashes.entry(*hash).or_insert(fresh);
+    let code = index * LISTINGS.len() as u64 + *listing as u64;
+    write_number(code, out);
+    if index == fresh {
+        out.extend(hash.0);
     }
+    code
 }
 
 /// Decodes entries. Returns `None` if the bytes are malformed or hold more than `limit`.

@@ -20,24 +20,24 @@ const RECENT_STATEMENTS: usize = 8;
 /// Collect it from entries that are already sorted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entries {
-    rows: Vec<EntryRow>,
-    statements: Vec<Statement>,
+    pub(super) rows: Vec<EntryRow>,
+    pub(super) statements: Vec<Statement>,
     tree: Tree,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct EntryRow {
-    submitter: SubmitterId,
-    statement: u32,
+pub(super) struct EntryRow {
+    pub submitter: SubmitterId,
+    pub statement: u32,
 }
 
 /// Every field of an entry except its submitter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Statement {
-    hash: Hash,
-    listing: Listing,
-    project: ProjectId,
-    epoch: Epoch,
+pub(super) struct Statement {
+    pub hash: Hash,
+    pub listing: Listing,
+    pub project: ProjectId,
+    pub epoch: Epoch,
 }
 
 impl Entries {
