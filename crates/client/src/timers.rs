@@ -7,6 +7,8 @@ use std::time::Duration;
 pub(crate) const PROMPT: Duration = Duration::from_millis(700);
 /// How long after the second validator the rest of f + 1 are asked.
 pub(crate) const SECOND_HEDGE: Duration = Duration::from_millis(600);
+/// The longest that f liars can keep a client of a healthy mesh from its receipt.
+pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// How long the requests to other validators may run on after one has answered. They are not
 /// cancelled at once, because servers treat many cancellations as an attack, and because their
 /// times show whether the whole mesh is slow.
@@ -57,8 +59,8 @@ pub(crate) const MEBIBYTE_TIME: Duration = Duration::from_secs(10);
 pub(crate) const MOST_AHEAD: Duration = Duration::from_hours(24);
 
 const _: () = {
-    // Whatever f liars do, an honest validator has given its receipt within two seconds.
-    assert!(2 * PROMPT.as_millis() + SECOND_HEDGE.as_millis() <= 2_000);
+    // Whatever f liars do, an honest validator has given its receipt by then.
+    assert!(2 * PROMPT.as_millis() + SECOND_HEDGE.as_millis() <= LONGEST_HOLD.as_millis());
     // Gathering never makes a receipt overdue by itself.
     assert!(10 * GATHER.as_millis() < PROMPT.as_millis());
     // A validator that was only slower than another is heard before its rest is over.

@@ -1,5 +1,6 @@
 //! The failover against a model of the mesh, in paused time and with seeded draws.
 
+mod crests;
 mod liars;
 mod many_clients;
 mod mesh;
