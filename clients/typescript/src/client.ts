@@ -112,6 +112,7 @@ export class Client {
       const seen = field(json, "held") === true ? " It has seen it in a parcel." : "";
       throw new Problem("pending", `No batch that it has lists the submission, but a later one may.${seen}`);
     };
+    await mesh.turn();
     return mesh.read("what became of the submission", ask, {
       ...options,
       needs: () => needed,

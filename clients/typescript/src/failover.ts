@@ -1,4 +1,6 @@
 // Gets a receipt by rules 1 and 2 of "Failing over" in docs/api.md, and starts at the validator that served last.
+// Validators that restart are soon back, but f may stay away. So unless the mesh is busy, a vote that can still count
+// comes back for further rounds of f + 1 tries. Once that has failed, later votes don't, until a receipt comes.
 
 import { type Era, faults } from "./eras.js";
 import { ensure, explained, type Reason, TidemarkError } from "./errors.js";
@@ -14,11 +16,14 @@ const FIRST_PAUSE_MS = 700;
 const MOST_RETRIES = 5;
 const RECEIPTS_PER_RETRY = 10;
 
+const jittered = (ms: number): number => ms * (0.75 + Math.random() / 2);
+
 export class Failover {
   readonly #mesh: Mesh;
   /** The budget for retries, counted in receipts. */
   #credit = MOST_RETRIES * RECEIPTS_PER_RETRY;
   #served?: string;
+  #hasHope = true;
 
   constructor(mesh: Mesh) {
     this.#mesh = mesh;
@@ -29,6 +34,7 @@ export class Failover {
     if (this.#mesh.validators().length === 0) await this.#mesh.hearNews();
     let outcome: Receipted | Era = this.#mesh.era;
     while ("council" in outcome) outcome = await this.#sendTo(outcome, submission, giveUpMs, signal);
+    this.#hasHope = true;
     this.#credit = Math.min(this.#credit + 1, MOST_RETRIES * RECEIPTS_PER_RETRY);
     return outcome;
   }
@@ -36,7 +42,7 @@ export class Failover {
   /** Gets a receipt from one era's validators, or else finds the later era to ask. */
   #sendTo(era: Era, submission: Submission, giveUpMs: number, signal?: AbortSignal): Promise<Receipted | Era> {
     const [mesh, race, enough] = [this.#mesh, new Race<Receipted | Era>(signal), faults(era) + 1];
-    const waiting = this.#inTurn(mesh.validators(era));
+    const [waiting, hasHope] = [this.#inTurn(mesh.validators(era)), this.#hasHope];
     const [reasons, refusals] = [new Map<string, Reason>(), [] as string[]];
     let [free, underWay, pauseMs, isEnding] = [enough, 0, FIRST_PAUSE_MS, false];
 
@@ -68,16 +74,34 @@ export class Failover {
       }
     };
 
+    /** How much longer it is worth coming back. */
+    const leftMs = () => {
+      const isBusy = [...reasons.values()].filter((it) => it.code === "busy").length >= enough;
+      return hasHope && !isBusy ? mesh.network.cutoffMs(submission.claim.epoch) - Date.now() : 0;
+    };
+
+    const round = () => {
+      // With more than f under way, an honest validator is at work.
+      free = underWay < enough ? enough : 0;
+      askFreely(1);
+      race.after(SECOND_AT_MS, () => askFreely(1));
+      race.after(ENOUGH_AT_MS, () => askFreely(enough));
+    };
+
     const retry = () => {
       if (isEnding) return;
       void mesh.hearNews().then(() => mesh.era.number > era.number && race.win(mesh.era));
+      if (leftMs() > FIRST_PAUSE_MS && waiting.length > 0) {
+        round();
+        return race.after(Math.max(FIRST_PAUSE_MS, jittered(leftMs() / 2)), retry);
+      }
       const url = this.#credit >= RECEIPTS_PER_RETRY && waiting.shift();
       if (url) {
         this.#credit -= RECEIPTS_PER_RETRY;
         pauseMs *= 2;
         void ask(url);
       } else if (underWay === 0) return end();
-      race.after(pauseMs * (0.75 + Math.random() / 2), retry);
+      race.after(jittered(pauseMs), retry);
     };
 
     const end = async (refusal?: Reason) => {
@@ -94,13 +118,12 @@ export class Failover {
     };
 
     const giveUp = () => {
+      this.#hasHope = false;
       const message = "No validator gave a receipt. The submission may still be listed, and sending it again is safe.";
       race.fail(explained("unavailable", message, [...reasons.values()]));
     };
 
-    askFreely(1);
-    race.after(SECOND_AT_MS, () => askFreely(1));
-    race.after(ENOUGH_AT_MS, () => askFreely(enough));
+    round();
     race.after(ENOUGH_AT_MS + FIRST_PAUSE_MS, retry);
     race.after(giveUpMs - Date.now(), giveUp);
     return race.outcome;

@@ -13,6 +13,8 @@ import type { BatchHeader, Member } from "./types.js";
 export const QUICK_LOOK_MS = 2000;
 /** For how long after its cutoff a batch is believed without asking for such news, and how long the news lasts. */
 const FRESH_MS = 20_000;
+/** How many calls of a burst begin before the replies that have come are read. */
+const CALLS_A_TURN = 8;
 const LATEST_HEADER = "batches/latest?results=false";
 export const DEFAULTS = { patienceMs: 30_000, maxLagMs: 0, maxReplyBytes: 16 << 20 };
 
@@ -80,6 +82,8 @@ export class Mesh {
   /** A new client knows only the founders, who may have retired long ago and lost their keys since. */
   #firstNews?: Promise<void>;
   #news?: { askedMs: number; heard: Promise<void> };
+  #calls = 0;
+  #turn = Promise.resolve();
 
   constructor(network: Network, options: MeshOptions) {
     checkOptions(options);
@@ -129,6 +133,13 @@ export class Mesh {
   /** Every server but the anchor log, which keeps no entries. */
   keepers(): string[] {
     return this.urls().filter((url) => url !== this.#anchor);
+  }
+
+  /** Spreads a burst of calls over turns of the event loop. If all began in one, our own work would make every server seem silent. */
+  turn(): Promise<void> {
+    const turn = this.#turn;
+    if (++this.#calls % CALLS_A_TURN === 0) this.#turn = turn.then(() => new Promise((go) => setTimeout(go)));
+    return turn;
   }
 
   /** The first answer that `ask` accepts from any server. */

@@ -3,6 +3,7 @@
 import { ensure, ensureInput, TidemarkError } from "./errors.js";
 import * as F from "./formats.js";
 import type { Mesh, ReadOptions } from "./mesh.js";
+import { Sharing } from "./sharing.js";
 import type { BatchHeader, Project } from "./types.js";
 
 type Change = { projects: Project[]; submitters: { submitter: number; key: string | null; projects: number[] }[] };
@@ -18,6 +19,8 @@ export class Registry {
   /** Amendments by their hashes. */
   readonly #amendments = new Map<string, { previous: string; change: Change }>();
   #header?: BatchHeader;
+  readonly #headers = new Sharing<BatchHeader>();
+  readonly #downloads = new Sharing<void>();
 
   constructor(mesh: Mesh) {
     this.#mesh = mesh;
@@ -71,12 +74,14 @@ export class Registry {
     // A rescue can undo an amendment and give its numbers to others, but not before the header's last open epoch.
     const holds = (it: BatchHeader) =>
       epoch < it.epoch + mesh.network.genesis.limits.window && mesh.network.eras.replacedFrom(it) === undefined;
+    const headerThat = (what: string, check: (it: BatchHeader) => void) =>
+      this.#shared(this.#headers, what, options, (options) => mesh.headerThat(check, options));
     if (!this.#header || !holds(this.#header)) {
-      this.#header = await mesh.headerThat((it) => holds(it) || mesh.checkLatest(it, startMs), options);
+      this.#header = await headerThat(`for ${epoch}`, (it) => holds(it) || mesh.checkLatest(it, startMs));
     }
     const known = await this.#findUnder(this.#header, find, options);
     if (known !== undefined) return known;
-    const latest = await mesh.headerThat((it) => mesh.checkLatest(it, startMs), options);
+    const latest = await headerThat("latest", (it) => mesh.checkLatest(it, startMs));
     this.#header = latest;
     const found = await this.#findUnder(latest, find, options);
     if (found !== undefined) return found;
@@ -114,6 +119,17 @@ export class Registry {
         hash = amendment.previous;
       }
     };
-    return this.#mesh.read("the registry's amendments", ask, options);
+    const read = (options: ReadOptions) => this.#mesh.read("the registry's amendments", ask, options);
+    return this.#shared(this.#downloads, last, options, read);
+  }
+
+  /** Only calls of one epoch share a read. An older read has less patience left, and takes an older batch as the latest. */
+  #shared<V>(
+    reads: Sharing<V>,
+    what: string,
+    { signal, wait = true }: ReadOptions,
+    read: (options: ReadOptions) => Promise<V>,
+  ): Promise<V> {
+    return reads.join(`${what} ${wait} ${this.#mesh.network.epochAt()}`, signal, (signal) => read({ signal, wait }));
   }
 }

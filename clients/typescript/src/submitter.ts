@@ -86,6 +86,7 @@ export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Regi
       start.after(earlyMs, start.win);
       await start.outcome;
     }
+    await mesh.turn();
     signal?.throwIfAborted();
     signed.record(claim, allowSecondHash === true, network.genesis.limits.late_window);
     return failover.send(sign(network, claim, seed), signal);

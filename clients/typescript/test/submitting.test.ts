@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { Client } from "../src/index.js";
 import { charter, HASH, History, keyOf, OTHER, SEED } from "./forge.js";
 import { type Handler, refusing, serveAll, telling, urls } from "./servers.js";
@@ -100,4 +100,89 @@ test.each([
   const refusal = { code: "bad_input", message: expect.stringContaining(message) };
   await expect(client.submitter(SEED).submit({ ...vote, ...change })).rejects.toMatchObject(refusal);
   expect(posted()).toEqual([]);
+});
+
+test("votes at the same moment read the registry once, and one that gives up takes no other with it", async () => {
+  const servers = await serveAll(honest, honest, honest, honest);
+  const submitter = new Client({ genesis, validators: urls(servers) }).submitter(NEWCOMER);
+  const impatient = new AbortController();
+  const first = submitter.submit({ ...vote, signal: impatient.signal }).catch((it) => it.name);
+  for (const server of servers) {
+    server.handle = (request, response) => {
+      impatient.abort();
+      honest(request, response);
+    };
+  }
+  await Promise.all(Array.from({ length: 10 }, () => submitter.submit(vote)));
+  expect(await first).toBe("AbortError");
+  for (const { asked } of servers) {
+    const reads = asked.map((it) => it.path).filter((it) => /^(batches|amendments)/.test(it));
+    expect(reads).toEqual([...new Set(reads)]);
+  }
+});
+
+/** Twenty-five validators on a clock that only the test moves. Each treats a vote as `fateAt` says at that time. */
+function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "hung" | "busy") {
+  vi.useFakeTimers({ toFake: ["Date", "setTimeout", "clearTimeout"] });
+  let lot = 1;
+  vi.spyOn(Math, "random").mockImplementation(() => {
+    lot = (lot * 48_271) % 2_147_483_647;
+    return lot / 2_147_483_647;
+  });
+  const [genesis, startMs, postedAt] = [charter({ now: 0, epochMs: 12_000, size: 25 }), Date.now(), [] as number[]];
+  let receipt: string;
+  vi.spyOn(globalThis, "fetch").mockImplementation(async (url, { body }) => {
+    if (!body) return Response.json([]);
+    postedAt.push(Date.now() - startMs);
+    const fate = fateAt(Number(new URL(String(url)).port) - 1, Date.now() - startMs);
+    if (fate === "hung") return new Promise(() => {});
+    if (fate === "down") throw new TypeError("fetch failed");
+    if (fate === "busy") return Response.json({ code: "busy", message: "No.", retry_after_ms: 1 }, { status: 503 });
+    receipt ??= JSON.stringify(new History(genesis).receipt(JSON.parse(String(body))));
+    return new Response(receipt);
+  });
+  onTestFinished(() => void vi.useRealTimers().restoreAllMocks());
+  const client = new Client({ genesis, validators: genesis.validators.map((_, at) => `http://127.0.0.1:${at + 1}`) });
+  const cast = (submitter = client.submitter(SEED)) =>
+    submitter.submit({ ...vote, time: new Date() }).then(
+      () => (Date.now() - startMs < 12_000 ? "timely" : "late"),
+      (error) => error.code,
+    );
+  return { client, cast, postedAt };
+}
+
+test.each([
+  [2000, "down"],
+  [5000, "down"],
+  [9000, "down"],
+  [5000, "busy"],
+  [5000, "hung"],
+] as const)("after an outage of %i ms, eight validators that stay %s cost no vote its epoch", async (backMs, way) => {
+  const { client, cast } = modelMesh((validator, ms) => (validator < 8 ? way : ms < backMs ? "down" : "up"));
+  const [prolific, votes] = [client.submitter(SEED), []];
+  for (let second = 0; second < 5; second++) {
+    for (let turn = 0; turn < 4; turn++) votes.push(cast(), cast(prolific));
+    await vi.advanceTimersByTimeAsync(1000);
+  }
+  await vi.advanceTimersByTimeAsync(30_000);
+  expect(await Promise.all(votes)).toEqual(Array(40).fill("timely"));
+});
+
+test("votes come back only in the first epoch of a long outage", async () => {
+  const { client, cast, postedAt } = modelMesh(() => "down");
+  const submitter = client.submitter(SEED);
+  for (let epoch = 0; epoch < 2; epoch++) {
+    for (let turn = 0; turn < 10; turn++) cast(submitter);
+    await vi.advanceTimersByTimeAsync(24_000);
+  }
+  expect(postedAt.filter((ms) => ms < 24_000).length).toBeLessThanOrEqual(10 * 9 * 6);
+  expect(postedAt.filter((ms) => ms >= 24_000)).toHaveLength(10 * 9);
+});
+
+test("votes that could still count do not come back to a mesh that is busy", async () => {
+  const { client, cast, postedAt } = modelMesh(() => "busy");
+  const submitter = client.submitter(SEED);
+  for (let turn = 0; turn < 10; turn++) cast(submitter);
+  await vi.advanceTimersByTimeAsync(30_000);
+  expect(postedAt).toHaveLength(10 * 9 + 5);
 });
