@@ -101,7 +101,8 @@ impl Args {
         )?;
         let trace = Trace::generate(Workload::Quarry, spec.clone(), seed);
         let network = Network::found_for(&self.dir, &trace, seed, || {
-            Mesh::genesis_ms(&spec, Epoch(1))
+            // Blocks have whole seconds. Otherwise one from just after a cutoff would fall before it.
+            Mesh::genesis_ms(&spec, Epoch(1)).next_multiple_of(1000)
         })?;
         for spare in 0..SPARE_SUBMITTERS {
             let key = workload::submitter_key(seed, spec.submitters + spare);

@@ -54,6 +54,9 @@ fn what_a_devnet_suggests_works_and_killing_it_leaves_no_process() {
     assert!(submissions > Some(0), "{first_batch}");
     // `--load` is a rate, so an epoch of 2 s has about 200.
     assert!(submissions < Some(250), "{first_batch}");
+    let genesis = std::fs::read(folder.join("devnet/genesis.json")).unwrap();
+    let genesis: tidemark_types::Charter = serde_json::from_slice(&genesis).unwrap();
+    assert_eq!(genesis.start_ms % 1000, 0, "epochs begin on a second");
 
     let deadline = Instant::now() + Duration::from_secs(30);
     for node in [
