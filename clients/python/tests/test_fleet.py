@@ -102,6 +102,11 @@ def test_the_next_run_resumes_although_a_child_of_the_killed_one_lives_on(
         fleet.resumed.wait()
 
 
+def test_scores_say_what_they_take_in_place_of_names(client: Client) -> None:
+    with pytest.raises(TypeError, match="a public key must be 32 bytes"):
+        client.scores(["0"], 0, 0)  # type: ignore[list-item]
+
+
 def test_the_guide_for_snapshotters_runs_as_printed(client: Client, devnet: Path) -> None:
     guide = (Path(__file__).parents[3] / "docs/snapshotters.md").read_text()
     path = f"{Path(os.environ['TIDEMARK']).parent}:{os.environ['PATH']}"

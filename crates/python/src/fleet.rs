@@ -41,10 +41,16 @@ pub struct Fleet(Local<Arc<rust::Fleet>>);
 #[pymethods]
 impl Fleet {
     #[staticmethod]
-    fn open(client: &Client, store: PathBuf, keys: Vec<PyRef<SecretKey>>) -> PyResult<Call> {
+    fn open(
+        client: &Client,
+        store: PathBuf,
+        keys: Vec<PyRef<SecretKey>>,
+        keep_votes: Option<u64>,
+    ) -> PyResult<Call> {
         let keys = Vec::from_iter(keys.iter().map(|it| it.0.clone()));
+        let keep_votes = keep_votes.unwrap_or(rust::KEEP_VOTES);
         client.call(|session| async move {
-            let opened = rust::Fleet::open(&session.client, &store, keys).await;
+            let opened = rust::Fleet::open_keeping(&session.client, &store, keys, keep_votes).await;
             let (fleet, resumed) = opened.map_err(raised)?;
             Ok((Self(Local::new(fleet.into())), Voting::new(resumed)))
         })

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyString;
@@ -40,6 +41,11 @@ pub fn parse_hash(text: &str) -> PyResult<[u8; 32]> {
 
 /// Bytes of one length. `what` names them in the error.
 pub fn sized<const N: usize>(bytes: &Bound<PyAny>, what: &str) -> PyResult<[u8; N]> {
+    if bytes.is_instance_of::<PyString>() {
+        return Err(PyTypeError::new_err(format!(
+            "{what} must be {N} bytes, not text"
+        )));
+    }
     let wrong = |it: Vec<u8>| invalid(format!("{what} has {N} bytes, not {}", it.len()));
     bytes.extract::<Vec<u8>>()?.try_into().map_err(wrong)
 }

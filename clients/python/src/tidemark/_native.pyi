@@ -137,7 +137,10 @@ class Client:
 class Fleet:
     @staticmethod
     def open(
-        client: Client, store: str | PathLike[str], keys: Sequence[SecretKey]
+        client: Client,
+        store: str | PathLike[str],
+        keys: Sequence[SecretKey],
+        keep_votes: int | None,
     ) -> Call[tuple[Fleet, Voting]]: ...
     def fileno(self) -> int: ...
     def close(self) -> None: ...

@@ -43,19 +43,24 @@ class Outcome:
 
 
 class _BaseFleet:
-    def __init__(self, client: BaseClient, keys: Keys, store: str | Path | None) -> None:
+    def __init__(
+        self, client: BaseClient, keys: Keys, store: str | Path | None, keep_votes: int | None
+    ) -> None:
         if not isinstance(keys, Mapping):
             keys, usual = _native.read_keys(keys)
             store = store or usual
         if store is None:
             raise TypeError("keys that are not in a folder need a store")
         self._client, self._store, self._secrets = client, store, [*keys.values()]
+        self._keep_votes = keep_votes
         self.keys: Mapping[str, bytes] = {name: key.public for name, key in keys.items()}
         """Its public keys, by name."""
         self._names = {key: name for name, key in self.keys.items()}
 
     def _open(self) -> "_native.Call[tuple[_native.Fleet, _native.Voting]]":
-        return _native.Fleet.open(self._client._informed(), self._store, self._secrets)
+        return _native.Fleet.open(
+            self._client._informed(), self._store, self._secrets, self._keep_votes
+        )
 
     def _opened(self, parts: "tuple[_native.Fleet, _native.Voting]") -> Self:
         self._fleet, self._resumed = parts

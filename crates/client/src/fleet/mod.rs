@@ -27,12 +27,15 @@ use self::store::{Change, Row, Store};
 pub use self::store::{SavedVote, StoreError};
 use crate::{Client, Error, Failure, SignError};
 
+/// How many votes a fleet's store keeps by default. With their receipts they take about 1 GB.
+pub const KEEP_VOTES: u64 = 1_000_000;
+
 /// One key's hash for one project.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Vote {
     /// One of the fleet's keys.
     pub key: PublicKey,
-    /// The project's name or number. A vote that is resumed may have the number in place of the name.
+    /// The project's name or number.
     pub project: String,
     /// The snapshot's hash.
     pub hash: Hash,
@@ -84,7 +87,7 @@ impl Voting {
     }
 }
 
-/// Signs and submits for many keys, and keeps its votes and their receipts in one file.
+/// Signs and submits for many keys, and keeps its latest votes and their receipts in one file.
 ///
 /// It never signs two hashes for one key, project and epoch, as long as it has that file, and no
 /// other fleet has the keys. Dropping it stops its sending, which the next [`open`](Self::open)
@@ -137,23 +140,34 @@ impl Fleet {
         store: &Path,
         keys: impl IntoIterator<Item = SecretKey>,
     ) -> Result<(Self, Voting), Error> {
+        Self::open_keeping(client, store, keys, KEEP_VOTES).await
+    }
+
+    /// The same, with a store that keeps so many votes in place of [`KEEP_VOTES`]. To stay within
+    /// that it [forgets](Self::forget_before) its oldest epochs.
+    pub async fn open_keeping(
+        client: &Client,
+        store: &Path,
+        keys: impl IntoIterator<Item = SecretKey>,
+        keep_votes: u64,
+    ) -> Result<(Self, Voting), Error> {
         let genesis = client.genesis();
         let keys: HashMap<_, _> = keys.into_iter().map(|it| (it.public(), it)).collect();
         let shared = Shared {
             client: client.clone(),
-            store: Store::open(store, genesis.hash()).await?,
+            store: Store::open(store, genesis.hash(), keep_votes).await?,
             numbers: Mutex::default(),
             keys,
         };
         shared.learn_numbers(genesis.registry());
-        let oldest = client.current_epoch().minus(genesis.limits().late_window);
-        let saved = shared.store.unreceipted_from(oldest).await?;
+        let oldest = shared.oldest_open();
+        let saved = shared.store.unanswered_from(oldest).await?;
         let unnumbered = shared.store.waiting().await?;
 
         let ((ended, voting), (waiting, arriving)) = (unbounded_channel(), unbounded_channel());
         let resume = |vote, epoch| shared.take(vote, epoch, &ended);
-        let saved = saved.into_iter().filter_map(|it| {
-            let (key, project, hash) = (it.key, it.claim.project.to_string(), it.claim.hash);
+        let saved = saved.into_iter().filter_map(|(it, project)| {
+            let (key, hash) = (it.key, it.claim.hash);
             Some((resume(Vote { key, project, hash }, it.claim.epoch)?, it))
         });
         let saved = Vec::from_iter(saved);
@@ -195,7 +209,7 @@ impl Fleet {
             match shared.claim(&given) {
                 _ if is_early => given.end(Err(VoteError::Early(epoch))),
                 Some(claim) => {
-                    change.numbered.push((given.vote.key, claim));
+                    change.numbered.push((given.vote.clone(), claim));
                     numbered.push(given);
                 }
                 None => {
@@ -219,13 +233,18 @@ impl Fleet {
 
     /// An epoch's votes with their receipts, apart from any that have yet to be looked up.
     pub async fn saved(&self, epoch: Epoch) -> Result<Vec<SavedVote>, Error> {
-        Ok(self.shared.store.votes(epoch..=epoch).await?)
+        Ok(self.shared.store.votes(epoch).await?)
     }
 
     /// Waits for the proved fate of each vote that is saved for an epoch. See [`Client::outcomes`].
     pub async fn outcomes(&self, epoch: Epoch) -> Result<Vec<(SavedVote, Fate)>, Error> {
         self.shared.until_looked_up(epoch).await?;
-        let saved = self.saved(epoch).await?;
+        let (store, saved) = (&self.shared.store, self.saved(epoch).await?);
+        if saved.is_empty() && store.has_forgotten(epoch).await? {
+            return Err(store
+                .error(format!("it no longer keeps epoch {epoch}"))
+                .into());
+        }
         let claims = Vec::from_iter(saved.iter().map(|it| it.claim));
         Ok(saved.into_iter().zip(self.fates(&claims).await?).collect())
     }
@@ -240,9 +259,7 @@ impl Fleet {
     /// Deletes the votes and receipts before an epoch, so that their space is used again, and signs
     /// nothing more for those epochs. Votes that a batch may still list are kept.
     pub async fn forget_before(&self, epoch: Epoch) -> Result<(), Error> {
-        let client = &self.shared.client;
-        let late_window = client.genesis().limits().late_window;
-        let epoch = epoch.min(client.current_epoch().minus(late_window));
+        let epoch = epoch.min(self.shared.oldest_open());
         Ok(self.shared.store.forget_before(epoch).await?)
     }
 
@@ -272,6 +289,12 @@ impl Drop for Fleet {
 }
 
 impl Shared {
+    /// The oldest epoch whose votes a batch may still list.
+    fn oldest_open(&self) -> Epoch {
+        let late_window = self.client.genesis().limits().late_window;
+        self.client.current_epoch().minus(late_window)
+    }
+
     /// Takes charge of a vote, or ends it at once if no look-up could help it.
     fn take(&self, vote: Vote, epoch: Epoch, ended: &UnboundedSender<Voted>) -> Option<Given> {
         let (name, ended) = (&vote.project, ended.clone());

@@ -15,7 +15,7 @@ use crate::timers::{FIRST_RESEND, LONGEST_RESEND};
 use crate::{Failure, unix_ms};
 
 /// What the mesh said to a vote.
-type Answer = (Given, Result<Receipt, Failure>);
+type Answer = ((Given, Claim), Result<Receipt, Failure>);
 
 impl Shared {
     /// Makes a change whose numbered votes are these. Reports those that may not be signed, and
@@ -28,7 +28,9 @@ impl Shared {
         // The client may have signed with the same key outside the fleet. It is asked here, and not
         // on the store's thread, where a `fork()` could find its lock held.
         let objections = Vec::from_iter(change.numbered.iter().map(|it| self.client.record(&it.1)));
-        let saving = self.store.save_votes(change, objections);
+        let saving = self
+            .store
+            .save_votes(change, objections, self.oldest_open());
         let (verdicts, rows) = match saving.await {
             Ok(saved) => saved,
             Err(why) => {
@@ -75,8 +77,16 @@ impl Shared {
         let mut arrived = Vec::<Answer>::new();
         while arriving.recv_many(&mut arrived, usize::MAX).await > 0 {
             let receipts = arrived.iter().filter_map(|it| it.1.clone().ok());
-            let saved = self.store.save_receipts(receipts.collect()).await;
-            for (given, answer) in arrived.drain(..) {
+            let is_final = |it: &&Answer| !matches!(it.1, Err(why) if may_pass(why));
+            let answered = arrived
+                .iter()
+                .filter(is_final)
+                .map(|((_, claim), _)| *claim);
+            let saving = self
+                .store
+                .save_answers(receipts.collect(), answered.collect());
+            let saved = saving.await;
+            for ((given, _), answer) in arrived.drain(..) {
                 let if_saved = |receipt| Ok(saved.clone().map(|()| receipt)?);
                 given.end(answer.map_err(Into::into).and_then(if_saved));
             }
@@ -106,7 +116,7 @@ impl Shared {
             for (vote, answer) in std::mem::take(&mut votes).into_iter().zip(said) {
                 match answer {
                     Err(why) if may_pass(why) && !left.is_zero() => votes.push(vote),
-                    answer => _ = answers.send((vote.0, answer)),
+                    answer => _ = answers.send((vote, answer)),
                 }
             }
             if votes.is_empty() {

@@ -1,14 +1,14 @@
-//! A fleet's file: every vote that it may have signed, and their receipts.
+//! A fleet's file: the latest votes that it may have signed, and their receipts.
 
 use std::fs::File;
-use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
 use redb::{
-    Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
+    Database, DatabaseError, ReadableDatabase, ReadableTable, ReadableTableMetadata,
+    TableDefinition, WriteTransaction,
 };
 use tidemark_types::files::sync_folder_of;
 use tidemark_types::{
@@ -38,6 +38,8 @@ const FORMAT: &str = "fleet 1";
 const FLOOR: TableDefinition<(), u64> = TableDefinition::new("floor");
 /// Each vote's hash, and the public key that signs it.
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
+/// Those that have neither a receipt nor a refusal for good, each with its project as it was given.
+const UNANSWERED: TableDefinition<Place, &str> = TableDefinition::new("unanswered");
 /// The votes whose key or project has yet to be looked up. None of them has been signed.
 const WAITING: TableDefinition<Row, Waiting> = TableDefinition::new("waiting");
 /// Each is an [`Inclusion`] if the flag is set, and otherwise a whole receipt.
@@ -69,7 +71,7 @@ pub struct SavedVote {
 /// What one transaction does to the votes.
 #[derive(Default)]
 pub(super) struct Change {
-    pub numbered: Vec<(PublicKey, Claim)>,
+    pub numbered: Vec<(Vote, Claim)>,
     pub waiting: Vec<(Epoch, Vote)>,
     pub done_waiting: Vec<Row>,
 }
@@ -78,16 +80,18 @@ pub(super) struct Change {
 pub(super) struct Store {
     path: Arc<Path>,
     database: Arc<RwLock<Option<Database>>>,
+    keep_votes: u64,
     pub descriptor: RawFd,
 }
 
 impl Store {
     /// Opens or creates the store of one network. No other process can open it meanwhile.
-    pub async fn open(path: &Path, network: Hash) -> Result<Self, StoreError> {
+    pub async fn open(path: &Path, network: Hash, keep_votes: u64) -> Result<Self, StoreError> {
         let (path, database) = (path.into(), Arc::default());
         let mut store = Self {
             path,
             database,
+            keep_votes,
             descriptor: -1,
         };
         let open = |store: &Self| {
@@ -107,12 +111,21 @@ impl Store {
 
     /// Saves the numbered votes that contradict no saved one, and meet no `objections`. Each comes back
     /// with any receipt that it has already. The waiting ones come back as their rows.
+    /// If the store is full, it makes room among the epochs before `oldest_open`.
     pub async fn save_votes(
         &self,
         change: Change,
         objections: Vec<Result<(), SignError>>,
+        oldest_open: Epoch,
     ) -> Result<(Vec<Result<SavedVote, SignError>>, Vec<Row>), StoreError> {
+        let keep_votes = self.keep_votes;
         self.write(move |transaction| {
+            make_room(
+                transaction,
+                change.numbered.len() as u64,
+                keep_votes,
+                oldest_open,
+            )?;
             let mut waiting = transaction.open_table(WAITING)?;
             let first = waiting.last()?.map_or(0, |it| it.0.value() + 1);
             let rows = Vec::from_iter((first..).take(change.waiting.len()));
@@ -123,12 +136,13 @@ impl Store {
                 waiting.remove(row)?;
             }
 
-            let floor = floor(transaction)?;
+            let floor = floor(&transaction.open_table(FLOOR)?)?;
+            let mut unanswered = transaction.open_table(UNANSWERED)?;
             let mut saved = transaction.open_table(VOTES)?;
             let receipts = transaction.open_table(RECEIPTS)?;
             let parcels = transaction.open_table(PARCELS)?;
-            let save = |((key, claim), objection): ((PublicKey, Claim), _)| {
-                let Claim { project, epoch, .. } = claim;
+            let save = |((vote, claim), objection): ((Vote, Claim), _)| {
+                let (Claim { project, epoch, .. }, key) = (claim, vote.key);
                 let verdict = match saved.get(place(&claim))?.map(|it| Hash(it.value().0)) {
                     Some(signed) if signed != claim.hash => Err(SignError::SecondHash {
                         project,
@@ -139,10 +153,13 @@ impl Store {
                     None => objection,
                     Some(_) => Ok(()),
                 };
+                let receipt = receipt(&receipts, &parcels, claim)?;
                 if verdict.is_ok() {
                     saved.insert(place(&claim), (claim.hash.0, key.0))?;
+                    if receipt.is_none() {
+                        unanswered.insert(place(&claim), &*vote.project)?;
+                    }
                 }
-                let receipt = receipt(&receipts, &parcels, claim)?;
                 Ok(verdict.map(|()| SavedVote {
                     key,
                     claim,
@@ -155,12 +172,21 @@ impl Store {
         .await
     }
 
-    /// Saves receipts, except where a vote has one with as early a deadline.
-    pub async fn save_receipts(&self, new: Vec<Receipt>) -> Result<(), StoreError> {
-        if new.is_empty() {
+    /// Saves receipts, except where a vote has one with as early a deadline. The `answered` votes, which
+    /// include theirs, will not be resumed.
+    pub async fn save_answers(
+        &self,
+        new: Vec<Receipt>,
+        answered: Vec<Claim>,
+    ) -> Result<(), StoreError> {
+        if answered.is_empty() {
             return Ok(());
         }
         self.write(move |transaction| {
+            let mut unanswered = transaction.open_table(UNANSWERED)?;
+            for claim in &answered {
+                unanswered.remove(place(claim))?;
+            }
             let mut receipts = transaction.open_table(RECEIPTS)?;
             let mut parcels = transaction.open_table(PARCELS)?;
             for new in new {
@@ -192,14 +218,47 @@ impl Store {
         .await
     }
 
-    /// The votes of some epochs, in order of epoch, submitter and project.
-    pub async fn votes(&self, epochs: RangeInclusive<Epoch>) -> Result<Vec<SavedVote>, StoreError> {
-        self.read_votes(epochs, true).await
+    /// The votes of an epoch, in order of submitter and project.
+    pub async fn votes(&self, epoch: Epoch) -> Result<Vec<SavedVote>, StoreError> {
+        self.with_database(move |database| {
+            let transaction = database.begin_read()?;
+            let saved = transaction.open_table(VOTES)?;
+            let receipts = transaction.open_table(RECEIPTS)?;
+            let parcels = transaction.open_table(PARCELS)?;
+            let mut votes = Vec::new();
+            for row in saved.range((epoch.0, 0, 0)..=(epoch.0, u32::MAX, u32::MAX))? {
+                let (place, value) = row?;
+                let mut vote = unreceipted(place.value(), value.value());
+                vote.receipt = receipt(&receipts, &parcels, vote.claim)?;
+                votes.push(vote);
+            }
+            Ok(votes)
+        })
+        .await
     }
 
-    /// The same from an epoch on, for those that have no receipt.
-    pub async fn unreceipted_from(&self, epoch: Epoch) -> Result<Vec<SavedVote>, StoreError> {
-        self.read_votes(epoch..=Epoch(u64::MAX), false).await
+    /// The votes from an epoch on that have no answer, each with its project as it was given.
+    pub async fn unanswered_from(
+        &self,
+        epoch: Epoch,
+    ) -> Result<Vec<(SavedVote, String)>, StoreError> {
+        self.with_database(move |database| {
+            let transaction = database.begin_read()?;
+            let (saved, mut votes) = (transaction.open_table(VOTES)?, Vec::new());
+            for row in transaction
+                .open_table(UNANSWERED)?
+                .range((epoch.0, 0, 0)..)?
+            {
+                let (place, project) = row?;
+                let value = saved.get(place.value())?.ok_or("a vote is missing")?;
+                votes.push((
+                    unreceipted(place.value(), value.value()),
+                    project.value().into(),
+                ));
+            }
+            Ok(votes)
+        })
+        .await
     }
 
     /// The votes that wait for a look-up, in the order in which they were given.
@@ -217,51 +276,14 @@ impl Store {
         .await
     }
 
-    async fn read_votes(
-        &self,
-        epochs: RangeInclusive<Epoch>,
-        receipted_too: bool,
-    ) -> Result<Vec<SavedVote>, StoreError> {
-        self.with_database(move |database| {
-            let transaction = database.begin_read()?;
-            let saved = transaction.open_table(VOTES)?;
-            let receipts = transaction.open_table(RECEIPTS)?;
-            let parcels = transaction.open_table(PARCELS)?;
-            let places = (epochs.start().0, 0, 0)..=(epochs.end().0, u32::MAX, u32::MAX);
-            let mut votes = Vec::new();
-            for row in saved.range(places)? {
-                let (place, value) = row?;
-                if !receipted_too && receipts.get(place.value())?.is_some() {
-                    continue;
-                }
-                let ((epoch, submitter, project), (hash, key)) = (place.value(), value.value());
-                let claim = Claim {
-                    project: ProjectId(project),
-                    epoch: Epoch(epoch),
-                    submitter: SubmitterId(submitter),
-                    hash: Hash(hash),
-                };
-                votes.push(SavedVote {
-                    key: PublicKey(key),
-                    claim,
-                    receipt: receipt(&receipts, &parcels, claim)?,
-                });
-            }
-            Ok(votes)
-        })
-        .await
+    /// Whether an epoch's votes have been deleted.
+    pub async fn has_forgotten(&self, epoch: Epoch) -> Result<bool, StoreError> {
+        self.with_database(move |it| Ok(epoch < floor(&it.begin_read()?.open_table(FLOOR)?)?))
+            .await
     }
 
     pub async fn forget_before(&self, epoch: Epoch) -> Result<(), StoreError> {
-        self.write(move |transaction| {
-            let Epoch(floor) = floor(transaction)?.max(epoch);
-            transaction.open_table(FLOOR)?.insert((), floor)?;
-            (transaction.open_table(VOTES)?).retain_in(..(floor, 0, 0), |_, _| false)?;
-            (transaction.open_table(RECEIPTS)?).retain_in(..(floor, 0, 0), |_, _| false)?;
-            (transaction.open_table(PARCELS)?).retain_in(..(floor, [0; 32]), |_, _| false)?;
-            Ok(())
-        })
-        .await
+        self.write(move |it| forget_before(it, epoch)).await
     }
 
     /// Makes a change, which is on the disk when this returns.
@@ -333,25 +355,71 @@ fn open_file(path: &Path) -> Fallible<(Database, RawFd)> {
 fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<()> {
     if transaction.list_tables()?.next().is_none() {
         transaction.open_table(NETWORK)?.insert(FORMAT, network.0)?;
-        transaction.open_table(WAITING)?;
-        transaction.open_table(VOTES)?;
-        transaction.open_table(RECEIPTS)?;
-        transaction.open_table(PARCELS)?;
     }
     match transaction.open_table(NETWORK)?.get(FORMAT)? {
-        Some(saved) if saved.value() == network.0 => Ok(()),
-        Some(_) => Err("it belongs to another network".into()),
-        None => Err("another program, or a later release, has made it".into()),
+        Some(saved) if saved.value() == network.0 => {}
+        Some(_) => return Err("it belongs to another network".into()),
+        None => return Err("another program, or a later release, has made it".into()),
     }
+    transaction.open_table(FLOOR)?;
+    transaction.open_table(WAITING)?;
+    transaction.open_table(VOTES)?;
+    transaction.open_table(UNANSWERED)?;
+    transaction.open_table(RECEIPTS)?;
+    transaction.open_table(PARCELS)?;
+    Ok(())
 }
 
-fn floor(transaction: &WriteTransaction) -> Fallible<Epoch> {
-    let floor = transaction.open_table(FLOOR)?;
-    Ok(Epoch(floor.get(())?.map_or(0, |it| it.value())))
+/// Forgets the oldest epochs until `new` votes fit among `most`. Those votes wait for it, so a store
+/// that is far too full loses only about twice as many as it gains.
+fn make_room(
+    transaction: &WriteTransaction,
+    new: u64,
+    most: u64,
+    oldest_open: Epoch,
+) -> Fallible<()> {
+    let votes = || transaction.open_table(VOTES);
+    let goal = (most.saturating_sub(new)).max(votes()?.len()?.saturating_sub(2 * new));
+    while votes()?.len()? > goal {
+        let oldest = votes()?.first()?.map(|it| Epoch(it.0.value().0));
+        match oldest {
+            Some(epoch) if epoch < oldest_open => forget_before(transaction, epoch.next())?,
+            _ => break,
+        }
+    }
+    Ok(())
+}
+
+fn forget_before(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
+    let mut table = transaction.open_table(FLOOR)?;
+    let Epoch(floor) = floor(&table)?.max(epoch);
+    table.insert((), floor)?;
+    (transaction.open_table(VOTES)?).retain_in(..(floor, 0, 0), |_, _| false)?;
+    (transaction.open_table(UNANSWERED)?).retain_in(..(floor, 0, 0), |_, _| false)?;
+    (transaction.open_table(RECEIPTS)?).retain_in(..(floor, 0, 0), |_, _| false)?;
+    (transaction.open_table(PARCELS)?).retain_in(..(floor, [0; 32]), |_, _| false)?;
+    Ok(())
+}
+
+fn floor(table: &impl ReadableTable<(), u64>) -> Fallible<Epoch> {
+    Ok(Epoch(table.get(())?.map_or(0, |it| it.value())))
 }
 
 fn place(claim: &Claim) -> Place {
     (claim.epoch.0, claim.submitter.0, claim.project.0)
+}
+
+fn unreceipted((epoch, submitter, project): Place, (hash, key): ([u8; 32], [u8; 32])) -> SavedVote {
+    SavedVote {
+        key: PublicKey(key),
+        claim: Claim {
+            project: ProjectId(project),
+            epoch: Epoch(epoch),
+            submitter: SubmitterId(submitter),
+            hash: Hash(hash),
+        },
+        receipt: None,
+    }
 }
 
 fn receipt(

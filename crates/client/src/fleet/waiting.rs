@@ -76,7 +76,7 @@ impl Shared {
                     &read,
                 ) {
                     (Some(claim), _) => {
-                        change.numbered.push((given.vote.key, claim));
+                        change.numbered.push((given.vote.clone(), claim));
                         numbered.push(given);
                     }
                     (None, Ok((_, true))) => failed.push((self.mistake_in(&given).into(), given)),

@@ -166,6 +166,52 @@ async fn nothing_is_signed_for_a_forgotten_epoch_and_open_epochs_are_not_forgott
 }
 
 #[tokio::test]
+async fn a_full_store_forgets_its_oldest_epochs_a_few_at_a_time_but_no_open_one() {
+    let network = Network::new(4, 300_000).later_by(100);
+    let (mesh, folder) = (
+        Mesh::start(network, &[0, 1, 2, 3], honest),
+        tempdir().unwrap(),
+    );
+    let (now, store) = (NOW.plus(100), folder.path().join("store"));
+    let keeping = async |most| {
+        let opening = Fleet::open_keeping(&mesh.client, &store, [submitter_key()], most);
+        opening.await.unwrap().0
+    };
+    let kept = async |fleet: &Fleet| {
+        let mut counts = Vec::new();
+        for epoch in (0..6).map(|it| NOW.plus(it)).chain([now]) {
+            counts.push(fleet.saved(epoch).await.unwrap().len());
+        }
+        counts
+    };
+
+    let fleet = keeping(9).await;
+    for epoch in (0..6).map(|it| NOW.plus(it)) {
+        fleet
+            .vote_in(epoch, &[vote(0, 1), vote(1, 1)])
+            .await
+            .unwrap();
+    }
+    assert_eq!(kept(&fleet).await, [0, 0, 2, 2, 2, 2, 0]);
+    let forgotten = fleet.outcomes(NOW.next()).await.unwrap_err();
+    assert!(forgotten.to_string().contains("no longer keeps"));
+    let unsigned = cast(&fleet, NOW.next(), vote(0, 1)).await;
+    assert!(matches!(
+        unsigned,
+        Err(VoteError::Unsigned(SignError::Forgotten(_)))
+    ));
+    drop(fleet);
+
+    let fleet = keeping(0).await;
+    fleet.vote_in(now, &[vote(0, 1)]).await.unwrap();
+    assert_eq!(kept(&fleet).await, [0, 0, 0, 2, 2, 2, 1]);
+    for project in 1..6 {
+        fleet.vote_in(now, &[vote(project, 1)]).await.unwrap();
+    }
+    assert_eq!(kept(&fleet).await, [0, 0, 0, 0, 0, 0, 6]);
+}
+
+#[tokio::test]
 async fn a_store_that_is_in_use_or_is_not_ours_is_refused() {
     let [mesh, other] = [4, 7].map(|size| Mesh::start(Network::new(size, 300_000), &[], honest));
     let folder = tempdir().unwrap();

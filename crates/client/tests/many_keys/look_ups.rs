@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tempfile::tempdir;
-use tidemark_client::{Error, Vote};
+use tidemark_client::{Error, Failure, Fleet, Vote, VoteError};
 use tidemark_types::api::{BatchReply, Problem};
 use tidemark_types::*;
 use tokio::time::timeout;
@@ -15,6 +15,8 @@ use crate::fleet::{honest, open};
 use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
 
 const ADDED: u32 = 200;
+/// Every validator refuses votes on this project.
+const BARRED: ProjectId = ProjectId(999);
 
 fn key(index: u32) -> SecretKey {
     SecretKey::from_seed(Hash::of(&index.to_le_bytes()).0)
@@ -75,6 +77,9 @@ fn amended_mesh(hung: &'static [usize]) -> (Mesh, Arc<AtomicBool>) {
             "projects" => (membership.registry().find_project(name))
                 .map_or(refusal(RefusalCode::UnknownProject.into()), Reply::json),
             "submitters" => Reply::json(&membership.registry().find_submitter(name)),
+            _ if (asked.submit.submissions.iter()).any(|it| it.claim.project == BARRED) => {
+                Reply::answers([Err(RefusalCode::NotAssigned.into())])
+            }
             _ => honest(network, asked),
         }
     };
@@ -100,6 +105,46 @@ async fn many_look_ups_take_few_requests_whether_made_in_turn_or_together() {
         let unknown = mesh.client.project("other").await;
         assert!(matches!(unknown, Err(Error::UnknownProject(_))));
     }
+}
+
+#[tokio::test]
+async fn a_resumed_vote_names_its_project_as_it_was_given() {
+    let ((mesh, is_busy), folder) = (amended_mesh(&[]), tempdir().unwrap());
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let votes = [vote("p7", 1)];
+    fleet
+        .vote_in(NOW.minus(1), &votes)
+        .await
+        .unwrap()
+        .all()
+        .await;
+    // It knows the project's number now.
+    is_busy.store(true, SeqCst);
+    fleet.vote_in(NOW, &votes).await.unwrap();
+    assert_eq!(fleet.saved(NOW).await.unwrap().len(), 1);
+    drop(fleet);
+
+    is_busy.store(false, SeqCst);
+    let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(resumed.all().await.into_iter().map(|it| it.vote)),
+        votes
+    );
+}
+
+#[tokio::test]
+async fn a_vote_that_was_refused_for_good_is_sent_again_only_if_it_is_given_again() {
+    let ((mesh, _), folder) = (amended_mesh(&[]), tempdir().unwrap());
+    let is_refused = async |fleet: Fleet| {
+        let voting = fleet.vote_in(NOW, &[vote(&BARRED.to_string(), 1)]).await;
+        let end = voting.unwrap().all().await.remove(0).receipt;
+        matches!(end, Err(VoteError::NoReceipt(Failure::Refused(_))))
+    };
+    assert!(is_refused(open(&mesh, &folder).await.unwrap().0).await);
+
+    let (fleet, resumed) = open(&mesh, &folder).await.unwrap();
+    assert!(resumed.all().await.is_empty());
+    assert!(is_refused(fleet).await);
 }
 
 #[tokio::test]

@@ -31,13 +31,12 @@ struct FleetRun<'a> {
     names: HashMap<PublicKey, String>,
     settings: Settings<'a>,
     has_failed: Cell<bool>,
-    kept_from: Cell<Epoch>,
 }
 
 pub struct Settings<'a> {
     pub keys: &'a Path,
     pub store: &'a Path,
-    pub keep: Option<u32>,
+    pub keep_votes: u64,
     pub wait: bool,
     pub output: &'a OutputArgs,
 }
@@ -51,7 +50,13 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         keys.extend([name.clone(), key.to_string(), key.marked()].map(|it| (it, key)));
         names.insert(key, name.clone());
     }
-    let (fleet, resumed) = Fleet::open(&client, settings.store, secrets.into_values()).await?;
+    let (fleet, resumed) = Fleet::open_keeping(
+        &client,
+        settings.store,
+        secrets.into_values(),
+        settings.keep_votes,
+    )
+    .await?;
     let run = FleetRun {
         client,
         fleet,
@@ -59,7 +64,6 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         names,
         settings,
         has_failed: Cell::new(false),
-        kept_from: Cell::default(),
     };
 
     let room = tokio::sync::Semaphore::new(MOST_UNANSWERED);
@@ -99,7 +103,10 @@ impl FleetRun<'_> {
             let vote = line.and_then(|line| {
                 let (project, hash) = (line.project, line.hash);
                 let Some(&key) = self.keys.get(&line.key) else {
-                    anyhow::bail!("{} has no such key", self.settings.keys.display());
+                    anyhow::bail!(
+                        "{} has no such key: give its file's name without .key, or its public key",
+                        self.settings.keys.display()
+                    );
                 };
                 Ok((client.epoch_at(line.time)?, Vote { key, project, hash }))
             });
@@ -118,12 +125,6 @@ impl FleetRun<'_> {
         self.settings
             .output
             .show(&json!({ "saved": last }), words)?;
-        if let Some(keep) = self.settings.keep {
-            let oldest = client.current_epoch().minus(keep);
-            if self.kept_from.replace(oldest) < oldest {
-                self.fleet.forget_before(oldest).await?;
-            }
-        }
         Ok(votings)
     }
 
