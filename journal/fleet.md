@@ -21,7 +21,7 @@ looked each key and name up by itself, at 537 ms each while the anchor log was p
 - **Receipts share their parcel's acks** on disk, which with 25 validators are over 1,000 bytes.
 - **The store is redb,** which is pure Rust and locks its file. Nothing else was tried. Each commit saves the
   allocator's state, or a start after a crash would read the whole file.
-- **Nothing is deleted by default.** `--keep` raises a floor below which nothing is signed, so a clock that is set back
+- **Nothing was deleted by default,** [until later](building-on-it.md#a-store-that-stops-growing). Deleting raises a floor below which nothing is signed, so a clock that is set back
   cannot bring a second hash.
 
 **Measured** once each, with the optimised debug build, on a 32-core machine whose load average was near 200. The devnet
@@ -35,8 +35,8 @@ the command was given 6,000 lines. Times are from the start of the process. The 
 | no input, after a run that was killed as it printed `saved`, with no receipt yet | 0.25 s | 0.44 s | 6,000 backed |
 | the anchor log paused, three runs | 0.89, 1.50, 0.76 s | 1.00, 1.72, 1.06 s | 6,000 receipted each |
 
-The file grew by about 5 MB for each 6,000 votes. That would be 36 GB a day with 12 s epochs, so such a fleet wants
-`--keep`. The rows themselves are under half of that.
+The file grew by about 5 MB for each 6,000 votes. That would be 36 GB a day with 12 s epochs, so such a fleet must
+delete. The rows themselves are under half of that.
 
 **Through each client,** once each, on that build and machine with a load average near 100, and such a devnet with 5 s
 epochs. Each time is a whole process, from its start until every vote has a receipt.
