@@ -66,6 +66,19 @@ that takes a whole epoch to start is a ninth fault, and the others are meant to 
 So the real test is still not in the suite. It needs each of 17 processes to restart within 5 s, which a busy machine can deny. The suite has the two scripted ones:
 `after_a_brief_outage_eight_that_stay_away_cost_no_vote_its_epoch` and `a_batch_with_its_own_digest_settles_the_matter_although_its_quorum_faltered`.
 
+## All four cases again
+
+Later we ran each once more, two at a time, with the other work mostly at idle priority. All 144 votes had receipts in each.
+
+| who switches | timely votes counted | longest lag | in the suite |
+|---|--:|--:|---|
+| 25 | 100% | 45 ms | yes |
+| 17, while 8 liars stay | 100% | 52 ms | no |
+| 16 | 73% | 2.1 s | yes |
+| 9, lured by 8 liars | 75% | 1.9 s | yes |
+
+The second stays out although it passed, since one slow restart of 17 would still fail it. The last two are the cases in which neither format has a quorum, and the pause makes votes late.
+
 ## What is left
 
 - The TypeScript client and the last release's still retry one validator at a time.

@@ -62,3 +62,26 @@ That file also allows 1,024 streams, as our client uses. These clients open one 
 
 After [the server's changes](request-cost.md#the-server), the same 10,000 clients came over TLS within 1 s, and then within 0.2 s, to one validator of four. It was a development build on a full machine.
 Both times all had receipts, with no failed try. The p99 was 2,952 and 2,997 ms, the API took 4.4 and 4.5 s, and the peak was 374 MB. The lag was not recorded.
+
+## The lag of voting, with and without a wave
+
+25 validators ran a release build of `9322e9a` on one machine, while `tidemark load --workload quarry` sent the rated load throughout. At every other cutoff, `fresh_wave` brought 10,000 new
+clients to validator 0. That client was a development build. Other work, mostly at idle priority, kept the load average between 79 and 120 on 32 cores.
+
+| at the cutoff | validator 0's lag, in each run | the median other's | the wave's wait, p99 |
+|---|---|---|---|
+| no wave, 10 times | 112 to 152 ms, median 117 | 113 to 149 ms | |
+| TLS, within 2 s | 145, 114, 109 ms | 153, 123, 114 ms | 2.2, 1.5, 1.2 s |
+| TLS, within 0.2 s | 135, 97, 106 ms | 126, 100, 108 ms | 3.7, 3.1, 3.2 s |
+| plain, within 2 s | 148 ms | 157 ms | 0.3 s |
+| plain, within 0.2 s | 105 ms | 104 ms | 1.5 s |
+
+**The handshakes cost voting nothing that we can measure.** Every client of every wave had its receipts with no failed try. All 2,215,296 submissions of the rated load had receipts too. Validator 0's memory peaked at 436 MB.
+Eight of the ten batches with no wave also listed the last wave's late votes. The other two took 117 and 113 ms.
+
+**The wave's own clients do pay.** Of the 15,000 votes that were due in the second before the cutoff, about all made that batch through the plain port, and roughly 6,000 to 9,000 over TLS.
+We did not find out how much of that wait is the client's own handshakes, or how long the rated load's clients waited at validator 0.
+
+A first attempt ran at the lowest priority by mistake, and was stopped. Its lag was 1.2 s before any wave, and up to 7 s afterwards, and its one finished wave had receipts for only 2,792 clients.
+
+Through `deploy/nginx.conf`, with four workers and no other load, one wave of 2 s had receipts for all 10,000, with no failed try and a p99 of 7.7 s. No test in the suite runs nginx.
