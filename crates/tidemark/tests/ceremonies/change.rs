@@ -81,6 +81,7 @@ fn a_validator_is_replaced_while_an_operator_is_away_who_takes_its_seat_later() 
     }
 
     patiently("cedar is benched", || says(2, "\"state\":\"benched\""));
+    patiently("cedar is told what to run", || says(2, "ceremony join"));
     assert!(cedar.run(&join).contains("Applied. Era 1"));
     patiently("cedar votes", || get(ports.api(2), "/readyz").is_some());
     assert!(error_of(&mut birch.command(&overtaken)).contains("does not fit the network"));
