@@ -81,7 +81,7 @@ The second stays out although it passed, since one slow restart of 17 would stil
 
 ## What is left
 
-- The TypeScript client and the last release's still retry one validator at a time.
+- The last release's client still retries one validator at a time.
 - Most of a restart passes between the new program's start and its first contact with a quorum. We have not found out why.
 - Liars can help 9 to 16 honest validators to one batch, and then leave. Those cannot go back, so the mesh waits until the other operators run `upgrade --now`.
 - A few that see a new batch which the others miss can be left alone in the new format, until the others upgrade again.
