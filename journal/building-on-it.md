@@ -92,4 +92,4 @@ That replaced `--keep EPOCHS`, which only the command had. No number of epochs s
 The price is that such a fleet holds its receipts for 33 minutes unless it asks for more. The single key holds them for 46 days.
 
 With 6,000 votes an epoch and room for 30,000, the file stayed at 34 MB from the 4th epoch to the 14th. With room for all, it had doubled by the 7th. Saving a block's votes took 0.05 to 0.11 s in both.
-We did not fill a store of the default size.
+With the default and 96,000 votes an epoch, it stayed at 1.4 GB from the 9th to the 16th, and a start from it had its first receipt after 0.14 s. Both meshes had 4 validators.

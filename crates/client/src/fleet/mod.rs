@@ -27,7 +27,7 @@ use self::store::{Change, Row, Store};
 pub use self::store::{SavedVote, StoreError};
 use crate::{Client, Error, Failure, SignError};
 
-/// How many votes a fleet's store keeps by default. With their receipts they take about 1 GB.
+/// How many votes a fleet's store keeps by default. See journal/building-on-it.md.
 pub const KEEP_VOTES: u64 = 1_000_000;
 
 /// One key's hash for one project.
