@@ -115,3 +115,11 @@ So a slower machine, the tails or the window sets the pace. We have not found wh
 **At 250,000 a second the machines are still full,** at 7.7 µs for each submission listed. The profile is flat, and fresh pages are again among its largest parts.
 
 Two trials that gained nothing are `010d83d` (coarser merging, and peers' parcels first) and `d6d836f` (refusing what has lain in a socket).
+
+## A third trial
+
+The second trial left three questions that need a tenfold wave, and so more than one machine. This time we read every validator's metrics four times a second.
+
+1. With 8 frozen, where does a submission spend its four seconds: at a client, in a waiting room, or in flight behind one slow machine?
+2. Who refuses votes when 8 return at a crest, and for how long?
+3. What do the first epoch and the steady rate gain if the allocator keeps its pages, or uses huge ones?
