@@ -10,10 +10,7 @@ use tidemark_store::{Archive, Error, Folder, Result};
 use tidemark_types::files::read_text;
 use tidemark_types::{Genesis, Handover, SignedHeader, Teller};
 
-use crate::spares::Spares;
-
-pub const HOW_TO_MEND: &str =
-    "save `/v1/handovers` from a validator that you trust, and start again with --handovers FILE";
+use crate::spares::{HOW_TO_MEND, Spares};
 
 pub struct Eras {
     /// The rescues, and a copy of each batch that is a handover, so that the log need not read

@@ -9,12 +9,11 @@
 //! can share the folder without a lock.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::io;
 use std::io::ErrorKind::{
     AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem,
 };
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{anyhow, bail, ensure};
 use rustix::fs::{Access, access};
@@ -23,8 +22,10 @@ use tidemark_types::files::{FileError, folder_of, read_text, sync_folder_of, wri
 use tidemark_types::{Genesis, Handover, Teller};
 
 use crate::Config;
-use crate::eras::HOW_TO_MEND;
 use crate::roll_call::hash_of;
+
+pub const HOW_TO_MEND: &str =
+    "save `/v1/handovers` from a validator that you trust, and start again with --handovers FILE";
 
 pub struct Spares {
     /// Where new spares go, unless the log may write only in its data folder.

@@ -14,13 +14,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
 use crate::audience::Audience;
 use crate::cache::Cache;
 use crate::timers::{DOUBT_POLL, LONGEST_DOUBT, POLL_MS};
-use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
+use crate::{Account, Json, Library, Path, Pool, Query, Result};
 
 /// Where a service keeps its final batches.
 pub trait BatchSource: Send + Sync + 'static {
@@ -247,18 +245,6 @@ impl BatchReader {
     }
 }
 
-/// The routes for the genesis, the registry, batches, results and the stream.
-pub fn batch_routes(reader: Arc<BatchReader>) -> OpenApiRouter {
-    OpenApiRouter::new()
-        .routes(routes!(eras::handovers))
-        .routes(routes!(batch))
-        .routes(routes!(result))
-        .routes(routes!(stream::stream))
-        .merge(crate::registry::routes())
-        .with_state(reader.clone())
-        .merge(crate::genesis::routes(reader))
-}
-
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct BatchQuery {
@@ -289,7 +275,7 @@ impl BatchQuery {
     (status = 200, description = "The batch.", body = BatchReply),
     (status = "default", description = "`not_final`, `not_kept`, `recovering` or `busy`.", body = Problem),
 ))]
-async fn batch(
+pub(crate) async fn batch(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path(epoch): Path<EpochOrLatest>,
@@ -320,7 +306,7 @@ async fn batch(
         (status = "default", description = "`unknown_project`, or as for the batch.", body = Problem),
     ),
 )]
-async fn result(
+pub(crate) async fn result(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path((epoch, project)): Path<(EpochOrLatest, String)>,

@@ -2,7 +2,8 @@
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use axum::body::{Body, Bytes};
@@ -17,13 +18,11 @@ use tokio::time::timeout;
 
 use crate::buffer::Buffer;
 use crate::clients::{Charge, OpenConnection};
-use crate::footprint::Footprint;
+use crate::footprint::{Footprint, OVERHEAD_BYTES};
 use crate::timers::DISCARD_PATIENCE;
 use crate::turns::Backlog;
 use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
 
-/// Roughly what a request costs besides its head and its body: its task, and its stream's state.
-pub(crate) const OVERHEAD_BYTES: usize = 2048;
 /// The memory that a header map takes for each entry of its capacity.
 const HEADER_BYTES: usize = 112;
 /// Responses are sent in pieces of this size, each of which counts as progress.

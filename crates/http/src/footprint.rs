@@ -15,6 +15,9 @@
 use hyper::Version;
 use tokio::time::Instant;
 
+/// Roughly what a request costs besides its head and its body: its task, and its stream's state.
+pub(crate) const OVERHEAD_BYTES: usize = 2048;
+
 /// What an HTTP/2 connection allocates after a few small requests. It touches only two thirds of
 /// that, but when connections come and go, an earlier one has touched the rest.
 const BASE_BYTES: usize = 30 << 10;

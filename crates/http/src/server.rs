@@ -27,8 +27,9 @@ use crate::conversation::{Conversation, NewRequests};
 use crate::corked::Corked;
 use crate::exchange::Exchange;
 use crate::footprint::{Footprint, TLS_UNSENT_BYTES};
+use crate::limits::ServerLimits;
 use crate::ports::{Newcomer, Ports};
-use crate::timers::{PARTING, USUAL_IDLE};
+use crate::timers::PARTING;
 use crate::turns::{Backlog, Paced, Turns, has_hung_up};
 use crate::{Account, Error, Site};
 
@@ -47,42 +48,6 @@ const NEWCOMERS_IN_TURN: u64 = 8;
 
 /// The routes that the port for TLS does not serve, since they are for the operator alone.
 const NOT_PUBLIC: &[&str] = &["/metrics"];
-
-/// The limits on the resources that clients may use.
-#[derive(Clone, Copy, Debug)]
-pub struct ServerLimits {
-    /// The most open connections. It is lowered if the process's limit on open files requires that.
-    pub connections: usize,
-    /// The largest body of one request.
-    pub body_bytes: usize,
-    /// The memory for all connections, requests not yet answered and answers not yet sent,
-    /// together. The process may grow by up to twice this, since freed memory cannot always be
-    /// reused at once.
-    pub held_bytes: usize,
-    /// How many bytes are read from one connection before the others get their turns.
-    pub turn_bytes: usize,
-    /// How long there may be connections waiting to be accepted. All that wait are then closed.
-    /// So is one that has waited as long for its TLS handshake to begin.
-    pub accept_timeout: Duration,
-    /// The time allowed for a new connection's first headers, and also for any request's body.
-    pub request_timeout: Duration,
-    /// How long a connection may go without sending a request or reading a response.
-    pub idle_timeout: Duration,
-}
-
-impl Default for ServerLimits {
-    fn default() -> Self {
-        Self {
-            connections: 20_000,
-            body_bytes: 1 << 20,
-            held_bytes: 140 << 20,
-            turn_bytes: 4096,
-            accept_timeout: Duration::from_secs(5),
-            request_timeout: Duration::from_secs(10),
-            idle_timeout: USUAL_IDLE,
-        }
-    }
-}
 
 /// Serves `site` until `stop` resolves. Each request that is refused whole as `busy` is reported
 /// to `count_busy`.

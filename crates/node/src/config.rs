@@ -1,4 +1,4 @@
-//! A validator's local configuration. What all validators must agree on is in the genesis.
+//! The local configuration of a validator or an observer. What all must agree on is in the genesis.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -86,4 +86,26 @@ impl Default for Config {
             peers: BTreeMap::new(),
         }
     }
+}
+
+/// An observer's settings.
+#[derive(Clone, Debug)]
+pub struct ObserverConfig {
+    /// The folder for the archive.
+    pub data_dir: PathBuf,
+    /// Where to listen for readers.
+    pub api_listen: SocketAddr,
+    /// The port for TLS and its certificate, if it is to have one.
+    pub tls: Option<TlsSettings>,
+    /// How many of the latest epochs' batches to keep, if not all.
+    pub keep_epochs: Option<u64>,
+    /// The URLs of other observers, to ask for each batch before any validator.
+    pub from: Vec<String>,
+    /// Whether one validator gave the addresses. They may then all lead to that one.
+    pub urls_are_hearsay: bool,
+    // Off by default, because the validators refill the log already, and observers would repeat
+    // their uploads. Turn it on if the log has lost batches that only this observer still keeps.
+    // The gain was not measured. See journal/history.md.
+    /// Whether to offer the anchor log the batches that it lacks, as validators do.
+    pub refill_anchor_log: bool,
 }

@@ -48,17 +48,20 @@ mod salvage;
 mod survivors;
 mod timers;
 mod upgrade;
+mod upgrade_request;
 mod upkeep;
 mod urls;
 
-pub use config::Config;
+pub use config::{Config, ObserverConfig};
 pub use copies::anchor_copies;
 pub use handle::Handle;
-pub use observer::{ObserverConfig, observe, recall_network};
+pub use observer::{observe, recall_network};
 pub use peers::Port as PeerPort;
-#[cfg(fuzzing)]
-pub use peers::fuzzing;
+pub use process::terminated;
 pub use release::{FORMAT, PEER_FORMAT};
 pub use rescue::{RescueFile, draft_rescue, sign_rescue};
-pub use run::{init, run, run_machine, terminated};
-pub use upgrade::request::{ask as ask_to_upgrade, cancel as cancel_upgrade, check};
+pub use run::{init, run, run_machine};
+pub use upgrade_request::{ask as ask_to_upgrade, cancel as cancel_upgrade, check};
+
+#[cfg(fuzzing)]
+pub use peers::fuzzing;

@@ -4,51 +4,28 @@
 //! It runs the same protocol as a validator, but holds no key. So it never has a seat or a peer,
 //! and is an ordinary client of the public API, which anyone may run.
 
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::seq::IteratorRandom;
 use tidemark_client::{Server, printable};
-use tidemark_http::TlsSettings;
 use tidemark_protocol::{HistorySetup, ProcessSetup, Tuning, VERSION};
 use tidemark_types::api::{Addresses, State};
-use tidemark_types::{Epoch, Era, Evidence, Genesis, Hash, files};
+use tidemark_types::{Epoch, Evidence, Genesis, Hash, files};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use crate::config::ObserverConfig;
 use crate::process::{Process, Runtimes};
 use crate::report::Report;
-use crate::urls::named_urls;
+use crate::urls::validator_urls;
 use crate::{Handle, anchoring, disk, release, terminated};
 
 /// The files in which an observer that began with one server's URL keeps what that server told it.
 const GENESIS_FILE: &str = "genesis.json";
 const ADDRESSES_FILE: &str = "directory.json";
-
-/// An observer's settings.
-#[derive(Clone, Debug)]
-pub struct ObserverConfig {
-    /// The folder for the archive.
-    pub data_dir: PathBuf,
-    /// Where to listen for readers.
-    pub api_listen: SocketAddr,
-    /// The port for TLS and its certificate, if it is to have one.
-    pub tls: Option<TlsSettings>,
-    /// How many of the latest epochs' batches to keep, if not all.
-    pub keep_epochs: Option<u64>,
-    /// The URLs of other observers, to ask for each batch before any validator.
-    pub from: Vec<String>,
-    /// Whether one validator gave the addresses. They may then all lead to that one.
-    pub urls_are_hearsay: bool,
-    // Off by default, because the validators refill the log already, and observers would repeat
-    // their uploads. Turn it on if the log has lost batches that only this observer still keeps.
-    // The gain was not measured. See journal/history.md.
-    /// Whether to offer the anchor log the batches that it lacks, as validators do.
-    pub refill_anchor_log: bool,
-}
 
 /// Follows the mesh at these addresses, until the process is told to stop, or its disk fails. After
 /// a rescue it starts the program afresh.
@@ -152,18 +129,6 @@ async fn survey(handle: Handle, log: Server, founders: Vec<String>) {
 fn any_validator(genesis: &Genesis, founders: &[String]) -> Option<Server> {
     let urls = validator_urls(genesis, founders).into_iter();
     Server::at(&urls.choose(&mut rand::rng())?).ok()
-}
-
-/// The URLs that are known of the newest committee's validators.
-pub(crate) fn validator_urls(genesis: &Genesis, founders: &[String]) -> Vec<String> {
-    urls_of(genesis, genesis.newest(), founders)
-}
-
-/// The same for any era.
-pub(crate) fn urls_of(genesis: &Genesis, era: &Era, founders: &[String]) -> Vec<String> {
-    named_urls(genesis, era, founders)
-        .map(|(_, url)| url.clone())
-        .collect()
 }
 
 /// Says so, if we are behind and a validator runs a release with other formats.

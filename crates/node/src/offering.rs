@@ -14,8 +14,8 @@ use tracing::debug;
 
 use crate::Handle;
 use crate::history::History;
-use crate::observer::validator_urls;
 use crate::timers::{OFFER_RETRY, SHORTEST_OFFER_ROUND};
+use crate::urls::validator_urls;
 
 /// The most that one offer holds, which leaves room in a request for the batches' lengths.
 pub(crate) const MOST_BYTES: usize = 1000 << 10;

@@ -14,6 +14,7 @@ use tidemark_protocol::{Machine, MakeSeat, ProcessSetup, Seats};
 use tidemark_store::Folder;
 use tidemark_types::api::Addresses;
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -214,6 +215,19 @@ fn start_afresh() -> anyhow::Error {
     info!("starting afresh");
     let error = exec(own_file());
     anyhow!("cannot start afresh ({error}): start it again by hand")
+}
+
+/// Resolves on SIGTERM or SIGINT.
+pub async fn terminated() {
+    let listen = |kind| signal(kind).expect("these signals can be caught");
+    let (mut term, mut int) = (
+        listen(SignalKind::terminate()),
+        listen(SignalKind::interrupt()),
+    );
+    tokio::select! {
+        _ = term.recv() => {}
+        _ = int.recv() => {}
+    }
 }
 
 #[cfg(test)]

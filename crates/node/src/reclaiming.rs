@@ -13,9 +13,9 @@ use tokio::time::sleep;
 use tracing::debug;
 
 use crate::history::History;
-use crate::observer::validator_urls;
 use crate::offering::round;
 use crate::timers::RECLAIMING_TURN;
+use crate::urls::validator_urls;
 
 /// A turn also ends after this many requests that bring nothing, since the entries may be gone for good.
 const MOST_IN_VAIN: usize = 8;

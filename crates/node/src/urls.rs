@@ -22,3 +22,15 @@ pub fn named_urls<'a>(
     };
     council.validators.iter().filter_map(url)
 }
+
+/// The URLs that are known of the newest committee's validators.
+pub(crate) fn validator_urls(genesis: &Genesis, founders: &[String]) -> Vec<String> {
+    urls_of(genesis, genesis.newest(), founders)
+}
+
+/// The same for any era.
+pub(crate) fn urls_of(genesis: &Genesis, era: &Era, founders: &[String]) -> Vec<String> {
+    named_urls(genesis, era, founders)
+        .map(|(_, url)| url.clone())
+        .collect()
+}

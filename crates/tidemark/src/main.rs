@@ -20,6 +20,7 @@ mod serve;
 mod status;
 mod stderr;
 mod submit;
+mod succession;
 mod upgrade;
 mod verify;
 

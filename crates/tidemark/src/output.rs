@@ -7,6 +7,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+/// The exit code when it is too early to tell, because the batch that decides is not anchored yet.
+/// It is 3 because `clap` exits with 2 for a usage error.
+pub const PENDING: u8 = 3;
+
 #[derive(clap::Args)]
 pub struct OutputArgs {
     // Off by default, because people read text more easily. Turn it on when a program reads the

@@ -10,8 +10,7 @@ use tidemark_types::{Access, Epoch};
 
 use crate::batch;
 use crate::mesh::MeshArgs;
-use crate::output::OutputArgs;
-use crate::verify::PENDING;
+use crate::output::{OutputArgs, PENDING};
 
 /// List the projects, and how many submitters may vote on each, from the verified registry.
 #[derive(clap::Args)]

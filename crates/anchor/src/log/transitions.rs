@@ -6,9 +6,9 @@ use tidemark_types::{Epoch, Genesis, decode, encode};
 
 use super::{Log, LogWriter, Rejection};
 use crate::batches::OURS;
-use crate::eras::HOW_TO_MEND;
 use crate::pins::Pins;
 use crate::roll_call::{Answer, RollCall};
+use crate::spares::HOW_TO_MEND;
 use crate::state::{State, Trust};
 
 /// The archive in which a log notes that it holds replaced batches. No other log has it.

@@ -5,7 +5,6 @@ mod index;
 mod tests;
 
 use std::num::NonZeroU32;
-use std::ops::Range;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -13,12 +12,12 @@ use axum::extract::State;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tidemark_types::api::{Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Epoch, ProjectId, ProjectResult, RefusalCode};
+use tidemark_types::{Epoch, ProjectResult, RefusalCode};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::index::{Index, Lookup};
+use self::index::{Index, Lookup, Question};
 use crate::{Account, BatchReader, EpochOrLatest, Json, Path, Pool, Query, RETRY_MS, Result};
 
 /// About how much of the archive a search reads before the next reader has its turn.
@@ -46,13 +45,6 @@ struct Searcher {
 
 /// A batch's results, and how many entries it has.
 type Contents = (Vec<ProjectResult>, u32);
-
-#[derive(Clone)]
-struct Question {
-    project: ProjectId,
-    backers: u32,
-    epochs: Range<Epoch>,
-}
 
 impl Searcher {
     /// The last epoch that answers the question, if any does.

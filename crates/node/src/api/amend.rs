@@ -13,7 +13,7 @@ use tidemark_types::api::{AmendmentReply, Problem};
 use tidemark_types::{AmendmentError, BusyReason, Hash, SignedAmendment};
 use tokio::time::timeout;
 
-use super::Api;
+use super::state::Api;
 use crate::timers::AMENDMENT_PATIENCE;
 
 /// Hands in a signed amendment, of either kind. This validator passes it on to the others.

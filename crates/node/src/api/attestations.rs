@@ -12,8 +12,9 @@ use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::attestation::{Attestation, ShortSignature, SignaturePart, Statement};
 use utoipa::IntoParams;
 
-use super::Api;
-use crate::attesting::{self, PAGE, Slot};
+use super::state::Api;
+use crate::attesting;
+use crate::attesting::{PAGE, Slot};
 use crate::history::History;
 
 /// A batch's attestation, which is what the contract takes, or the newest that this server has.

@@ -8,11 +8,13 @@
 mod amend;
 mod attestations;
 mod numbers;
+mod offers;
 mod operate;
 mod outcomes;
 mod page;
 mod read;
 mod shelf;
+mod state;
 mod submit;
 #[cfg(test)]
 mod tests;
@@ -29,6 +31,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::shelf::BatchLender;
+use self::state::Api;
 use self::worth::RecentReceipts;
 use crate::Handle;
 
@@ -36,22 +39,6 @@ use crate::Handle;
 /// thread that checks signatures. If all are forgeries, finding them takes about a tenth of those
 /// threads' time.
 const WASTE_PER_THREAD: u32 = 1250;
-
-/// What every handler is given.
-struct Api {
-    validator: Handle,
-    addresses: Option<Addresses>,
-    reader: Arc<BatchReader>,
-    shelf: BatchLender,
-    /// The queue of requests for the status and the metrics.
-    reports: Line,
-    offers: wanted::Offers,
-    /// The thread that judges amendments. It is separate from the readers' pool, so that no amount
-    /// of reading can keep an amendment out.
-    amendments: Pool,
-    ration: Ration,
-    receipted: RecentReceipts,
-}
 
 /// Serves the API until `stop` resolves.
 pub async fn serve(
@@ -97,7 +84,7 @@ fn router(
         addresses,
         reader: reader.clone(),
         reports: Line::new(1),
-        offers: wanted::Offers::new(),
+        offers: offers::Offers::new(),
         amendments: Pool::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: RecentReceipts::new(),

@@ -2,15 +2,14 @@
 //! knows every observer, and an observer may have the last copy.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Once};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
-use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tidemark_http::{Account, Format, Json, Line, Result, Turn, malformed};
+use tidemark_http::{Account, Format, Json, Result, Turn, malformed};
 use tidemark_protocol::ShellInput;
 use tidemark_types::api::{Problem, Wanted};
 use tidemark_types::{Epoch, decode};
@@ -18,41 +17,11 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::Api;
-use super::uploads::Uploads;
+use super::state::Api;
 use crate::timers::{LONGEST_OFFER_CHECK, OFFER_GAP, UPLOAD_IDLE};
 
 /// How many runs of epochs a reply lists.
 const MOST_LISTED: usize = 64;
-
-/// The offers of old batches that are waiting or unfinished.
-pub(super) struct Offers {
-    line: Line,
-    uploads: Mutex<Uploads>,
-    /// Whether a piece has come, or an offer has been announced, since the last turn ended.
-    are_under_way: AtomicBool,
-    /// Whether an offer has waited in vain for a turn since then.
-    are_crowded: AtomicBool,
-    warning: Once,
-}
-
-impl Offers {
-    pub fn new() -> Self {
-        Self {
-            line: Line::new(1),
-            uploads: Mutex::default(),
-            are_under_way: AtomicBool::new(false),
-            are_crowded: AtomicBool::new(false),
-            warning: Once::new(),
-        }
-    }
-
-    /// Whether an offer has found no turn or no room since this was last asked.
-    fn were_turned_away(&self) -> bool {
-        let have_overflowed = std::mem::take(&mut self.uploads.lock().have_overflowed);
-        self.are_crowded.swap(false, SeqCst) || have_overflowed
-    }
-}
 
 impl Api {
     /// Waits for a turn, and hands the protocol the run of batches that `read` gives, if any.

@@ -12,11 +12,13 @@ use tidemark_types::{Epoch, Genesis};
 use tokio::time::sleep;
 use tracing::debug;
 
+use super::Slot;
+use super::headers::{attesters, standing_header};
+use super::leisure::at_leisure;
 use super::sweep::Sweep;
-use super::{Slot, at_leisure, attesters, standing_header};
 use crate::history::History;
-use crate::observer::urls_of;
 use crate::timers::SHORTEST_GATHERING_ROUND;
+use crate::urls::urls_of;
 
 /// How often in each epoch we look for signatures that we lack.
 const ROUNDS_AN_EPOCH: u32 = 12;

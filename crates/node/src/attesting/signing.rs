@@ -11,8 +11,10 @@ use tidemark_types::{Epoch, Genesis};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
+use super::Slot;
+use super::headers::{attesters, handover, standing_header};
+use super::leisure::at_leisure;
 use super::sweep::{Sweep, pages};
-use super::{Slot, at_leisure, attesters, handover, standing_header};
 use crate::history::{History, NotHeld};
 use crate::keys::KeyFolder;
 use crate::timers::{ANCHORED_POLL, LONGEST_RETIREMENT, SWEEP_PAUSE, USUAL_RETIREMENT};

@@ -5,54 +5,17 @@
 //! batches only while it hears someone who would have told it. The mark is kept on disk, so that
 //! anchored batches can be read from a process that starts with nobody in reach.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use tidemark_client::Server;
-use tidemark_store::{Error, failed};
-use tidemark_types::files::sync_folder_of;
-use tidemark_types::{Epoch, Hash, decode, encode};
+use tidemark_types::{Epoch, Hash, decode};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::History;
 use crate::timers::{FIRST_STANDING_POLL, LONGEST_STANDING_POLL};
-
-pub(super) struct Standing {
-    before: AtomicU64,
-    /// The newest era that was known at the start.
-    started_in: AtomicU64,
-    /// It has the epoch and the hash of the last batch that was seen in the log.
-    file: PathBuf,
-    is_name_synced: AtomicBool,
-}
-
-impl Standing {
-    pub fn new(folder: &Path) -> Self {
-        Self {
-            before: AtomicU64::new(0),
-            started_in: AtomicU64::new(0),
-            file: folder.join("anchored"),
-            is_name_synced: AtomicBool::new(false),
-        }
-    }
-
-    /// The mark is written in place, since it fits in one sector.
-    fn save(&self, mark: (Epoch, Hash)) -> Result<(), Error> {
-        let (path, mut options) = (&self.file, File::options());
-        let file = options.create(true).read(true).write(true).open(path);
-        let file = file.map_err(failed("open", path))?;
-        (file.write_all_at(&encode(&mark), 0)).map_err(failed("write", path))?;
-        file.sync_data().map_err(failed("sync", path))?;
-        if !self.is_name_synced.swap(true, SeqCst) {
-            sync_folder_of(path).map_err(failed("sync", path))?;
-        }
-        Ok(())
-    }
-}
 
 impl History {
     /// Whether no rescue can have replaced this epoch's batch.

@@ -11,10 +11,10 @@ use tidemark_protocol::wire::{Encoder, ShortLanes};
 use tidemark_protocol::{Channel, Message};
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
 
+use super::arrival::{Arrival, Deliver};
 use super::oversize::Oversize;
 use super::pipe::Pipe;
 use super::tls::{Tls, links_in};
-use super::{Arrival, Deliver};
 use crate::metrics::Metrics;
 
 /// One validator's peer port.

@@ -20,18 +20,15 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::leash::Leashed;
-use super::listen::SLOTS;
-use super::quic;
-use super::tls::{self, Tls};
+use super::listen::{Line, SLOTS};
+use super::tls::Tls;
+use super::{quic, tls};
 use crate::timers::{HANDSHAKE, INTRODUCTION_GAP, RINGING};
 
 /// The most bytes of news in one introduction. Two of the largest handovers fit.
 pub const MOST_NEWS: usize = 128 << 10;
 // Even if every slot has a caller from another address, the last has its turn before it times out.
 const _: () = assert!(INTRODUCTION_GAP.as_millis() * (SLOTS as u128) < HANDSHAKE.as_millis());
-
-/// Introductions wait for this in the order in which they came.
-pub type Line = tokio::sync::Mutex<()>;
 
 /// The process to which others introduce themselves. No method may block.
 pub trait Host: Send + Sync + 'static {

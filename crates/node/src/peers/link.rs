@@ -7,6 +7,7 @@
 //! connection has measured the outage as a round trip, and may wait as long again before it
 //! retransmits.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::io;
@@ -19,11 +20,12 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
 use tracing::debug;
 
-use super::dial::Dialer;
+use super::arrival::{Arrival, Deliver};
+use super::dial::{Dialer, Knocks};
 use super::health::{Gauges, Health};
 use super::pipe::{Pipe, PipeError};
 use super::quic::Session;
-use super::{Arrival, Deliver, congestion, duplicate};
+use super::{congestion, duplicate};
 use crate::timers::{HEAD_START, LINK_CHECK, REDIAL};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -177,4 +179,15 @@ impl Link {
                 .send_if_modified(|old| std::mem::replace(old, state) != state);
         }
     }
+}
+
+pub type Callers = HashMap<ValidatorId, Caller>;
+
+/// What a peer's calls are for, and the channel on which its link takes them.
+#[derive(Clone)]
+pub enum Caller {
+    /// It has the lower number.
+    Connects(mpsc::Sender<Session>),
+    /// It has the higher number, and [is to be called back](super::dial).
+    Knocks(Knocks),
 }

@@ -13,16 +13,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tidemark_protocol::Channel;
-use tidemark_protocol::wire::{Decoder, Encoder, HEAD, Malformed, PACKED, PLAIN, POSITION};
+use tidemark_protocol::wire::{
+    Decoder, Encoder, HEAD, MAX_PACKET, Malformed, PACKED, PLAIN, POSITION,
+};
 use tidemark_types::ValidatorId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
+use super::arrival::{Arrival, Deliver};
 use super::oversize::Oversize;
 use super::queue::Queue;
-use super::{Arrival, Deliver, MAX_PACKET};
 use crate::metrics::ChannelCounters;
 
 /// The bytes that are read or written in one turn on the thread.

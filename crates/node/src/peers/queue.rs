@@ -6,11 +6,9 @@
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
-use tidemark_protocol::wire::{SUBMISSION, SharedList};
+use tidemark_protocol::wire::{MAX_PACKET, SUBMISSION, SharedList};
 use tidemark_protocol::{Message, SignedPosition};
 use tokio::sync::Notify;
-
-use super::MAX_PACKET;
 
 /// Roughly the memory that a queued message or a parcel takes, not counting its contents.
 const OVERHEAD: usize = 256;

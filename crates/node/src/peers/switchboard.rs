@@ -12,12 +12,16 @@ use quinn::{Connection, Endpoint};
 use tidemark_types::{Genesis, PublicKey, SecretKey, ValidatorId};
 use tokio::task::JoinSet;
 
+use super::arrival::Deliver;
 use super::crew::Crew;
 use super::introductions::{Host, Introductions};
-use super::listen::{Caller, Callers, listen};
-use super::quic::{self, Port};
+use super::leash::Leashed;
+use super::link::{Caller, Callers};
+use super::links::PeerLinks;
+use super::listen::{Line, listen};
+use super::quic::{Port, Session};
 use super::tls::{Tls, WHICH_FORMAT};
-use super::{Deliver, PeerLinks};
+use super::{formats, quic};
 use crate::metrics::Metrics;
 
 pub struct Switchboard {
@@ -56,7 +60,9 @@ impl Switchboard {
             eras: RwLock::default(),
         });
         switchboard.keep_only(&[]);
-        tokio::spawn(listen(switchboard.clone()));
+        let this = switchboard.clone();
+        let take = |call, line: Arc<Line>| async move { admit(call, &line, &this).await };
+        tokio::spawn(listen(switchboard.endpoint.clone(), take));
         Ok(switchboard)
     }
 
@@ -96,7 +102,7 @@ impl Switchboard {
     }
 
     /// Finds the link that should take over a call that has just been answered.
-    pub(super) fn link_for(&self, call: &Connection) -> Option<Caller> {
+    fn link_for(&self, call: &Connection) -> Option<Caller> {
         let (eras, protocol) = (self.eras.read(), quic::protocol_of(call)?);
         let lines = eras.values().find(|it| it.port.protocol() == protocol)?;
         lines.callers.get(&lines.port.other_side(call)?).cloned()
@@ -109,4 +115,25 @@ impl Switchboard {
         let protocols = links.chain([self.introductions.protocol.clone(), WHICH_FORMAT.into()]);
         quic::answer_for(&self.endpoint, &self.tls, protocols.collect());
     }
+}
+
+async fn admit(connection: Leashed, line: &Line, switchboard: &Switchboard) -> io::Result<()> {
+    if formats::answer(&connection) {
+        return Ok(());
+    }
+    if switchboard.introductions.is_meant_by(&connection) {
+        return switchboard.introductions.receive(connection, line).await;
+    }
+    let link = switchboard.link_for(&connection);
+    let link = match link.ok_or(io::Error::other("no link waits for a call from its key"))? {
+        Caller::Connects(link) => link,
+        Caller::Knocks(knocks) => {
+            // The handshake has shown that the peer receives at this address, so it is not forged.
+            knocks.send_replace(Some(connection.remote_address()));
+            return Ok(());
+        }
+    };
+    let session = Session::accept(connection).await?;
+    link.try_send(session)
+        .map_err(|_| io::Error::other("it calls too often"))
 }

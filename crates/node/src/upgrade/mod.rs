@@ -1,6 +1,6 @@
 //! Moves a validator to a new program at an agreed epoch, and back if no quorum follows.
 //!
-//! An operator runs the new program once, to [ask](request::ask) for the upgrade. That puts a copy of it in the
+//! An operator runs the new program once, to [ask](crate::ask_to_upgrade) for the upgrade. That puts a copy of it in the
 //! data folder, and a plan in a file beside the key. The running validator has the copy check its
 //! data, and from then on [`rule::decide`] says which of the two should run.
 //!
@@ -9,6 +9,5 @@
 //! matter which of the two is installed. See journal/scheduled-upgrades.md.
 
 pub mod programs;
-pub mod request;
-mod rule;
+pub mod rule;
 pub mod upgrader;

@@ -4,18 +4,18 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use tidemark_client::unix_ms;
-use tidemark_types::{
-    Amendment, Change, Contact, Council, Genesis, Limits, Registrar, SignedAmendment,
-};
+use tidemark_types::{Amendment, Change, Contact, Council, Genesis, Registrar, SignedAmendment};
 
-use super::report::AmendmentReport;
 use crate::ceremony::address;
 use crate::ceremony_files::PublicFiles;
 use crate::keys::{KeyArgs, RegistrarArgs};
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
+use crate::succession::councils::{check_newcomers, councils};
+use crate::succession::limits::LimitArgs;
+use crate::succession::report::AmendmentReport;
 
 /// Write an unsigned amendment to a file. Whatever the options do not mention stays as it is.
 #[derive(clap::Args)]
@@ -61,13 +61,6 @@ pub struct ChangeArgs {
     pub expires_in: Duration,
 }
 
-#[derive(clap::Args)]
-pub struct LimitArgs {
-    /// A new value for one of the limits in the genesis, such as submitter_quota=16.
-    #[arg(long, value_name = "NAME=N", value_parser = limit)]
-    limit: Vec<(String, u32)>,
-}
-
 impl DraftCommand {
     pub async fn run(self) -> Result<()> {
         self.change.check()?;
@@ -104,7 +97,7 @@ impl ChangeArgs {
         let present = &known.newest().membership;
         let new = self.registrar.checked(&self.keys)?;
         for new in new.iter().flat_map(Registrar::keys) {
-            let councils = super::councils(known).into_iter();
+            let councils = councils(known).into_iter();
             let mut old = councils
                 .flat_map(|it| &it.registrar)
                 .flat_map(Registrar::keys);
@@ -122,7 +115,7 @@ impl ChangeArgs {
         let expires = known.epoch_at(unix_ms().saturating_add(self.expires_in.as_millis() as u64));
         let amendment = present.draft(Change::Committee(next.clone()), expires);
         present.apply(&amendment)?;
-        super::check_newcomers(&super::councils(known), &next)?;
+        check_newcomers(&councils(known), &next)?;
         Ok((next, amendment))
     }
 
@@ -148,22 +141,6 @@ impl ChangeArgs {
     }
 }
 
-impl LimitArgs {
-    pub fn applied_to(&self, limits: Limits) -> Result<Limits> {
-        self.limit.iter().try_fold(limits, |limits, (name, value)| {
-            with_limit(limits, name, *value)
-        })
-    }
-}
-
-fn with_limit(limits: Limits, name: &str, value: u32) -> Result<Limits> {
-    let mut limits = serde_json::to_value(limits)?;
-    *limits
-        .get_mut(name)
-        .with_context(|| format!("there is no limit named {name}"))? = value.into();
-    Ok(serde_json::from_value(limits)?)
-}
-
 fn contact(text: &str) -> Result<Contact> {
     let parts = text
         .split_once('=')
@@ -174,11 +151,4 @@ fn contact(text: &str) -> Result<Contact> {
         peer: address::peer(peer)?,
         api: address::url(api)?,
     })
-}
-
-fn limit(text: &str) -> Result<(String, u32)> {
-    let (name, value) = text
-        .split_once('=')
-        .ok_or_else(|| anyhow!("expected NAME=N"))?;
-    Ok((name.into(), value.parse()?))
 }

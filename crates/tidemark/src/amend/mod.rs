@@ -1,11 +1,8 @@
 //! `tidemark amend`: the commands with which operators change the council, which is the validators,
 //! the limits, the registrar and the protocol's version. See `docs/committee.md`.
 
-mod approver;
 mod draft;
 mod propose;
-mod ready;
-mod report;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -13,19 +10,18 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidemark_types::files::read_key;
-use tidemark_types::{Change, Council, Epoch, Era, Genesis, Member, SignedAmendment};
+use tidemark_types::{Era, SignedAmendment};
 
-pub use self::approver::Approver;
 use self::draft::DraftCommand;
-pub use self::draft::LimitArgs;
 use self::propose::ProposeCommand;
-use self::ready::Bench;
-use self::report::AmendmentReport;
-pub use self::report::changes;
 use crate::ceremony_files::{PrivateFiles, PublicFiles, read_json, write_json_whole};
 use crate::config::ValidatorFlags;
 use crate::mesh::MeshArgs;
 use crate::output::OutputArgs;
+use crate::succession::councils::{check_newcomers, council_of, councils};
+use crate::succession::ready;
+use crate::succession::ready::Bench;
+use crate::succession::report::{AmendmentReport, show_applied};
 
 /// Change the validators, the limits, the registrar or the protocol's version.
 ///
@@ -224,49 +220,14 @@ impl ShareCommand {
     }
 }
 
-pub fn show_applied(output: &OutputArgs, era: u64, first: Epoch) -> Result<()> {
-    let text = format!(
-        "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
-         once that epoch is anchored, and it has erased its share."
-    );
-    output.show(&json!({ "era": era, "in_force": first }), text)
-}
-
 fn open(file: &Path) -> Result<SignedAmendment> {
     read_json(file, "an amendment")
-}
-
-fn council_of(signed: &SignedAmendment) -> Result<&Council> {
-    match &signed.amendment.change {
-        Change::Committee(council) => Ok(council),
-        Change::Registry(_) => {
-            bail!("this amendment changes the registry: see `tidemark registry`")
-        }
-    }
-}
-
-fn councils(known: &Genesis) -> Vec<&Council> {
-    Vec::from_iter(known.eras().iter().map(|it| it.membership.council()))
-}
-
-/// Refuses a newcomer that has a former validator's name with another key. The validators compare it
-/// only with the present council, which is the last of these.
-fn check_newcomers(councils: &[&Council], next: &Council) -> Result<()> {
-    let present = councils.last().expect("the founders are a council");
-    for Member { name, key } in next.missing_from(present) {
-        let mut namesakes = councils.iter().filter_map(|it| it.member(name));
-        ensure!(
-            namesakes.all(|it| it.key == *key),
-            "the newcomer {name} needs a new name, since an earlier validator had that one"
-        );
-    }
-    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use serde_json::Value;
-    use tidemark_types::SecretKey;
+    use tidemark_types::{Genesis, SecretKey};
 
     use super::*;
 

@@ -19,10 +19,11 @@ use super::post::Post;
 use super::propose::usual_folder;
 use super::report::{Ticker, show_proposal};
 use super::settings::{Settings, tls_advice};
-use crate::amend::{Approver, show_applied};
 use crate::ceremony_files::PrivateFiles;
 use crate::config::ValidatorFlags;
 use crate::output::OutputArgs;
+use crate::succession::approver::Approver;
+use crate::succession::report::show_applied;
 
 /// The exit status of `--once` while the ceremony goes on.
 const UNFINISHED: u8 = 3;

@@ -12,10 +12,10 @@ use tidemark_types::{Charter, Contact, Hash};
 
 use super::folder::Folder;
 use super::{address, report};
-use crate::amend::LimitArgs;
 use crate::ceremony_files::{read_json, write_json_whole};
 use crate::found::CharterArgs;
 use crate::output::OutputArgs;
+use crate::succession::limits::LimitArgs;
 
 /// The longest proposal, as JSON. It has room for about a million submitters.
 pub const MOST_PROPOSAL_BYTES: usize = 64 << 20;

@@ -9,8 +9,8 @@ use tidemark_ceremony::proposed::{Board, Progress, Proposal, Stage, Succession};
 use tidemark_client::{printable, unix_ms};
 use tidemark_types::{Charter, Contact, Hash};
 
-use crate::amend::changes;
 use crate::output::OutputArgs;
+use crate::succession::report::changes;
 
 /// Prints all that an operator agrees to by joining.
 pub fn show_proposal(output: &OutputArgs, board: &Board, advice: &str) -> Result<()> {

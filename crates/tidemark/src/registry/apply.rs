@@ -12,8 +12,7 @@ use tidemark_types::{
     Change, Epoch, Membership, RegistryChange, SecretKey, SignedAmendment, encode,
 };
 
-use super::ORDERS;
-use super::describe::summary;
+use super::describe::{ORDERS, summary};
 use crate::keys::KeyArgs;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, write, write_json};

@@ -11,7 +11,7 @@ use tidemark_client::{Client, plan_changes, unix_ms};
 use tidemark_types::files::{read_key, read_text};
 use tidemark_types::{Change, RegistryChange};
 
-use super::ORDERS;
+use super::describe::ORDERS;
 use super::draft::Draft;
 use crate::ceremony_files::write_json_whole;
 use crate::keys::KeyArgs;

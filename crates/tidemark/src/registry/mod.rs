@@ -42,18 +42,3 @@ impl RegistryCommand {
         Ok(ExitCode::SUCCESS)
     }
 }
-
-const ORDERS: &str = "\
-The file has one order on each line, and # starts a comment:
-
-  project NAME open|restricted    add a project, or change who may submit for one
-  name NUMBER NAME                name a project that has no name yet
-  retire PROJECT                  close a project for good
-  add KEY [PROJECT...]            add a submitter, assigned to these projects
-  assign SUBMITTER [PROJECT...]   put these assignments in place of its present ones
-  replace SUBMITTER KEY           give it a new key; the old one stops working
-  revoke SUBMITTER                take its key away
-
-A KEY is what `tidemark keygen` prints: tidemark-public- and 64 hex digits.
-A PROJECT is a name or a number. A SUBMITTER is a number, or a key that it has or once had.
-A file that has been carried out does nothing the second time, so it is safe to run it again.";

@@ -10,8 +10,7 @@ use tidemark_types::Membership;
 
 use super::describe::{describe_project, describe_submitter};
 use crate::mesh::MeshArgs;
-use crate::output::OutputArgs;
-use crate::verify::PENDING;
+use crate::output::{OutputArgs, PENDING};
 
 /// How long `show` waits for a batch that is known to be the latest. A healthy mesh takes less.
 const OVERDUE: Duration = Duration::from_secs(2);

@@ -1,15 +1,13 @@
 //! Reads votes from standard input, one on each line: `TIME KEY PROJECT HASH`.
 
 use std::io::{BufRead, BufReader, Read};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use encoding_rs_io::DecodeReaderBytes;
 use tidemark_types::Hash;
 use tidemark_types::files::with_plain_lines;
 use tokio::sync::mpsc;
-
-use super::block_time;
 
 const LONGEST_LINE: usize = 1024;
 
@@ -77,6 +75,19 @@ fn parse(bytes: &[u8]) -> Result<Option<Line>> {
             others.len()
         ),
     }
+}
+
+/// Reads a block's time, as a chain's node or an explorer shows it.
+pub fn block_time(text: &str) -> Result<SystemTime, &'static str> {
+    let seconds = match text.strip_prefix("0x") {
+        Some(hex) => u64::from_str_radix(hex, 16).ok().map(Duration::from_secs),
+        None if text.parse::<f64>().is_ok() => humantime::parse_duration(&format!("{text}s")).ok(),
+        None => None,
+    };
+    seconds
+        .and_then(|it| SystemTime::UNIX_EPOCH.checked_add(it))
+        .or_else(|| humantime::parse_rfc3339(text).ok())
+        .ok_or("expected Unix seconds, or a time in UTC such as 2027-01-31T12:00:00Z")
 }
 
 #[cfg(test)]

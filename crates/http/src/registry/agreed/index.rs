@@ -9,8 +9,6 @@ use std::ops::Range;
 
 use tidemark_types::{Epoch, ProjectId, ProjectResult};
 
-use super::Question;
-
 /// How many runs of epochs are remembered as read. Past that the shortest is forgotten, which costs
 /// only reading it again.
 const MOST_RUNS: usize = 256;
@@ -79,4 +77,11 @@ impl Index {
                 .remove(others.min_by_key(length).expect("there are many"));
         }
     }
+}
+
+#[derive(Clone)]
+pub struct Question {
+    pub project: ProjectId,
+    pub backers: u32,
+    pub epochs: Range<Epoch>,
 }

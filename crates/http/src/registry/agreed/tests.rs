@@ -1,6 +1,8 @@
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use tidemark_types::{Hash, encode};
+use tidemark_types::{Hash, ProjectId, encode};
 
 use super::*;
 

@@ -18,6 +18,7 @@ use tidemark_types::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::councils::council_of;
 use crate::ceremony_files::{PrivateFiles, PublicFiles};
 
 /// How long a validator is given to find a share that has just been written, which it looks for once a
@@ -146,7 +147,7 @@ pub struct Bench {
 impl Bench {
     /// Asks each of them, since one may have lost its disk or its share after it signed.
     pub async fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
-        let (roster, next) = (client.roster(), super::council_of(signed)?);
+        let (roster, next) = (client.roster(), council_of(signed)?);
         let present = roster.era.membership.council();
         let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
         let ask = async |member: &Member| {

@@ -5,11 +5,14 @@ use std::fmt;
 
 use anyhow::Result;
 use serde::Serialize;
+use serde_json::json;
 use tidemark_client::Client;
 use tidemark_types::AmendmentError::{NotReady, TooFewSignatures};
 use tidemark_types::{Committee, Council, Epoch, Hash, Member, SignedAmendment};
 
+use super::councils::council_of;
 use super::ready::Bench;
+use crate::output::OutputArgs;
 
 #[derive(Serialize)]
 pub struct AmendmentReport {
@@ -40,7 +43,7 @@ pub struct AmendmentReport {
 
 impl AmendmentReport {
     pub fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
-        let (known, next) = (client.eras(), super::council_of(signed)?);
+        let (known, next) = (client.eras(), council_of(signed)?);
         let present = &known.newest().membership;
         let silent = |council: &Council| -> Vec<_> {
             let silent = council
@@ -176,6 +179,14 @@ impl fmt::Display for AmendmentReport {
             .collect();
         f.write_str(&lines.join("\n"))
     }
+}
+
+pub fn show_applied(output: &OutputArgs, era: u64, first: Epoch) -> Result<()> {
+    let text = format!(
+        "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
+         once that epoch is anchored, and it has erased its share."
+    );
+    output.show(&json!({ "era": era, "in_force": first }), text)
 }
 
 #[cfg(test)]

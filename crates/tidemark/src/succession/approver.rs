@@ -9,7 +9,9 @@ use tidemark_client::{Client, Directory, unix_ms};
 use tidemark_node::Config;
 use tidemark_types::{Epoch, SecretKey};
 
-use super::ready::{self, Bench};
+use super::councils::{check_newcomers, councils};
+use super::ready;
+use super::ready::Bench;
 
 pub struct Approver<'a> {
     client: Client,
@@ -73,7 +75,7 @@ impl<'a> Approver<'a> {
             "it expired with epoch {}",
             proposed.expires
         );
-        super::check_newcomers(&super::councils(&known), &proposed.next)
+        check_newcomers(&councils(&known), &proposed.next)
     }
 
     /// Returns our approval if that is due, and else submits the amendment if it is time. An error

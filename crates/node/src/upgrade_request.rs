@@ -8,10 +8,10 @@ use tidemark_client::{Directory, Server, unix_ms};
 use tidemark_store::Folder;
 use tidemark_types::Epoch;
 
-use super::programs::{Shelf, this_release};
-use super::rule::{Plan, Stage};
 use crate::identity::Identity;
 use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
+use crate::upgrade::programs::{Shelf, this_release};
+use crate::upgrade::rule::{Plan, Stage};
 use crate::{Config, disk};
 
 /// Checks that this program can use a validator's settings, keys and data folder. It changes

@@ -1,0 +1,44 @@
+//! The mark that says how many batches [stand](super::standing), and its file.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use tidemark_store::{Error, failed};
+use tidemark_types::files::sync_folder_of;
+use tidemark_types::{Epoch, Hash, encode};
+
+pub(super) struct Standing {
+    pub before: AtomicU64,
+    /// The newest era that was known at the start.
+    pub started_in: AtomicU64,
+    /// It has the epoch and the hash of the last batch that was seen in the log.
+    pub file: PathBuf,
+    is_name_synced: AtomicBool,
+}
+
+impl Standing {
+    pub fn new(folder: &Path) -> Self {
+        Self {
+            before: AtomicU64::new(0),
+            started_in: AtomicU64::new(0),
+            file: folder.join("anchored"),
+            is_name_synced: AtomicBool::new(false),
+        }
+    }
+
+    /// The mark is written in place, since it fits in one sector.
+    pub fn save(&self, mark: (Epoch, Hash)) -> Result<(), Error> {
+        let (path, mut options) = (&self.file, File::options());
+        let file = options.create(true).read(true).write(true).open(path);
+        let file = file.map_err(failed("open", path))?;
+        (file.write_all_at(&encode(&mark), 0)).map_err(failed("write", path))?;
+        file.sync_data().map_err(failed("sync", path))?;
+        if !self.is_name_synced.swap(true, SeqCst) {
+            sync_folder_of(path).map_err(failed("sync", path))?;
+        }
+        Ok(())
+    }
+}
