@@ -123,3 +123,22 @@ The second trial left three questions that need a tenfold wave, and so more than
 1. With 8 frozen, where does a submission spend its four seconds: at a client, in a waiting room, or in flight behind one slow machine?
 2. Who refuses votes when 8 return at a crest, and for how long?
 3. What do the first epoch and the steady rate gain if the allocator keeps its pages, or uses huge ones?
+
+All ran at `9322e9a`, in this order, on one set of new machines. Reading the metrics took 2.5% of a core. The allocator's settings applied to the load too.
+
+| `wave --scale 10`, unless it says otherwise | counted | receipt p99, and by epoch | worst lag | asks | cores | MB |
+|---|---|---|---|---|---|---|
+| 8 frozen | 99.78% | 6,355: 4,200, 4,603, 3,608, 3,655, 7,235 | 1,496 | 2.05 | 17.8 | 726 |
+| 8 killed, and back | 99.54% | 4,747: 2,440, 4,460, 4,362, 5,744, 2,747 | 1,279 | 2.15 | 16.9 | 672 |
+| none down | all | 2,179: 2,452, 978, 832, 829, 2,313 | 792 | 1.39 | 18.0 | 712 |
+| pages kept for 15 s, in two arenas | all | 1,448: 1,840, 767, 773, 763, 1,138 | 742 | 1.15 | 14.5 | 638 |
+| the same, with huge pages | all | 2,637: 3,485, 758, 696, 632, 1,437 | 869 | 1.32 | 15.7 | 747 |
+| the same, `quarry --scale 25` | all | 794: 773, 910, 708, 716, 659 | 2,814 | 1.02 | 35.8 | 1,191 |
+
+**Giving pages back after 50 ms cost a fifth of the validators' time.** *Wrong guess:* on one machine it had cost a tenth, so we thought it a small matter.
+Huge pages make the first epoch much worse, and the later ones no better.
+
+**With exactly 17 up, the mesh can fall to a quarter of its rate while most machines are half idle.** In the last frozen epoch, each validator took in 520,000
+submissions a second at first, and 125,000 a second later. One was slow to take in the others' parcels, so their 16 windows closed, and each sent 1 to 5 MB a second.
+Its own parcels were acknowledged promptly, so its window stayed open. It sent 15 to 27 MB a second, which kept it slow. The same happened in the epoch in which the 8
+returned, and it began three seconds before any of them was reachable. *Wrong guess:* we had blamed their catching up.
