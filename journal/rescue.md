@@ -14,6 +14,20 @@ were rejected by argument, and not built.
 The log used to write its copy of a handover before the batch. After a crash between the two it would have named an era whose batch it lacked,
 and a rescue would have been drafted on that era. It now writes the batch first, and repeats the copy at each start.
 
+## A rescue as a file
+
+Many of our bugs come from gathering the surviving parcels live, among liars. The operators could instead export their parcels, merge them into one file, and
+sign that file's hash with the rescue. The open epochs' batches would then be a function of the file. That would delete the three `survivors.rs`, the deposits, and the side
+branches in digests. **We have not built it,** so what follows is from reading the code.
+
+- **The signed record has no place for the hash.** `Rescue` is part of `tidemark/v1`, and released clients refuse one with another field. They could not follow a network through
+  a new rescue. So the hash needs a second signature, which the log and the validators check and readers do not.
+- **The old code could not simply go.** `validator 3` and `anchor log 3` store deposits. A folder that was upgraded between `rescue sign` and the reopened epochs' batches
+  has receipts that only those deposits honour. It needs a migration that all operators do alike, or the old gathering.
+- **Operators would take two rounds, not one.** Nobody could sign until all had exported, and a late export would make everyone sign again.
+
+It may well be safer. But it is not as much smaller as it looks, and it would replace the most tested part of recovery. It is best done with the next change of the signed format.
+
 ## Wrong guesses
 
 - **That an archive ends where the chain does.** A rescue fetches no batches, so a new disk goes on from an epoch far past its archive's end. It then
