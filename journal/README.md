@@ -84,6 +84,8 @@ won, and our wrong guesses.
 | | |
 |---|---|
 | [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
+| [building-on-it.md](building-on-it.md) | a new user's trial, and each client's times |
+| [operators-trial.md](operators-trial.md) | a new operator's trial of every drill, from the guides alone |
 | [starting.md](starting.md) | how clients start in a large network, on a slow link or behind a proxy |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
 | [scores.md](scores.md) | a key's score that no server can change |
@@ -131,8 +133,6 @@ Each has a test that is expected to fail, but for the replays, whose test passes
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bugs/operating/sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | the simulator |
 
-[The outside checker](../tests/outside/README.md) has a failing scene for one more: followers at over 5,000 addresses [keep every later one out of a server](bugs/bounds/followers-evict-each-other.md).
-
 These have no test yet:
 
 - A request can [queue past its wait](waiting-room.md#one-goal-for-all-and-waits-that-hold) in a late wave, if it states no wait, or if it states a long one on a new connection.
@@ -142,14 +142,14 @@ These have no test yet:
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A liar or a submitter can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
 - On very slow links, a failover [waits for the first validator's copy](bugs/load/slow-links-multiply-copies.md), so a liar there can make that vote late.
-- A scheduled upgrade can lose a few votes of TypeScript and older clients, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
+- A scheduled upgrade can lose a few votes of older clients, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
 - With syncs of a second or more, [clients get `no_quorum`](syncs-in-a-row.md#what-is-left).
 - A server's first search for [a last agreed hash](last-agreed.md) after a start reads back through every quiet epoch.
 - A client's first start from a URL on a slow link can make a vote late: see [what is left](starting.md#what-is-left).
 - The first wave after a start [has its first signatures checked by everyone](checks-under-load.md#left-open).
 - A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
-- An emptied anchor log takes no amendment whose signatures nobody has kept.
-- Only `rescue submit` checks that a quorum has copied each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.
+- An emptied anchor log [takes no amendment](bugs/registry/unsigned-amendment-from-peers.md) whose signatures nobody has kept.
+- Only `rescue submit` checks that [a quorum has copied](bugs/rescues/one-copy-is-not-enough-in-a-rescue.md) each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.
 
 ## Limits
 
