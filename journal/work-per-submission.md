@@ -36,10 +36,10 @@ AVX-512, with the flat registry and [the cheaper beat](beat.md). Settings were g
 
 The load ran late in the third and fifth runs. With the old beat, the third collapsed: 23.8 cores, and 62% counted in its worst epoch.
 
-**It is not the default.** With one arena and 15 s, a validator grew by 325 MB in `tests/readers`, which allows 300, and a read took 3.5 s, where it allows 3. That was one run, on a busy machine.
+**It did not become the default.** With one arena and 15 s, a validator grew by 325 MB in `tests/readers`, which allows 300, and a read took 3.5 s, where it allows 3. That was one run, on a busy machine.
 
 We wanted an arena that keeps its pages only for the threads that handle parcels, since it is the API's floods that need them given back.
-The allocator's Rust binding offers that only as `unsafe`, of which we have none.
+[That came later](page-faults.md#an-arena-for-the-work-on-parcels).
 
 ## Wrong guess
 
