@@ -58,7 +58,26 @@ So this change gains nothing for named crowds. Their 70 to 78 deliveries at `81a
 - **An unnamed crowd takes six more cores than a named one.** We think that is because every lane is first for somebody, so each validator borrows and checks every lane's certificates.
   On simulated validators four times too slow, the p99 is 4,256 unnamed and 1,019 named. At the rated speed it is 415.
 - A named crowd's first lane may be a liar that packs nothing. Validators used to remember that for each submitter. Now each such request waits one patience, about half a second.
-- A liar that repeats notices, or anyone with a submitter's key, can make crowds seem common. Lone clients that do not say `sole` then pause for about 100 ms.
+- Anyone with fresh, genuine bundles can make crowds common, by sending each to several validators. That takes a submitter's key, or a liar with clients of its own.
+  Lone clients that do not say `sole` then pause for about 100 ms. Such a crowd is real, and we see no way to tell it from an honest one.
+
+## Crowds that are only rumoured
+
+At first any repeated notice bought eight pauses. Under learning, liars could make only 3 submitters in 1,000 wait. When we restored that test,
+**one liar that repeated our notices made 999 of 1,000 bundles pause.** A notice's proof is no help there, since the liar has the bundle from our parcel.
+
+Now pauses are bought only by a peer that is ahead of us in a line, for a bundle that we have shown to nobody. A repeated notice buys a *trial* pause: three at once, and then one in 1,000 bundles.
+That liar makes 3 of 1,000 pause. These are the deliveries of 300 submitters with unnamed crowds, in their first epoch, where the limit is 30.
+
+| what buys pauses | trials | deliveries |
+|---|---|---|
+| any repeated notice | | 29.9 |
+| a wait that ends in a borrowed copy | two, each for a rumour of its own | 30.6 |
+| the same | three in a row | 30.2 |
+| a peer ahead of us | three in a row | 30.4 |
+| **a peer ahead of us** | **three, and the rest of their beat on credit** | 29.8 |
+
+*Wrong guess: the evidence came too late.* The first requests had four or five lone submissions, and three trials split them. The margin is thin in every row, since two thirds of the needless copies are packed at the cutoff.
 
 ## Slow links
 
