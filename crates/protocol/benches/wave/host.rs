@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::mem::take;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,10 +19,13 @@ use crate::load::Network;
 use crate::processor::{Processor, Thread, WORKERS};
 
 const RETRY_MS: u64 = 400;
-/// The prices, in nanoseconds. The first two are for all that a submission costs but its signature,
-/// and the first is paid both by the links and by the driver.
+/// The prices, in nanoseconds. The first five are for all that a submission costs but its signature:
+/// to receive it, to send it, and for the driver to store a peer's or to serve a client's.
 const FROM_PEER_NS: u64 = 1_000;
-const FROM_CLIENT_NS: u64 = 30_000;
+const FROM_CLIENT_NS: u64 = 8_000;
+const TO_PEER_NS: u64 = 1_000;
+const STORING_NS: u64 = 400;
+const SERVING_NS: u64 = 6_000;
 const PRICES: [(Operation, u64); 4] = [
     (Operation::CheckInBatch, 5_200),
     (Operation::CheckAlone, 21_000),
@@ -44,6 +48,8 @@ enum Ready {
 pub struct Host {
     seats: Seats<Validator>,
     processor: Processor<Ready>,
+    /// What waits for the driver to finish its step.
+    inbox: Vec<Ready>,
     /// Each open request's submissions, with the time at which each was first sent.
     asked: BTreeMap<Ticket, Vec<(u64, Submission)>>,
     /// The same for those that were refused, by the time at which they are sent again.
@@ -95,6 +101,7 @@ impl Host {
             seats: Seats::new(setup, Vec::new(), vec![Record::first_start()], make),
             // The slowest machine takes 1.6 times as long as the quickest.
             processor: Processor::new(slowness * (100 + u64::from(id.0 % 5) * 15) / 100),
+            inbox: Vec::new(),
             asked: BTreeMap::new(),
             refused: BTreeMap::new(),
             archive: LastBatch(None),
@@ -104,20 +111,21 @@ impl Host {
         }
     }
 
-    /// Takes in what has arrived, and takes one step.
+    /// Takes in what has arrived, and takes a step if the driver is free.
     pub fn tick(&mut self, now_ms: u64, arrivals: Vec<Arrival>) -> Vec<Envelope> {
         let now = Now {
             unix_ms: now_ms,
             steady_ms: now_ms,
         };
-        let mut ready = self.processor.tick();
+        let mut ready = take(&mut self.inbox);
+        ready.extend(self.refused.remove(&now_ms).map(Ready::Sent));
+        ready.extend(self.processor.tick());
         for arrival in arrivals {
             match arrival {
                 Arrival::Packet(from, packet) if is_bulk(&packet) => {
                     let price_ns = packet.deliveries() as u64 * FROM_PEER_NS;
                     let input = Ready::Input(Input::Packet(from, packet));
                     self.processor.start(Thread::Links, price_ns, Some(input));
-                    self.processor.start(Thread::Driver, price_ns, None);
                 }
                 Arrival::Packet(from, it) => ready.push(Ready::Input(Input::Packet(from, it))),
                 Arrival::Request(submissions) => {
@@ -126,6 +134,10 @@ impl Host {
                     self.processor.start(Thread::Api, price_ns, Some(sent));
                 }
             }
+        }
+        if !self.processor.is_idle(Thread::Driver) {
+            self.inbox = ready;
+            return Vec::new();
         }
         let (price_ns, steps) = self.time("steps".into(), |host| {
             host.take_in(now, ready);
@@ -145,16 +157,28 @@ impl Host {
             for reply in output.replies {
                 self.hear(now_ms, &reply);
             }
+            let sent = output
+                .packets
+                .iter()
+                .map(|it| it.packet.deliveries() as u64);
+            let price_ns = sent.sum::<u64>() * TO_PEER_NS;
+            self.processor.start(Thread::Sending, price_ns, None);
             packets.extend(output.packets);
         }
         packets
     }
 
     fn take_in(&mut self, now: Now, ready: Vec<Ready>) {
-        let mut asked = self.refused.remove(&now.steady_ms).unwrap_or_default();
+        let mut asked = Vec::new();
         for ready in ready {
             match ready {
-                Ready::Input(input) => self.seats.handle(now, 0, input),
+                Ready::Input(input) => {
+                    if let Input::Packet(_, packet) = &input {
+                        let price_ns = packet.deliveries() as u64 * STORING_NS;
+                        self.processor.start(Thread::Driver, price_ns, None);
+                    }
+                    self.seats.handle(now, 0, input);
+                }
                 Ready::Sent(sent) => asked.extend(sent),
             }
         }
@@ -173,6 +197,8 @@ impl Host {
 
     fn hear(&mut self, now_ms: u64, reply: &Reply) {
         let asked = self.asked.remove(&reply.ticket).unwrap();
+        let price_ns = reply.answers.iter().flatten().count() as u64 * SERVING_NS;
+        self.processor.start(Thread::Driver, price_ns, None);
         for (sent, answer) in asked.into_iter().zip(&reply.answers) {
             match answer {
                 Ok(_) => self.waits_ms.push(now_ms - sent.0),

@@ -7,13 +7,16 @@
 //!
 //! - `TAPE`: a file in which to keep the tape, which is good until the protocol behaves otherwise.
 //! - `SLOWNESS`: scales the simulated processors' prices, in percent. The default is 100.
-//! - `DOWN`: how many validators stop before the wave. The default is none.
+//! - `DOWN`: how many validators stop. The default is none.
+//! - `DOWN_AT`: the millisecond at which they stop, losing what they hold. The crest is at 15500.
+//! - `LAGGARD`: scales one of the slowest processors' prices again, in percent.
+//! - `FLEETS`: what percentage of the submitters choose a validator by its load. The default is none.
 
 mod host;
 mod load;
 mod processor;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::{env, fs};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,6 +30,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const TICK_MS: u64 = 2;
 const TIMED: ValidatorId = ValidatorId(0);
+const LAGGARD: ValidatorId = ValidatorId(4);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Tape {
@@ -55,7 +59,11 @@ fn setting(name: &str, default: u64) -> u64 {
 }
 
 fn start(network: &Network, id: ValidatorId) -> Host {
-    Host::start(network, id, setting("SLOWNESS", 100))
+    let own = match id {
+        LAGGARD => setting("LAGGARD", 100),
+        _ => 100,
+    };
+    Host::start(network, id, setting("SLOWNESS", 100) * own / 100)
 }
 
 fn times_ms() -> impl Iterator<Item = u64> {
@@ -78,26 +86,37 @@ fn delays_ms() -> Vec<Vec<u64>> {
 fn record(network: &Network) -> Tape {
     meter::remember_valid_signatures();
     let up = network.keys.len() - setting("DOWN", 0) as usize;
-    let ids = network.genesis.committee().members().take(up);
-    let mut hosts = Vec::from_iter(ids.clone().map(|it| start(network, it)));
-    let (mut mail, mut genuine) = (BTreeMap::<_, Vec<_>>::new(), 0);
-    let errands = network.errands();
-    let bundles = errands.len();
-    for errand in errands {
-        genuine += errand.genuine;
-        let to = errand.submissions[0].claim.submitter.0 as usize % up;
-        let at_ms = errand.at_ms.next_multiple_of(TICK_MS);
-        let arrivals = mail.entry((at_ms, to)).or_default();
-        match arrivals.first_mut() {
-            Some(Arrival::Request(merged)) => merged.extend(errand.submissions),
-            _ => arrivals.push(Arrival::Request(errand.submissions)),
+    let down_at_ms = setting("DOWN_AT", 0);
+    let up_at = |now_ms| {
+        if now_ms < down_at_ms {
+            network.keys.len()
+        } else {
+            up
         }
-    }
+    };
+    let ids = network.genesis.committee().members().take(up_at(0));
+    let mut hosts = Vec::from_iter(ids.clone().map(|it| start(network, it)));
+    let mut mail = BTreeMap::<_, Vec<_>>::new();
+    let mut errands = VecDeque::from(network.errands());
+    let (bundles, fleets, mut given) = (errands.len(), setting("FLEETS", 0), vec![0; hosts.len()]);
 
     let (delays_ms, mut ticks) = (delays_ms(), Vec::new());
     let region = |id: ValidatorId| id.index() % delays_ms.len();
     for now_ms in times_ms() {
-        for (id, host) in ids.clone().zip(&mut hosts) {
+        let up = up_at(now_ms);
+        while let Some(errand) = errands.pop_front_if(|it| it.at_ms <= now_ms) {
+            let submitter = errand.submissions[0].claim.submitter.0 as usize;
+            let idlest = (0..up).min_by_key(|&it| given[it] - hosts[it].waits_ms.len());
+            let chosen = idlest.filter(|_| submitter % 100 < fleets as usize);
+            let to = chosen.unwrap_or(submitter % up);
+            given[to] += errand.genuine;
+            let arrivals = mail.entry((now_ms, to)).or_default();
+            match arrivals.first_mut() {
+                Some(Arrival::Request(merged)) => merged.extend(errand.submissions),
+                _ => arrivals.insert(0, Arrival::Request(errand.submissions)),
+            }
+        }
+        for (id, host) in ids.clone().zip(&mut hosts[..up]) {
             let arrivals = mail.remove(&(now_ms, id.index())).unwrap_or_default();
             ticks.extend((id == TIMED).then(|| encode(&arrivals)));
             for sent in host.tick(now_ms, arrivals) {
@@ -110,18 +129,20 @@ fn record(network: &Network) -> Tape {
 
     let mut waits_ms = Vec::from_iter(hosts.iter().flat_map(|it| &it.waits_ms));
     waits_ms.sort_unstable();
+    let genuine: usize = given.iter().sum();
     let checks = |host: &Host| (host.counts[0] + host.counts[1]) as f64 / bundles as f64;
     println!(
         "simulated: {} of {genuine} receipts, p50 {} ms, p99 {} ms. {:.1} checks for each bundle, \
-         of which the busiest validator made {:.2}",
+         of which the busiest validator made {:.2}. The laggard got {:.2} times its share of clients",
         waits_ms.len(),
         waits_ms[waits_ms.len() / 2],
         waits_ms[waits_ms.len() * 99 / 100],
         hosts.iter().map(checks).sum::<f64>(),
         hosts.iter().map(checks).fold(0.0, f64::max),
+        (given[LAGGARD.index()] * up) as f64 / genuine as f64,
     );
     let timed = outcome(&hosts[TIMED.index()]);
-    assert!(hosts.iter().all(|it| outcome(it).0 == timed.0));
+    assert!(hosts[..up].iter().all(|it| outcome(it).0 == timed.0));
     Tape {
         ticks,
         outcome: timed,

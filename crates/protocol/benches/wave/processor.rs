@@ -14,6 +14,7 @@ pub enum Thread {
     Driver,
     Api,
     Links,
+    Sending,
     AnyWorker,
 }
 
@@ -37,6 +38,10 @@ impl<T> Processor<T> {
             _ => &mut threads[0],
         };
         queue.push_back((price_ns * self.slowness / 100, result));
+    }
+
+    pub fn is_idle(&self, thread: Thread) -> bool {
+        self.threads[thread as usize].is_empty()
     }
 
     /// Runs for one tick, and returns the results of the work that is then done.
