@@ -104,8 +104,8 @@ pub(crate) struct Checked {
     pub passed: Option<Vec<Authentic>>,
 }
 
-/// The kind of job in which a task runs. Small tasks share a light job, and each large task gets a
-/// heavy job to itself.
+/// The kind of job in which a task runs. Small tasks share a light job, and a large task or a peer's
+/// backlog gets a heavy job to itself.
 #[derive(Clone, Copy)]
 pub(crate) enum Track {
     Light,

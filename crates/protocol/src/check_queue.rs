@@ -2,8 +2,8 @@
 //!
 //! Each peer has a bounded queue of its own, and the queues are served in turn, so a peer that
 //! floods us delays only itself. Small tasks from all peers are verified in one batch, which is
-//! much cheaper. Each large task runs alone on another thread, so that small ones never wait behind
-//! it.
+//! much cheaper. A large task, or one peer's backlog, runs by itself on another thread, so that small
+//! tasks never wait behind it.
 
 use std::collections::VecDeque;
 
@@ -15,9 +15,11 @@ use crate::context::Context;
 use crate::job::Work;
 use crate::message::Pull;
 
-/// The most work that one peer may add to a shared batch, counted in signature checks. A larger
-/// task runs alone.
+/// The most work that one peer may add to a shared batch, counted in signature checks.
 const LIGHT: usize = 512;
+/// The most of one peer's tasks that run together on a thread of their own, counted likewise. A job's
+/// result waits for a step, so with one task to a job, a slow driver would leave the workers idle.
+const HEAVY: usize = 8 * LIGHT;
 
 pub(crate) struct CheckQueue {
     queues: Vec<TaskQueue>,
@@ -44,6 +46,20 @@ struct TaskQueue {
 }
 
 impl TaskQueue {
+    /// Whether the next task is too large for a shared batch.
+    fn is_heavy(&self) -> bool {
+        self.tasks
+            .front()
+            .is_some_and(|(_, it)| it.weight() > LIGHT)
+    }
+
+    /// Whether a task has been waiting since then, and a shared batch would not clear the queue.
+    fn is_behind(&self, since: u64) -> bool {
+        let mut weights = self.tasks.iter().map(|(_, it)| it.weight());
+        self.tasks.front().is_some_and(|(came, _)| *came <= since)
+            && weights.try_fold(LIGHT, usize::checked_sub).is_none()
+    }
+
     fn pop_if(&mut self, take: impl FnOnce(usize) -> bool) -> Option<Task> {
         let (came, task) = self.tasks.pop_front_if(|(_, first)| take(first.weight()))?;
         self.taken = came;
@@ -154,10 +170,12 @@ impl CheckQueue {
         let Some(due_at) = waiting.map(|queue| queue.due_at).min() else {
             return;
         };
+        let last_beat = cx.now.saturating_sub(cx.tuning.fill_ms);
+        self.dispatch_heavy(cx, |queue| queue.is_behind(last_beat), HEAVY);
         if !self.light_running && cx.due(due_at) {
             self.dispatch_light(cx);
         }
-        self.dispatch_heavy(cx);
+        self.dispatch_heavy(cx, TaskQueue::is_heavy, 0);
     }
 
     fn dispatch_light(&mut self, cx: &mut Context) {
@@ -178,17 +196,26 @@ impl CheckQueue {
         }
     }
 
-    fn dispatch_heavy(&mut self, cx: &mut Context) {
+    /// Gives each `chosen` peer a job for its next task, and for more while they weigh at `most` this.
+    fn dispatch_heavy(
+        &mut self,
+        cx: &mut Context,
+        chosen: impl Fn(&TaskQueue) -> bool,
+        most: usize,
+    ) {
         let (first, size) = (self.turn, self.queues.len());
         for index in (first..size).chain(0..first) {
-            if self.heavy_slots > 0
-                && !self.busy.contains(ValidatorId(index as u8))
-                && let Some(task) = self.queues[index].pop_if(|weight| weight > LIGHT)
-            {
+            let (peer, queue) = (ValidatorId(index as u8), &mut self.queues[index]);
+            if self.heavy_slots > 0 && !self.busy.contains(peer) && chosen(queue) {
+                let (mut batch, mut weight) = (Vec::new(), 0);
+                while let Some(task) = queue.pop_if(|more| weight == 0 || weight + more <= most) {
+                    weight += task.weight();
+                    batch.push(task);
+                }
                 self.heavy_slots -= 1;
-                self.busy.insert(task.from);
+                self.busy.insert(peer);
                 self.turn = (index + 1) % size;
-                cx.start(Work::CheckParcels(Track::Heavy, vec![task]));
+                cx.start(Work::CheckParcels(Track::Heavy, batch));
             }
         }
     }
@@ -211,7 +238,7 @@ mod tests {
 
     /// When each job starts, and whose tasks it has. Each parcel comes at 10 ms, from a peer that has
     /// so much time to spare, and may close its lane.
-    fn jobs_for(parcels: &[(u8, u64, bool)]) -> Vec<(u64, Vec<u8>)> {
+    fn jobs_for(parcels: &[(u8, u64, bool)], step_ms: usize) -> Vec<(u64, Vec<u8>)> {
         let network = Network::new();
         let cx = &mut network.context();
         let mut queue = CheckQueue::new(cx, 2);
@@ -242,7 +269,7 @@ mod tests {
         }
         let job_at = |now| {
             (cx.now, cx.unix_ms) = (now, now);
-            assert!(queue.backlog_ms(cx) <= cx.tuning.gather_ms());
+            assert!(step_ms > 1 || queue.backlog_ms(cx) <= cx.tuning.gather_ms());
             queue.dispatch(cx);
             let JobResult::Parcels(track, checked) = cx.out.jobs.pop()?.run().0 else {
                 unreachable!("nothing else is started here")
@@ -250,18 +277,25 @@ mod tests {
             queue.finished(track, &checked);
             Some((now, checked.iter().map(|it| it.task.from.0).collect()))
         };
-        (10..200).filter_map(job_at).collect()
+        (10..200).step_by(step_ms).filter_map(job_at).collect()
     }
 
     #[test]
     fn parcels_with_time_to_spare_wait_for_a_beat_and_are_no_backlog() {
-        let jobs = jobs_for(&[(0, 80, false), (1, 75, false), (2, 0, false)]);
+        let jobs = jobs_for(&[(0, 80, false), (1, 75, false), (2, 0, false)], 1);
         assert_eq!(jobs, [(15, vec![2]), (80, vec![0, 1])]);
     }
 
     #[test]
+    fn a_slow_driver_clears_a_peers_backlog_in_one_step() {
+        let parcels = [(0, 0, false); 400];
+        let sizes = Vec::from_iter(jobs_for(&parcels, 50).iter().map(|(_, tasks)| tasks.len()));
+        assert_eq!(sizes, [400]);
+    }
+
+    #[test]
     fn a_closing_parcel_ends_the_wait_of_those_before_it() {
-        let jobs = jobs_for(&[(0, 80, false), (0, 80, true)]);
+        let jobs = jobs_for(&[(0, 80, false), (0, 80, true)], 1);
         assert_eq!(jobs, [(10, vec![0, 0])]);
     }
 
@@ -279,7 +313,7 @@ mod tests {
         for (purpose, epoch) in tasks {
             let parcels = vec![Unchecked {
                 parcel: network.parcel(None, &[claim(0, 0, 0)]).shared(),
-                signatures: vec![0; LIGHT],
+                signatures: vec![0; HEAVY],
                 registry: network.genesis.registry().clone(),
             }];
             let (from, epoch) = (ValidatorId(0), Epoch(epoch));
