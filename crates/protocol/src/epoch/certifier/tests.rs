@@ -11,14 +11,21 @@ struct Owner {
     peers: Peers,
     certifier: Certifier,
     parcel: Authentic,
+    /// The peers that give no acks, though they still count as reachable.
+    frozen: ValidatorSet,
 }
 
 impl Owner {
     /// A validator that has just packed so many submissions. It hears its first `reachable` peers,
     /// which have all checked for it before. Those with lower numbers are nearer.
     fn new(submissions: u32, reachable: u64) -> Self {
+        Self::seated(ValidatorId(24), Epoch(0), submissions, reachable)
+    }
+
+    fn seated(me: ValidatorId, epoch: Epoch, submissions: u32, reachable: u64) -> Self {
         let network = Network::of(25);
-        let (mut cx, mut certifier) = (network.context(), Certifier::new(Epoch(0)));
+        let (mut cx, mut certifier) = (network.context(), Certifier::new(epoch));
+        (cx.me, cx.key) = (me, network.validators[me.index()].clone());
         cx.tuning.silence_ms = u32::MAX.into();
         let mut peers = Peers::new(&cx, 0);
         exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(10..10 + reachable), 20);
@@ -28,7 +35,8 @@ impl Owner {
         parcel.signed.header.lane = cx.me;
         parcel.signed = parcel.signed.header.sign(&cx.genesis, &cx.key);
         let parcel = Authentic::own(Arc::new(parcel));
-        for (peer, key) in cx.peers().iter().zip(&network.validators) {
+        for peer in cx.peers().iter() {
+            let key = &network.validators[peer.index()];
             let ack = Ack::sign(&cx.genesis, key, parcel.hash(), true);
             peers.on_ack(&cx, peer, parcel.hash(), ack);
         }
@@ -40,6 +48,7 @@ impl Owner {
             peers,
             certifier,
             parcel,
+            frozen: ValidatorSet::EMPTY,
         }
     }
 
@@ -49,7 +58,9 @@ impl Owner {
         let (cx, working) = (&mut self.cx, self.certifier.checkers() - idle);
         for (peer, key) in cx.peers().iter().zip(&self.network.validators) {
             let ack = Ack::sign(&cx.genesis, key, self.parcel.hash(), working.contains(peer));
-            self.certifier.on_ack(cx, peer, &self.parcel, ack);
+            if !self.frozen.contains(peer) {
+                self.certifier.on_ack(cx, peer, &self.parcel, ack);
+            }
         }
         cx.now += self.peers.patience_ms(cx);
         // The second call must give any new checkers their time.
@@ -109,4 +120,25 @@ fn a_loaded_lanes_checkers_rotate_through_all_its_peers_and_a_light_ones_through
 fn a_loaded_lane_has_no_more_spare_checkers_than_it_has_spare_peers() {
     let checkers = |reachable| Owner::new(LOADED, reachable).certifier.checkers().len();
     assert_eq!([16, 17, 18].map(checkers), [8, 9, 10]);
+}
+
+#[test]
+fn with_eight_neighbours_down_each_of_the_rest_checks_eight_loaded_lanes() {
+    let mut lanes = [0; 17];
+    for me in (0..17).map(ValidatorId) {
+        let checkers = Owner::seated(me, Epoch(10), LOADED, 16)
+            .certifier
+            .checkers();
+        checkers.iter().for_each(|it| lanes[it.index()] += 1);
+    }
+    assert_eq!(lanes, [8; 17]);
+}
+
+#[test]
+fn checkers_that_have_just_frozen_are_not_replaced_by_their_frozen_neighbours() {
+    let mut owner = Owner::new(LOADED, 24);
+    owner.frozen = (6..14).map(ValidatorId).collect();
+    let asked = owner.round(ValidatorSet::EMPTY);
+    assert_eq!((asked.len(), (asked & owner.frozen).len()), (4, 0));
+    assert!(owner.round(ValidatorSet::EMPTY).is_empty() && owner.is_certified());
 }
