@@ -3,7 +3,7 @@
 
 /// The format of the framing and of the packets between peers. Raise the number with any change to
 /// either.
-pub const PEER_FORMAT: &str = "tidemark/7";
+pub const PEER_FORMAT: &str = "tidemark/8";
 
 /// The format of a validator's or an observer's data folder. Raise the number with any new kind of
 /// record or file, and any change of encoding. `crates/tidemark/tests/stored` notices the encodings.

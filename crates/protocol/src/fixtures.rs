@@ -248,6 +248,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
                     holds_from: Epoch(0),
                     ping,
                     spare_ms: 0,
+                    holdup_ms: 0,
                     holdings: Vec::new(),
                 },
             );

@@ -106,6 +106,7 @@ impl Desk {
                 .unwrap_or(0),
             flight_ms: self.check_ms + cx.now - party.since,
             round_trip_ms: peers.longest_ms(),
+            holdup_ms: peers.own_holdup_ms(cx),
             backlog_ms: peers.backlog_ms(),
         };
         self.in_flight = self.in_flight.saturating_sub(party.size());

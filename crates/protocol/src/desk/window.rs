@@ -49,6 +49,8 @@ pub(super) struct Landing {
     pub round_trip_ms: u64,
     /// How long the other lanes' parcels are queueing for our workers.
     pub backlog_ms: u64,
+    /// How much longer the peers say that their parcels wait for us than for others.
+    pub holdup_ms: u64,
 }
 
 impl Window {
@@ -95,14 +97,16 @@ impl Window {
         // Our own parcels pass the other lanes' that queue here. If we are the bottleneck, that would
         // hide it from us alone, and we would take more clients than anyone.
         let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);
+        // The peers' flights include our holdup once, so with it twice our window narrows before theirs.
+        let charged_ms = flight_ms + 2 * parcel.holdup_ms;
         let is_quiet = parcel.in_flight <= NARROWEST / 2 && parcel.backlog_ms < cx.tuning.fill_ms;
         if is_quiet || flight_ms < self.quiet_ms {
             self.quiet_ms = flight_ms;
         }
         let least = (self.quiet_ms * LEAST_PER_SECOND / 1000).clamp(NARROWEST, MOST_FOR_A_DELAY);
         let fitting =
-            least.max(parcel.in_flight * goal_ms / flight_ms + wanting / WANTING_PER_PLACE);
-        self.narrowed = if flight_ms > goal_ms {
+            least.max(parcel.in_flight * goal_ms / charged_ms + wanting / WANTING_PER_PLACE);
+        self.narrowed = if charged_ms > goal_ms {
             let is_late_wave = self.narrowed.is_none() && is_last_third(cx);
             (wanting > 0 && !is_late_wave).then_some(fitting)
         } else {

@@ -138,6 +138,11 @@ impl Outflow {
         }
     }
 
+    /// How far a peer is known to hold the lane.
+    pub fn held(&self, peer: ValidatorId) -> Height {
+        self.streams[peer.index()].held
+    }
+
     /// How many of the lane's submissions a peer is not known to hold.
     pub fn backlog(&self, lane: &Lane, peer: ValidatorId) -> u32 {
         lane.submissions_between(self.streams[peer.index()].held, lane.next_height())

@@ -106,7 +106,7 @@ impl Validator {
         if self.shared.peers.on_heartbeat(&self.cx, from, &heartbeat) {
             self.repeat_to(from);
         }
-        self.shared.queue.set_spare(from, heartbeat.spare_ms);
+        self.shared.queue.set_spare(from, heartbeat.spare_ms.into());
         let heeded = if self.is_serving() {
             self.epochs.len()
         } else {

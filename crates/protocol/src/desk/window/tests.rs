@@ -107,6 +107,7 @@ impl Model {
             flight_ms,
             round_trip_ms: self.distance_ms,
             backlog_ms: 0,
+            holdup_ms: 0,
         }
     }
 
@@ -186,9 +187,30 @@ fn the_queue_behind_a_short_lead_moves_by_one_lead_in_a_flight() {
         flight_ms: 100,
         round_trip_ms: 100,
         backlog_ms: 0,
+        holdup_ms: 0,
     };
     window.on_landing(&cx, &parcel, 0);
     assert_eq!(window.queue_ms(&cx, NARROWEST + 10 * lead(&cx)), 1000);
+}
+
+#[test]
+fn the_validator_that_holds_the_others_up_narrows_its_window_sooner_and_further() {
+    let cx = Model::new(200, 1).cx;
+    let width = |flight_ms, holdup_ms| {
+        let parcel = Landing {
+            in_flight: 8000,
+            flight_ms,
+            round_trip_ms: 200,
+            backlog_ms: 0,
+            holdup_ms,
+        };
+        let mut window = Window::default();
+        window.on_landing(&cx, &parcel, 8000);
+        window.width(&cx)
+    };
+    for holdup_ms in [150, 600] {
+        assert!(width(200, holdup_ms) < width(200 + holdup_ms, 0));
+    }
 }
 
 #[test]
