@@ -142,3 +142,10 @@ Huge pages make the first epoch much worse, and the later ones no better.
 submissions a second at first, and 125,000 a second later. One was slow to take in the others' parcels, so their 16 windows closed, and each sent 1 to 5 MB a second.
 Its own parcels were acknowledged promptly, so its window stayed open. It sent 15 to 27 MB a second, which kept it slow. The same happened in the epoch in which the 8
 returned, and it began three seconds before any of them was reachable. *Wrong guess:* we had blamed their catching up.
+
+## A fourth trial
+
+Validators now keep their pages, and the one that holds the others up narrows its window first. Only separate machines differ enough in speed to show that.
+
+1. Are 99.9% now counted with 8 frozen, and with 8 killed and back?
+2. Does the wave meet its aim with default settings, and do 400,000 a second hold? If not, what fills first?
