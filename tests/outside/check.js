@@ -23,6 +23,7 @@ const KINDS = {
   bundle_split: 'D77', no_retry_time: 'D78', kept_waiting: 'D79', turned_away: 'D80',
   vote_lost: 'D82', voted_twice: 'D83', false_report: 'D84', wrong_score: 'D85',
   minority_obeyed: 'D89', wrong_agreed: 'D90', false_confirmation: 'D91', wrong_projects: 'D92', follower_cut: 'D93', shut_out: 'D47', follower_shut_out: 'D47',
+  format_misread: 'D50', not_posted: 'D88 D96', wrong_on_chain: 'D95', library_fooled: 'D97', tls_failed: 'D98', ceremony_failed: 'D99',
 };
 /** The kinds that a machine which is too busy can cause. */
 const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon', 'kept_waiting', 'vote_lost'];
@@ -767,6 +768,23 @@ class Audit {
     }
   }
 
+  /** What a scene saw is what the docs say. */
+  observations() {
+    for (const { kind, what, got, expected, at } of this.all('observed')) {
+      if (!same(got, expected)) this.flag(kind, `${what} in ${this.when(at)}: ${JSON.stringify(got)}, and not ${JSON.stringify(expected)}`, at);
+      this.count(`observed: ${what}`);
+    }
+  }
+
+  /** Whatever the contract or a client library tells its caller agrees with our own recount. */
+  hearsay() {
+    for (const { kind, epoch, result, claim, fate, at } of this.all('told')) {
+      const truth = claim ? this.fateOf(claim) : this.batches[epoch] && resultIn(this.batches[epoch], result.project);
+      if (!same(fate ?? result, truth)) this.flag(kind, `${JSON.stringify(fate ?? result)} for ${claim ? claimId(claim) : `epoch ${epoch}`}, and not ${JSON.stringify(truth)}`, at);
+      this.count(`${claim ? 'fates' : 'results'} at second hand`);
+    }
+  }
+
   /** An observer answers each question as the validators do. */
   observers() {
     const usual = new Map(this.all('answer').filter(({ source }) => Number.isInteger(source)).map(({ question, answer }) => [question, answer]));
@@ -780,7 +798,7 @@ class Audit {
 function check(record) {
   const audit = new Audit(record);
   for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'contents', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
-    'bundles', 'waitingRoom', 'fleet', 'scores', 'registrars', 'lastAgreed', 'projectLists', 'followers']) audit[part]();
+    'bundles', 'waitingRoom', 'fleet', 'scores', 'registrars', 'lastAgreed', 'projectLists', 'followers', 'observations', 'hearsay']) audit[part]();
   return audit;
 }
 

@@ -50,9 +50,9 @@ class Submitter {
   /** For each deadline, a claim whose receipt names it. */
   due = [];
 
-  /** It keeps one HTTP/2 connection to each validator, unless it is `fresh`: then each request makes its own. */
-  constructor(mesh, name, { fresh = false, patienceMs = 15000 } = {}) {
-    Object.assign(this, { mesh, name, fresh, patienceMs, draw: random(`${mesh.opts.seed} ${name} fails over`) });
+  /** It keeps one HTTP/2 connection to each validator, which `connect` makes, unless it is `fresh`: then each request makes its own. */
+  constructor(mesh, name, { fresh = false, patienceMs = 15000, connect = (validator) => http2.connect(`http://127.0.0.1:${mesh.apiPort(validator)}`) } = {}) {
+    Object.assign(this, { mesh, name, fresh, patienceMs, connect, draw: random(`${mesh.opts.seed} ${name} fails over`) });
   }
 
   #post(validator, path, body, waitMs) {
@@ -61,7 +61,7 @@ class Submitter {
     if (this.fresh) return request(port, path, { body, headers: own });
     let session = this.#sessions.get(validator);
     if (!session || session.closed || session.destroyed) {
-      this.#sessions.set(validator, (session = http2.connect(`http://127.0.0.1:${port}`).on('error', () => {})));
+      this.#sessions.set(validator, (session = this.connect(validator).on('error', () => {})));
     }
     return new Promise((resolve) => {
       const headers = { ':method': 'POST', ':path': path, ...own };

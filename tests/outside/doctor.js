@@ -1,5 +1,5 @@
 // Shows that each check can fail: small lies are put, one at a time, into copies of a real record.
-// To try them on a saved record of faults.js, or of the scenes `wipe-f`, `rescue`, `room`, `fleet`, `registrar`, `agreed` and `followers`: node doctor.js DIR
+// To try them on a saved record of faults.js, or of a scene whose setting has `doctor`: node doctor.js DIR
 'use strict';
 const { KINDS, check, load } = require('./check');
 const { batchHash, compareClaims, parcelHash, secretKey } = require('./formats');
@@ -153,9 +153,16 @@ const FOLLOWER_LIES = [
   ['follower_shut_out', ({ event }) => (event((e) => e.what === 'stream' && !e.code).code = 'busy')],
 ];
 
+/** Lies for the records of the scenes `release`, `tls`, `proposal`, `chain` and `typescript`. Each gets those of the kinds that it has noted. */
+const NOTED_LIES = [
+  ...['format_misread', 'tls_failed', 'ceremony_failed', 'not_posted', 'wrong_on_chain'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'observed' && e.kind === kind).got = WRONG)]),
+  ...['wrong_on_chain', 'library_fooled'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'told' && e.result).result.backers += 1)]),
+  ['library_fooled', ({ event }) => (event((e) => e.type === 'told' && e.fate).fate = 'pending')],
+];
+
 /** A record gets the lies of the first type of event here that it has. */
 const LIES_FOR = {
-  minority: REGISTRAR_LIES, agreed: READER_LIES, followers: FOLLOWER_LIES,
+  observed: NOTED_LIES, told: NOTED_LIES, minority: REGISTRAR_LIES, agreed: READER_LIES, followers: FOLLOWER_LIES,
   'long outage': LIES, ordered: LIES, rescue: RESCUE_LIES, crush: ROOM_LIES, score: FLEET_LIES, fault: RECOVERY_LIES,
 };
 
@@ -179,7 +186,7 @@ function tools(record, { net, figures, sound }, events, batches) {
     stays: (validator) => net.eras.slice(-2).every(({ keys }) => keys.includes(record.keys[validator])),
     lost: record.events.find(({ action }) => action === 'wipe')?.at,
     calm: sound.findLast(({ from, to }) => to > Math.max(from + 2.1 * net.genesis.epoch_ms, net.time(net.epochAt(from) + 3.01)))?.from,
-    cast: meant && { from, club: meant.projects[1].project, replaced: meant.submitters[0].submitter },
+    cast: meant?.projects && { from, club: meant.projects[1].project, replaced: meant.submitters[0].submitter },
     /** Turns a report into one of another batch for the same epoch, which every validator of `era` has really signed. */
     twin(report, era = net.eraOf(report.epoch)) {
       report.batch.header.totals.late += 1;
@@ -218,7 +225,8 @@ function tools(record, { net, figures, sound }, events, batches) {
 function doctor(record, honest) {
   const times = ({ violations }, kind) => violations.filter((violation) => violation.kind === kind).length;
   const has = (type) => record.events.some(is(type));
-  const lies = LIES_FOR[Object.keys(LIES_FOR).find(has)];
+  const suited = LIES_FOR[Object.keys(LIES_FOR).find(has)];
+  const lies = suited.filter(([kind]) => suited !== NOTED_LIES || record.events.some((event) => event.kind === kind));
   const missed = Object.keys(KINDS).filter((kind) => !Object.values(LIES_FOR).flat().some(([name]) => name === kind));
   for (const [kind, lie] of lies) {
     const [events, batches] = [[...record.events], [...record.batches]];

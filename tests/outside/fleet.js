@@ -16,8 +16,8 @@ class Fleet {
   /** Our notes of the lines that the running process has been given. */
   #votes;
 
-  constructor(mesh) {
-    this.mesh = mesh;
+  constructor(mesh, flags) {
+    Object.assign(this, { mesh, flags });
     this.submitters = range(mesh.net.genesis.submitters.length).slice(-KEYS);
     fs.mkdirSync(mesh.file('keys'));
     for (const submitter of this.submitters) {
@@ -30,7 +30,7 @@ class Fleet {
     const { mesh } = this;
     const log = fs.openSync(mesh.file('../fleet.log'), 'a');
     this.#votes = [];
-    this.#child = adopt(spawn(mesh.opts.bin, ['submit', '--keys', 'keys', '--wait', '--json'], { cwd: mesh.file(), stdio: ['pipe', 'pipe', log] }));
+    this.#child = adopt(spawn(mesh.opts.bin, ['submit', '--keys', 'keys', '--wait', '--json', ...this.flags], { cwd: mesh.file(), stdio: ['pipe', 'pipe', log] }));
     this.#child.stdin.on('error', () => {});
     this.ended = once(this.#child, 'close').then(([status, signal]) => signal === 'SIGKILL' || mesh.note('died', { server: 'the fleet', status, signal }));
     readline.createInterface(this.#child.stdout).on('line', (line) => {
@@ -70,9 +70,10 @@ class Fleet {
   }
 }
 
-async function play(s) {
+/** With `flags` that make the store forget, the second hashes are offered for earlier epochs too. */
+async function play(s, flags = []) {
   const { mesh, net, draw } = s;
-  const fleet = new Fleet(mesh);
+  const fleet = new Fleet(mesh, flags);
   await until(net.time(0.3));
   fleet.start();
   for (let epoch = 1; epoch <= EPOCHS; epoch++) {
@@ -87,6 +88,7 @@ async function play(s) {
     const again = fleet.vote(votes.filter((vote) => !vote.saved).map(({ claim }) => claim));
     for (const vote of [...saved, ...again]) vote.owed = true;
     fleet.vote(draw.some(10, fleet.claims(epoch, 'second')));
+    if (flags.length) for (const earlier of range(epoch).slice(1)) fleet.vote(draw.some(5, fleet.claims(earlier, 'second')));
   }
   await s.expect('the last late votes', 8, () => s.reader.anchored.length > EPOCHS + net.genesis.limits.late_window);
   await fleet.kill();
@@ -104,6 +106,7 @@ module.exports = (scene) => {
   const setting = { waves: true, moreKeys: KEYS, epochMs: 6000 };
   scene('fleet', 'a fleet is killed in every epoch and then offered second hashes; every key is scored', { ...setting, doctor: true }, play);
   scene('fleet-liar', 'the same, while 1 of 4 lies', { ...setting, liars: [0], plans: ['mix'] }, play);
+  scene('fleet-forgetful', 'the same, with a store that keeps fewer votes than one epoch has', setting, (s) => play(s, ['--keep-votes', '50']));
   scene('fleet-frozen', 'the same, while 1 of 4 is paused', setting, async (s) => {
     await until(s.net.time(0.2));
     await s.act('pause', [0]);

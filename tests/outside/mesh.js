@@ -281,6 +281,10 @@ class Mesh {
     for (const server of servers) this.#running.get(server)?.kill('SIGCONT');
   }
 
+  reload(servers) {
+    for (const server of servers) this.#running.get(server)?.kill('SIGHUP');
+  }
+
   /** Copies the data folders, and apart from them the validators' key folders. The servers must be killed or paused. */
   backUp(servers) {
     for (const server of servers) {

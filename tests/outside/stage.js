@@ -15,8 +15,8 @@ class Stage {
   stopped = false;
 
   /** Starts a mesh, and sends it traffic until `finish`. */
-  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, spares = true, waves = opts.waves, limits, moreKeys = 0, registrar, scale = 0.001 }) {
-    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale, groups: 6, waves };
+  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, spares = true, waves = opts.waves, limits, moreKeys = 0, registrar, scale = 0.001, bin = opts.bin }) {
+    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale, groups: 6, waves, bin, latest: opts.bin };
     const mesh = await Mesh.create(settings, {
       keys: VOTERS + Operators.KEYS + moreKeys, projects: Traffic.projects(settings) + Operators.PROJECTS + (waves ? BUNDLE : 0),
       newcomers, relays: true, gates: true, leadMs: 2500, limits, registrar,
@@ -64,6 +64,8 @@ class Stage {
   /** Says whether `condition` came to hold within so many epochs. */
   within = (epochs, condition) => poll(condition, Date.now() + epochs * this.net.genesis.epoch_ms);
   expect = async (what, epochs, condition) => need(await this.within(epochs, condition), `${what} did not come within ${epochs} epochs`);
+  /** Notes what we `got`, beside what the docs led us to expect. If they differ, that is a violation of this `kind`. */
+  observe = (kind, what, got, expected) => this.mesh.note('observed', { kind, what, got, expected });
   /** Cuts the links between these validators and the others. */
   split = (side, heard) => this.act('partition', [side, without(this.mesh.all, side)], heard);
 
