@@ -1,7 +1,7 @@
 //! Tests of founding a network with the ceremony's commands.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 use crate::desk::{Desk, contents};
 use crate::network::{Network, terminate};
@@ -56,6 +56,18 @@ fn strangers_found_a_mesh_that_keeps_a_promise_across_a_clean_stop_and_leaks_no_
             }
         }
     }
+}
+
+/// The ceremony's folder comes from other operators, and an archive of it can hold links.
+#[test]
+fn a_link_in_the_ceremonys_folder_cannot_make_a_step_overwrite_the_key() {
+    let network = Network::introduced();
+    let ash = &network.operators[0];
+    let (key, link) = (ash.read("validator.key"), "ceremony/ash.dealing");
+    symlink("../validator.key", ash.folder.join(link)).unwrap();
+    ash.run("ceremony deal");
+    let is_kept = fs::read(ash.folder.join("validator.key")).unwrap() == key.as_bytes();
+    assert!(is_kept, "the key was overwritten");
 }
 
 #[test]
