@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::liars::{HOME, newcomer, requests};
-use super::mesh::{EPOCH, Figures, Mesh, Response, ms};
+use super::mesh::{EPOCH, Figures, Mesh, Response, committee, ms};
 use crate::experience::Experience;
 use crate::timers::PROMPT;
 
@@ -76,4 +76,19 @@ async fn liars_cannot_keep_such_clients_by_staying_as_slow_as_the_mesh_was() {
     println!("{slow} of {} were slow", records.len());
     // Its home is a liar, which it tries again after each rest.
     assert!(slow < records.len() / 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_that_are_down_are_not_asked_without_pause_once_everyone_has_been_asked() {
+    let mesh = Mesh::new(|visit| match visit.validator.0 {
+        ..8 => Response::Failure(ms(1)),
+        _ => Response::Queue(EPOCH),
+    });
+    let everyone = committee().everyone();
+    for seed in 0..20 {
+        let record = mesh.request_to(everyone, HOME, &newcomer(seed)).await;
+        // It has credit for five retries, and time to come back ten times.
+        let again = record.asked.len() - everyone.len();
+        assert!(again <= 5 + 10, "it asked again {again} times");
+    }
 }
