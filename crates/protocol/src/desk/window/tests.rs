@@ -18,6 +18,8 @@ struct Model {
     per_second: u64,
     /// How long the clients will queue.
     wait_ms: u64,
+    /// Whether the epochs go by. Otherwise no cutoff ever comes near.
+    has_clock: bool,
     in_room: u64,
     in_flight: u64,
     /// For each parcel: when it will be acked, its size, and what the window is told then.
@@ -45,6 +47,7 @@ impl Model {
             hidden_ms: 0,
             per_second,
             wait_ms: DEFAULT_WAIT_MS,
+            has_clock: false,
             in_room: 0,
             in_flight: 0,
             parcels: VecDeque::new(),
@@ -60,6 +63,7 @@ impl Model {
         let (mut taken, mut longest_ms) = (0, 0);
         for _ in 0..seconds * 25 {
             self.cx.now += 40;
+            self.cx.unix_ms += 40 * u64::from(self.has_clock);
             let cx = &self.cx;
             while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= cx.now) {
                 self.in_flight -= size;
@@ -145,7 +149,7 @@ fn too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
 #[test]
 fn a_little_too_much_costs_no_more_than_twice_the_slack() {
     let mut model = Model::new(200, 2000);
-    model.wait_ms = 0;
+    (model.wait_ms, model.has_clock) = (0, true);
     model.offer(500, 2);
     model.offer(2700, 10);
     model.longest_wait_ms = 0;
@@ -156,11 +160,24 @@ fn a_little_too_much_costs_no_more_than_twice_the_slack() {
     );
 }
 
+// Open bug: journal/review-of-admission.md
+#[test]
+#[should_panic(expected = "too slow")]
+fn nor_does_it_cost_the_parcels_more_if_the_clients_will_queue() {
+    let mut model = Model::new(200, 2000);
+    model.has_clock = true;
+    model.offer(500, 2);
+    model.offer(2700, 10);
+    let (taken, longest_ms) = model.offer(2700, 60);
+    assert!(taken > 1900 && longest_ms <= 620, "the bug has grown");
+    assert!(longest_ms <= 600, "too slow: {longest_ms} ms");
+}
+
 #[test]
 fn five_times_too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
     for capacity in [1000, 4000, 40_000] {
         let mut model = Model::new(200, capacity);
-        model.wait_ms = 0;
+        (model.wait_ms, model.has_clock) = (0, true);
         model.offer(5 * capacity, 15);
         model.longest_wait_ms = 0;
         let (taken, longest_ms) = (model.offer(5 * capacity, 30).0, model.longest_wait_ms);
@@ -257,6 +274,7 @@ fn the_window_opens_again_once_an_epoch_has_passed_without_trouble() {
     let mut model = Model::new(200, 6000);
     model.offer(30_000, 15);
     model.offer(1000, 16);
+    assert_eq!(model.window.narrowed, None);
     assert_eq!(model.offer(20_000, 1).0, 20_000);
 }
 
