@@ -46,6 +46,7 @@ won, and our wrong guesses.
 | [overload.md](overload.md) | shedding what the mesh cannot take |
 | [gate.md](gate.md) | admission by Little's law, and telling a queue from a long link. Superseded by the next |
 | [waiting-room.md](waiting-room.md) | one window and a waiting room, in place of the gate, the door and jams |
+| [review-of-admission.md](review-of-admission.md) | what a hostile review of admission and bundles found |
 | [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [spreading.md](spreading.md) | clients that spread, and share what they learn |
