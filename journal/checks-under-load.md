@@ -81,21 +81,23 @@ Microseconds a submission, for release builds that ran alternately on a quiet EP
 
 ## The first wave after a start
 
-A lane chose only peers that had checked for it before, and until it had enough it asked everyone. Now a loaded lane that lacks them tries any peer that has not failed it. Who is asked decides only speed: a certificate
-still needs f + 1 valid acks. These are counts of the same benchmark with `FLEETS=75 EARLY=0`, after its model had gained a busy driver.
+A lane chooses only peers that have checked for it before, and until it has enough it asks everyone. In `8674d21`, a loaded lane that lacked them tried any peer that had not failed it.
+These are counts of the same benchmark with `FLEETS=75 EARLY=0`, after its model had gained a busy driver.
 
 | | checks | waits |
 |---|---|---|
-| before | 14.6, 0.80 | 546, 1,042 |
-| **untried peers, while too few are proven** | **13.6, 0.75** | 468, 1,010 |
+| **everyone is asked** | 14.6, 0.80 | 546, 1,042 |
+| *lost:* untried peers, while too few are proven | 13.6, 0.75 | 468, 1,010 |
 | *lost, and never committed:* also keep those once enough are proven | 13.7, 0.73 | 476, 996 |
-| before, with lanes that are warm (`EARLY=1`) | 13.6, 0.73 | 460, 948 |
+| lanes that are warm (`EARLY=1`) | 13.6, 0.73 | 460, 948 |
 
-The price is that liars who never check can cost a first wave the three waits that turncoats can cost any. We did not time that.
+**We took it back, because it cost votes.** In `a_stranger_with_two_thousand_keys_makes_no_honest_vote_late`, three honest votes were late with it, and none without. We did not trace why. A flood
+just before the cutoff makes lanes loaded, and we guess that waiting for untried checkers then takes too long. *Wrong guess:* that whom a lane asks decides only its speed.
 *Wrong guess:* that cold lanes were much of why the first epoch is slow in the field. In this model they add only 7% to its checks.
 
 ## Left open
 
+- Until a lane has had valid acks, it asks everyone. So the first wave after a start pays double, at its beginning.
 - The AVX-512 library decompresses every public key in every batch, and takes no decompressed ones. That is roughly a tenth of a check.
 - Sorting could wait until a crest has passed.
 

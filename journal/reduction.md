@@ -57,6 +57,13 @@ no certificate yet. At twice `quarry` that is 12,000 × 25 × 12 µs, or 3.6 s o
 two thirds busy. That is arithmetic, and not a measurement. `--scale 5` and `tenfold` do not fit on that
 machine, and have not been measured on a quiet one with AVX-512.
 
+## The compact form
+
+A final batch is encoded before it is stored or anchored. `a4d2d2e` encodes the rows as they are, where each entry was expanded and its hash compared. For 1.2 million entries the bytes are the same, and the best of nine runs
+fell from 32 ms to 12. The medians were 92 and 19, but those are by the clock, in a debug build on a very busy machine.
+
+At 400,000 a second in the field, the reduction takes 1.1 s of one thread, which gets under half of a core. Splitting the count and its hashing among threads is the next thing to try.
+
 ## Not taken
 
 - **A tree for each project,** so that untouched projects are not hashed again. A project has about 60

@@ -21,6 +21,10 @@ The driver's one thread had 2.4 of those. Roughly, of a validator's time:
 
 **Neither was timed by itself.** We did not index by submitter alone, since a search could then read a quota from each of 25 lanes.
 
+Later, the field's profile had a tenth of the driver's time in searches of this index, which each copy of a bundle caused. `bf2dc8e` lists a submitter's first four runs, so adding a copy reads no earlier parcel.
+**We could measure no gain.** We replayed [the wave's benchmark](checks-under-load.md#the-measure) nine times each, with a quarter of the submitters sending twice, in a debug build on a very busy machine. The driver took 486 to 668 ns
+a submission before (median 579), and 525 to 617 after (578). We did not count how many of those copies were packed.
+
 ## Keeping freed pages
 
 The allocator [gives freed pages back after 200 ms](read-budget.md), so each epoch faults in again what the last one freed. These are single runs of two epochs, on a 32-core EPYC without
