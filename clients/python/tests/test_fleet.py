@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -100,6 +101,32 @@ def test_the_next_run_resumes_although_a_child_of_the_killed_one_lives_on(
             assert fleet.receipts(epoch) == [voted.receipt]
     with pytest.raises(RuntimeError, match="closed"):
         fleet.resumed.wait()
+
+
+def test_python_and_the_command_delete_a_receipt_once_its_batch_lists_the_vote(
+    client: Client, devnet: Path, keys: dict[str, SecretKey], tmp_path: Path
+) -> None:
+    shutil.copy(devnet / "submitter-0.key", tmp_path / "0.key")
+    command = [os.environ["TIDEMARK"], "submit", f"--keys={tmp_path}", "--keep-votes=0", "--json"]
+    pipe, block_time = subprocess.PIPE, int(time.time()) + 1
+    epoch = client.epoch_at(block_time)
+    with (
+        subprocess.Popen(command, cwd=devnet, stdin=pipe, stdout=pipe, text=True) as process,
+        client.fleet(keys, tmp_path / "store", keep_votes=0) as fleet,
+    ):
+
+        def answer() -> str:
+            assert process.stdout
+            print(block_time, 0, 6, A.hex(), file=process.stdin, flush=True)
+            return next(line for line in process.stdout if '"saved"' not in line)
+
+        voting = fleet.vote([("0", 7, A)], epoch)
+        assert '"receipt"' in answer() and voting.wait()[0].receipt
+        # A fleet tidies its store whenever votes have ended.
+        while '"receipt"' in answer() or fleet.vote([("0", 7, A)], epoch).wait()[0].receipt:
+            assert client.genesis.current_epoch() < epoch + 30
+            time.sleep(0.2)
+        assert fleet.receipts(epoch) == [] and "has forgotten" in answer()
 
 
 def test_scores_say_what_they_take_in_place_of_names(client: Client) -> None:

@@ -156,7 +156,7 @@ class Fleet(_BaseFleet):
         return _receipts(blocking(self._fleet.receipts(self._usable(), epoch)))
 
     def outcomes(self, epoch: int) -> list[Outcome]:
-        """Waits for the proved fate of each vote that has been signed for an epoch."""
+        """Waits for the proved fate of each vote that the store has for an epoch."""
         return self._outcomes(blocking(self._fleet.outcomes(self._usable(), epoch)))
 
     def forget_before(self, epoch: int) -> None:
@@ -198,7 +198,7 @@ class AsyncFleet(_BaseFleet):
         return await converting(len(rows[1]), lambda: _receipts(rows))
 
     async def outcomes(self, epoch: int) -> list[Outcome]:
-        """Waits for the proved fate of each vote that has been signed for an epoch."""
+        """Waits for the proved fate of each vote that the store has for an epoch."""
         rows = await awaiting(self._fleet.outcomes(self._usable(), epoch))
         return await converting(len(rows[0]), lambda: self._outcomes(rows))
 

@@ -7,6 +7,7 @@
 mod keys;
 mod sending;
 mod store;
+mod tidying;
 mod waiting;
 
 use std::collections::HashMap;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, Project, ProjectId, PublicKey, Receipt, SecretKey, SubmitterId,
 };
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
@@ -27,7 +29,7 @@ use self::store::{Change, Row, Store};
 pub use self::store::{SavedVote, StoreError};
 use crate::{Client, Error, Failure, SignError};
 
-/// How many votes a fleet's store keeps by default. See journal/building-on-it.md.
+/// How many of the latest votes a fleet's store keeps by default. See journal/building-on-it.md.
 pub const KEEP_VOTES: u64 = 1_000_000;
 
 /// One key's hash for one project.
@@ -130,6 +132,8 @@ struct Shared {
     keys: HashMap<PublicKey, SecretKey>,
     /// The numbers of the keys that have been found in the registry.
     numbers: Mutex<HashMap<PublicKey, SubmitterId>>,
+    /// Some votes have ended, so the store is probably idle.
+    has_delivered: Notify,
 }
 
 impl Fleet {
@@ -143,8 +147,8 @@ impl Fleet {
         Self::open_keeping(client, store, keys, KEEP_VOTES).await
     }
 
-    /// The same, with a store that keeps so many votes in place of [`KEEP_VOTES`]. To stay within
-    /// that it [forgets](Self::forget_before) its oldest epochs.
+    /// The same, with a store that keeps so many votes in place of [`KEEP_VOTES`]. Older ones are
+    /// deleted in the background, except those whose receipt no verified batch has honoured.
     pub async fn open_keeping(
         client: &Client,
         store: &Path,
@@ -155,7 +159,8 @@ impl Fleet {
         let keys: HashMap<_, _> = keys.into_iter().map(|it| (it.public(), it)).collect();
         let shared = Shared {
             client: client.clone(),
-            store: Store::open(store, genesis.hash(), keep_votes).await?,
+            store: Store::open(store, genesis.hash()).await?,
+            has_delivered: Notify::new(),
             numbers: Mutex::default(),
             keys,
         };
@@ -190,6 +195,7 @@ impl Fleet {
         };
         fleet.spawn(fleet.shared.clone().deliver(saved));
         fleet.spawn(fleet.shared.clone().keep_looking_up(arriving));
+        fleet.spawn(fleet.shared.clone().keep_tidying(keep_votes));
         Ok((fleet, Voting(voting)))
     }
 
@@ -237,6 +243,7 @@ impl Fleet {
     }
 
     /// Waits for the proved fate of each vote that is saved for an epoch. See [`Client::outcomes`].
+    /// Of an old epoch, only [some](Self::open_keeping) may be left.
     pub async fn outcomes(&self, epoch: Epoch) -> Result<Vec<(SavedVote, Fate)>, Error> {
         self.shared.until_looked_up(epoch).await?;
         let (store, saved) = (&self.shared.store, self.saved(epoch).await?);

@@ -28,10 +28,7 @@ impl Shared {
         // The client may have signed with the same key outside the fleet. It is asked here, and not
         // on the store's thread, where a `fork()` could find its lock held.
         let objections = Vec::from_iter(change.numbered.iter().map(|it| self.client.record(&it.1)));
-        let saving = self
-            .store
-            .save_votes(change, objections, self.oldest_open());
-        let (verdicts, rows) = match saving.await {
+        let (verdicts, rows) = match self.store.save_votes(change, objections).await {
             Ok(saved) => saved,
             Err(why) => {
                 (numbered.into_iter()).for_each(|it| it.end(Err(why.clone().into())));
@@ -92,6 +89,7 @@ impl Shared {
             }
         }
         senders.join_all().await;
+        self.has_delivered.notify_one();
     }
 
     /// Signs one key's claims for one epoch, and sends them again and again until their cutoff.

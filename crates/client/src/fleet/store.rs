@@ -1,6 +1,8 @@
 //! A fleet's file: the latest votes that it may have signed, and their receipts.
 
+use std::collections::BTreeSet;
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -34,7 +36,7 @@ type Fallible<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 /// The one row has the format's name, and the hash of the genesis.
 const NETWORK: TableDefinition<&str, [u8; 32]> = TableDefinition::new("network");
 const FORMAT: &str = "fleet 1";
-/// The first epoch that has not been forgotten.
+/// Votes may have been deleted before this epoch, so nothing new is signed there.
 const FLOOR: TableDefinition<(), u64> = TableDefinition::new("floor");
 /// Each vote's hash, and the public key that signs it.
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
@@ -80,18 +82,16 @@ pub(super) struct Change {
 pub(super) struct Store {
     path: Arc<Path>,
     database: Arc<RwLock<Option<Database>>>,
-    keep_votes: u64,
     pub descriptor: RawFd,
 }
 
 impl Store {
     /// Opens or creates the store of one network. No other process can open it meanwhile.
-    pub async fn open(path: &Path, network: Hash, keep_votes: u64) -> Result<Self, StoreError> {
+    pub async fn open(path: &Path, network: Hash) -> Result<Self, StoreError> {
         let (path, database) = (path.into(), Arc::default());
         let mut store = Self {
             path,
             database,
-            keep_votes,
             descriptor: -1,
         };
         let open = |store: &Self| {
@@ -111,21 +111,12 @@ impl Store {
 
     /// Saves the numbered votes that contradict no saved one, and meet no `objections`. Each comes back
     /// with any receipt that it has already. The waiting ones come back as their rows.
-    /// If the store is full, it makes room among the epochs before `oldest_open`.
     pub async fn save_votes(
         &self,
         change: Change,
         objections: Vec<Result<(), SignError>>,
-        oldest_open: Epoch,
     ) -> Result<(Vec<Result<SavedVote, SignError>>, Vec<Row>), StoreError> {
-        let keep_votes = self.keep_votes;
         self.write(move |transaction| {
-            make_room(
-                transaction,
-                change.numbered.len() as u64,
-                keep_votes,
-                oldest_open,
-            )?;
             let mut waiting = transaction.open_table(WAITING)?;
             let first = waiting.last()?.map_or(0, |it| it.0.value() + 1);
             let rows = Vec::from_iter((first..).take(change.waiting.len()));
@@ -226,7 +217,7 @@ impl Store {
             let receipts = transaction.open_table(RECEIPTS)?;
             let parcels = transaction.open_table(PARCELS)?;
             let mut votes = Vec::new();
-            for row in saved.range((epoch.0, 0, 0)..=(epoch.0, u32::MAX, u32::MAX))? {
+            for row in saved.range(places_in(epoch))? {
                 let (place, value) = row?;
                 let mut vote = unreceipted(place.value(), value.value());
                 vote.receipt = receipt(&receipts, &parcels, vote.claim)?;
@@ -280,6 +271,27 @@ impl Store {
     pub async fn has_forgotten(&self, epoch: Epoch) -> Result<bool, StoreError> {
         self.with_database(move |it| Ok(epoch < floor(&it.begin_read()?.open_table(FLOOR)?)?))
             .await
+    }
+
+    /// The first epoch from `from` on that has votes, if the store has more than `most`.
+    pub async fn excess(&self, from: Epoch, most: u64) -> Result<Option<Epoch>, StoreError> {
+        self.with_database(move |database| {
+            let votes = database.begin_read()?.open_table(VOTES)?;
+            let first = votes.range((from.0, 0, 0)..)?.next().transpose()?;
+            let is_full = votes.len()? > most;
+            Ok(first.filter(|_| is_full).map(|it| Epoch(it.0.value().0)))
+        })
+        .await
+    }
+
+    /// Deletes an epoch's votes that are `honoured` or have no receipt, and counts the rest.
+    /// Nothing more is signed for that epoch.
+    pub async fn thin_out(
+        &self,
+        epoch: Epoch,
+        honoured: BTreeSet<Claim>,
+    ) -> Result<u64, StoreError> {
+        self.write(move |it| thin_out(it, epoch, &honoured)).await
     }
 
     pub async fn forget_before(&self, epoch: Epoch) -> Result<(), StoreError> {
@@ -370,35 +382,54 @@ fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<()> {
     Ok(())
 }
 
-/// Forgets the oldest epochs until `new` votes fit among `most`. Those votes wait for it, so a store
-/// that is far too full loses only about twice as many as it gains.
-fn make_room(
+fn thin_out(
     transaction: &WriteTransaction,
-    new: u64,
-    most: u64,
-    oldest_open: Epoch,
-) -> Fallible<()> {
-    let votes = || transaction.open_table(VOTES);
-    let goal = (most.saturating_sub(new)).max(votes()?.len()?.saturating_sub(2 * new));
-    while votes()?.len()? > goal {
-        let oldest = votes()?.first()?.map(|it| Epoch(it.0.value().0));
-        match oldest {
-            Some(epoch) if epoch < oldest_open => forget_before(transaction, epoch.next())?,
-            _ => break,
+    epoch: Epoch,
+    honoured: &BTreeSet<Claim>,
+) -> Fallible<u64> {
+    raise_floor(transaction, epoch.next())?;
+    let mut votes = transaction.open_table(VOTES)?;
+    let mut unanswered = transaction.open_table(UNANSWERED)?;
+    let mut receipts = transaction.open_table(RECEIPTS)?;
+    let (mut spent, mut remaining) = (Vec::new(), 0);
+    for row in votes.range(places_in(epoch))? {
+        let (at, value) = row?;
+        let claim = unreceipted(at.value(), value.value()).claim;
+        match honoured.contains(&claim) || receipts.get(at.value())?.is_none() {
+            true => spent.push(at.value()),
+            false => remaining += 1,
         }
     }
-    Ok(())
+    for at in spent {
+        votes.remove(at)?;
+        unanswered.remove(at)?;
+        receipts.remove(at)?;
+    }
+    if remaining == 0 {
+        let parcels = (epoch.0, [0; 32])..=(epoch.0, [u8::MAX; 32]);
+        (transaction.open_table(PARCELS)?).retain_in(parcels, |_, _| false)?;
+    }
+    Ok(remaining)
 }
 
 fn forget_before(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
+    raise_floor(transaction, epoch)?;
+    (transaction.open_table(VOTES)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
+    (transaction.open_table(UNANSWERED)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
+    (transaction.open_table(RECEIPTS)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
+    (transaction.open_table(PARCELS)?).retain_in(..(epoch.0, [0; 32]), |_, _| false)?;
+    Ok(())
+}
+
+fn raise_floor(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
     let mut table = transaction.open_table(FLOOR)?;
     let Epoch(floor) = floor(&table)?.max(epoch);
     table.insert((), floor)?;
-    (transaction.open_table(VOTES)?).retain_in(..(floor, 0, 0), |_, _| false)?;
-    (transaction.open_table(UNANSWERED)?).retain_in(..(floor, 0, 0), |_, _| false)?;
-    (transaction.open_table(RECEIPTS)?).retain_in(..(floor, 0, 0), |_, _| false)?;
-    (transaction.open_table(PARCELS)?).retain_in(..(floor, [0; 32]), |_, _| false)?;
     Ok(())
+}
+
+fn places_in(epoch: Epoch) -> RangeInclusive<Place> {
+    (epoch.0, 0, 0)..=(epoch.0, u32::MAX, u32::MAX)
 }
 
 fn floor(table: &impl ReadableTable<(), u64>) -> Fallible<Epoch> {

@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use tempfile::{TempDir, tempdir};
-use tidemark_client::{Fleet, SignError, Vote, VoteError, Voting};
+use tidemark_client::{Failure, Fleet, SavedVote, SignError, Vote, VoteError, Voting};
+use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::*;
 
+use crate::history::{batch, entry, serve};
 use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 pub fn honest(network: &Network, asked: &Asked) -> Reply {
@@ -165,50 +167,138 @@ async fn nothing_is_signed_for_a_forgotten_epoch_and_open_epochs_are_not_forgott
     ));
 }
 
-#[tokio::test]
-async fn a_full_store_forgets_its_oldest_epochs_a_few_at_a_time_but_no_open_one() {
+/// A mesh that promises each vote a place in its own epoch's batch, or for project 2 in the next.
+/// Its validator 0 claims to have kept every promise.
+fn mesh_that_lists(entries: fn(u64) -> Option<Vec<Entry>>) -> Mesh {
     let network = Network::new(4, 300_000).later_by(100);
+    let (mut real, mut forged) = (Vec::new(), Vec::new());
+    for epoch in 0..10 {
+        let batch = batch(&network, epoch, entries(epoch).unwrap_or_default());
+        real.push(batch.to_bytes());
+        let entries = both_listed(epoch).into_iter().collect();
+        forged.push(FinalBatch { entries, ..batch }.to_bytes());
+    }
+    Mesh::start(network, &[], move |network, asked| {
+        let promise = |it: &Submission| {
+            let deadline = it.claim.epoch.plus((it.claim.project.0 == 2).into());
+            Ok(network.receipts(&[*it], deadline).remove(0))
+        };
+        let mut numbers = asked.route.split(['/', '?']).flat_map(str::parse);
+        match &asked.submit.submissions[..] {
+            [] if numbers.any(|epoch| entries(epoch).is_none()) => {
+                Reply::problem(&Problem::new(RequestCode::NotKept, "deleted"))
+            }
+            [] => serve(if asked.server == 0 { &forged } else { &real }, asked),
+            submissions => Reply::answers(submissions.iter().map(promise)),
+        }
+    })
+}
+
+fn both_listed(epoch: u64) -> Vec<Entry> {
+    Vec::from([0, 1].map(|project| entry(0, project, epoch, 1, Listing::Counted)))
+}
+
+async fn keeping(mesh: &Mesh, folder: &TempDir, most: u64) -> Fleet {
+    let store = folder.path().join("store");
+    let opening = Fleet::open_keeping(&mesh.client, &store, [submitter_key()], most);
+    opening.await.unwrap().0
+}
+
+/// The projects of each epoch's saved receipts, once epoch `gone` has none.
+async fn left_after(fleet: &Fleet, mesh: &Mesh, gone: u64, epochs: &[u64]) -> Vec<Vec<u32>> {
+    let deletion = async {
+        while !fleet.saved(Epoch(gone)).await.unwrap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(120), deletion).await).unwrap();
+    let project = |saved: SavedVote| {
+        let receipt = saved.receipt.unwrap();
+        receipt.verify(mesh.client.genesis()).unwrap();
+        receipt.claim().project.0
+    };
+    let mut left = Vec::new();
+    for &epoch in epochs {
+        let saved = fleet.saved(Epoch(epoch)).await.unwrap();
+        left.push(saved.into_iter().map(project).collect());
+    }
+    left
+}
+
+/// A fleet tries a vote only once after its cutoff, which a starved machine may not allow for.
+async fn get_receipt(fleet: &Fleet, epoch: u64, project: u32) {
+    while let Err(why) = cast(fleet, Epoch(epoch), vote(project, 1)).await {
+        assert!(
+            matches!(why, VoteError::NoReceipt(Failure::Unanswered)),
+            "{why}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_full_store_forgets_its_oldest_epochs_but_no_open_one() {
     let (mesh, folder) = (
-        Mesh::start(network, &[0, 1, 2, 3], honest),
+        mesh_that_lists(|it| Some(both_listed(it))),
         tempdir().unwrap(),
     );
-    let (now, store) = (NOW.plus(100), folder.path().join("store"));
-    let keeping = async |most| {
-        let opening = Fleet::open_keeping(&mesh.client, &store, [submitter_key()], most);
-        opening.await.unwrap().0
-    };
-    let kept = async |fleet: &Fleet| {
-        let mut counts = Vec::new();
-        for epoch in (0..6).map(|it| NOW.plus(it)).chain([now]) {
-            counts.push(fleet.saved(epoch).await.unwrap().len());
+    let (fleet, Epoch(now)) = (keeping(&mesh, &folder, 9).await, NOW.plus(100));
+    for epoch in 0..6 {
+        for project in 0..2 {
+            get_receipt(&fleet, epoch, project).await;
         }
-        counts
-    };
-
-    let fleet = keeping(9).await;
-    for epoch in (0..6).map(|it| NOW.plus(it)) {
-        fleet
-            .vote_in(epoch, &[vote(0, 1), vote(1, 1)])
-            .await
-            .unwrap();
     }
-    assert_eq!(kept(&fleet).await, [0, 0, 2, 2, 2, 2, 0]);
-    let forgotten = fleet.outcomes(NOW.next()).await.unwrap_err();
+    let left = left_after(&fleet, &mesh, 1, &[0, 1, 2, 3, 4, 5]).await;
+    assert_eq!(
+        Vec::from_iter(left.iter().map(Vec::len)),
+        [0, 0, 2, 2, 2, 2]
+    );
+    let forgotten = fleet.outcomes(Epoch(1)).await.unwrap_err();
     assert!(forgotten.to_string().contains("no longer keeps"));
-    let unsigned = cast(&fleet, NOW.next(), vote(0, 1)).await;
+    let unsigned = cast(&fleet, Epoch(1), vote(0, 2)).await;
     assert!(matches!(
         unsigned,
         Err(VoteError::Unsigned(SignError::Forgotten(_)))
     ));
+    get_receipt(&fleet, now, 0).await;
     drop(fleet);
 
-    let fleet = keeping(0).await;
-    fleet.vote_in(now, &[vote(0, 1)]).await.unwrap();
-    assert_eq!(kept(&fleet).await, [0, 0, 0, 2, 2, 2, 1]);
-    for project in 1..6 {
-        fleet.vote_in(now, &[vote(project, 1)]).await.unwrap();
+    let fleet = keeping(&mesh, &folder, 0).await;
+    assert_eq!(left_after(&fleet, &mesh, 5, &[now]).await, [[0]]);
+    get_receipt(&fleet, now, 1).await;
+    assert_eq!(left_after(&fleet, &mesh, 5, &[now]).await, [[0, 1]]);
+}
+
+#[tokio::test]
+async fn a_full_store_keeps_each_receipt_that_no_verified_batch_has_honoured() {
+    let entries = |epoch| {
+        let mut entries = both_listed(epoch);
+        match epoch {
+            // One vote is dropped, and one is put off until it no longer counts.
+            0 | 1 => _ = entries.pop(),
+            2 => entries.extend([1, 2].map(|project| entry(0, project, 1, 1, Listing::Late))),
+            3 => return None,
+            _ => {}
+        }
+        Some(entries)
+    };
+    let (mesh, folder) = (mesh_that_lists(entries), tempdir().unwrap());
+    let (fleet, epochs) = (keeping(&mesh, &folder, u64::MAX).await, [0, 1, 2, 3, 4, 5]);
+    get_receipt(&fleet, 1, 2).await;
+    for epoch in epochs {
+        for project in 0..2 {
+            get_receipt(&fleet, epoch, project).await;
+        }
     }
-    assert_eq!(kept(&fleet).await, [0, 0, 0, 0, 0, 0, 6]);
+    drop(fleet);
+
+    // The evidence takes no room from the latest votes, and outlasts a second check.
+    for (most, gone, latest) in [(2, 4, vec![0, 1]), (0, 5, vec![])] {
+        let fleet = keeping(&mesh, &folder, most).await;
+        assert_eq!(
+            left_after(&fleet, &mesh, gone, &epochs).await,
+            [vec![1], vec![1], vec![], vec![0, 1], vec![], latest]
+        );
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,55 @@
+//! Keeps a fleet's store small, without deleting any evidence.
+//!
+//! A receipt is the only proof against a mesh that has dropped a vote. So it is deleted only once a
+//! verified batch shows that its promise was kept. No vote waits for that check.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_types::{Claim, Epoch, FinalBatch};
+
+use super::Shared;
+use crate::Error;
+
+impl Shared {
+    /// Thins out the oldest closed epoch, whenever more than `most` votes are from that epoch on.
+    pub(super) async fn keep_tidying(self: Arc<Self>, most: u64) {
+        // So many votes are left before that epoch. The next run checks them again.
+        let (mut left, mut next) = (0, Epoch(0));
+        loop {
+            self.has_delivered.notified().await;
+            // A store that fails is reported by the next vote.
+            while let Ok(Some(epoch)) = self.store.excess(next, most.saturating_add(left)).await
+                && epoch < self.oldest_open()
+            {
+                let honoured = match Box::pin(self.honoured(epoch)).await {
+                    Ok(honoured) => honoured,
+                    Err(Error::Unread(_, why)) if !why.passes() => BTreeSet::new(),
+                    Err(_) => break,
+                };
+                let Ok(remaining) = self.store.thin_out(epoch, honoured).await else {
+                    break;
+                };
+                (left, next) = (left + remaining, epoch.next());
+            }
+        }
+    }
+
+    /// An epoch's votes that a final batch lists by their receipt's deadline.
+    async fn honoured(&self, epoch: Epoch) -> Result<BTreeSet<Claim>, Error> {
+        let votes = self.store.votes(epoch).await?.into_iter();
+        let promises =
+            Vec::from_iter(votes.filter_map(|it| Some((it.receipt?.deadline(), it.claim))));
+        let mut honoured = BTreeSet::new();
+        if let Some(&(last, _)) = promises.iter().max() {
+            let listed = move |batch: &FinalBatch| {
+                let in_time = promises.iter().filter(|it| batch.header().epoch <= it.0);
+                let listed = in_time.filter(|it| batch.entries.position(&it.1).is_ok());
+                Vec::from_iter(listed.map(|it| it.1))
+            };
+            let take = |_, claims| honoured.extend(claims);
+            self.client.scan(epoch.0..=last.0, listed, take).await?;
+        }
+        Ok(honoured)
+    }
+}
