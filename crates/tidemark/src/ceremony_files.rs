@@ -232,7 +232,7 @@ impl<'a> PrivateFiles<'a> {
     }
 
     /// Root may run a command for a validator that runs as another user, who must read what it wrote.
-    fn give_to_the_keys_owner(&self, file: &Path) -> Result<()> {
+    pub fn give_to_the_keys_owner(&self, file: &Path) -> Result<()> {
         lchown(file, Some(self.key_file.metadata()?.uid()), None)
             .with_context(|| format!("cannot give {} to the key's owner", file.display()))
     }

@@ -87,8 +87,11 @@ impl Join {
             part.private.check_apart_from(&folder.path)?;
         }
         part.settings.check_genesis(&board.proposal().charter)?;
-        part.post
-            .keep_a_copy_in(&config.key.with_file_name(usual_folder(board.hash())))?;
+        let copy = config.key.with_file_name(usual_folder(board.hash()));
+        part.post.keep_a_copy_in(&copy)?;
+        if copy.exists() {
+            part.private.give_to_the_keys_owner(&copy)?;
+        }
 
         let (mut approver, mut advice) = (None, String::new());
         if let Some(succession) = &board.proposal().succession {

@@ -4,7 +4,6 @@
 mod by_hand;
 mod change;
 mod company;
-#[expect(dead_code, reason = "the `operators` tests use the rest")]
 #[path = "../operators/desk.rs"]
 mod desk;
 mod founding;

@@ -1,8 +1,10 @@
 //! What a ceremony's commands tell an operator who has never held one.
 
+use std::os::unix::fs::MetadataExt;
+
 use tidemark_types::Hash;
 
-use crate::company::{Company, printed, succeeds};
+use crate::company::{Company, printed, succeeds, take_a_turn};
 
 #[test]
 fn the_list_of_submitters_can_be_checked_with_sha256sum() {
@@ -26,6 +28,17 @@ fn an_operator_who_cannot_find_the_mailbox_or_the_command_is_shown_the_way() {
         "ceremony deal --dir ../proposer/mail",
         "give it to `tidemark ceremony join`",
     );
+}
+
+#[test]
+fn the_keys_owner_can_go_on_with_a_ceremony_that_root_began() {
+    let company = Company::propose(4, "");
+    let (desk, _mailbox) = (&company.operators[0], company.start_mailbox("mail"));
+    desk.give_to_a_user_of_its_own();
+    take_a_turn(desk, &company.join());
+    let owner = |name: &str| desk.folder.join(name).metadata().unwrap().uid();
+    let letters = format!("ceremony-{:.8}", company.proposal);
+    assert_eq!(owner(&letters), owner("validator.key"));
 }
 
 #[test]

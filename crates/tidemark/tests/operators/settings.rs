@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 
+use crate::committee::{prepare_newcomer, share_the_directory};
 use crate::desk::{Desk, error_of, eventually};
 use crate::network::{Network, get};
 
@@ -168,6 +169,12 @@ fn a_validator_with_the_wrong_genesis_says_what_to_check_even_if_it_calls_nobody
         .iter()
         .map(|desk| network.spawn(desk, "validator"))
         .collect();
+    share_the_directory(&network);
+    let fir = &prepare_newcomer(&network);
+    let _newcomer = network.spawn(fir, "validator");
+    eventually("the newcomer observes", || {
+        network.log(fir).contains("Observing")
+    });
     let _last = network.spawn(last, "validator --genesis other.json --data-dir other");
 
     eventually("it warns", || {
@@ -176,6 +183,7 @@ fn a_validator_with_the_wrong_genesis_says_what_to_check_even_if_it_calls_nobody
     assert!(
         others
             .iter()
+            .chain([&fir])
             .all(|desk| !network.log(desk).contains("cannot reach a quorum"))
     );
 }
