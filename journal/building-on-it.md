@@ -87,9 +87,23 @@ Seven real validators were stopped for 4 s early in an epoch, and five came back
 
 ## A store that stops growing
 
-It keeps the latest million votes. When a block's votes would not fit, their transaction first deletes the oldest epochs, about two votes for each new one at most.
+It keeps the latest million votes. At first (`d68ef457`), when a block's votes would not fit, their transaction deleted the oldest epochs, about two votes for each new one at most.
 That replaced `--keep EPOCHS`, which only the command had. No number of epochs suits all: a day is 36 GB for 2,000 keys with three projects, and 18 MB for one.
-The price is that such a fleet holds its receipts for 33 minutes unless it asks for more. The single key holds them for 46 days.
+A million is 33 minutes for such a fleet, and 46 days for the single key.
 
 With 6,000 votes an epoch and room for 30,000, the file stayed at 34 MB from the 4th epoch to the 14th. With room for all, it had doubled by the 7th. Saving a block's votes took 0.05 to 0.11 s in both.
 With the default and 96,000 votes an epoch, it stayed at 1.4 GB from the 9th to the 16th, and a start from it had its first receipt after 0.14 s. Both meshes had 4 validators.
+
+**That was wrong.** A receipt is the only proof against a mesh that has dropped a vote, and nobody had looked whether it had. Now a task in the background reads the oldest epoch's
+verified batch, as [a score](scores.md) does, and deletes only the receipts whose votes are listed by their deadline, and the votes that have none.
+
+- A vote that was promised its own batch, but is listed as late, keeps its receipt. A proof for each vote would not have shown which later batch lists it, and costs a large fleet ten times the bytes.
+- If no server keeps the batch, the receipts stay, and the next run asks again. What stays takes no room from the latest million.
+- A full fleet downloads a batch for each epoch, which is 4 GB a day at the rated load, however few keys it has. Runs that end within a moment may delete nothing.
+
+Two fleets of 2,000 keys each sent 6,000 votes an epoch to 4 validators, for 18 epochs of 3 s. This is one run of the optimised debug build, on a busy machine.
+
+| room for | last receipt of each of the last ten blocks | file | the same from a new start, with room for none |
+|---|---|---|---|
+| all | 0.30 to 0.44 s | 128 MB | 0.63 s |
+| 36,000 votes | 0.29 to 0.40 s | 64 MB, from the 8th epoch on | 0.71 s |

@@ -39,6 +39,22 @@ By those counts, replacing one validator of 25 takes 58 commands, of which 26 on
 | A mailbox's address without `http://` gave an error about `proposal.json`, and a mailbox that had gone gave only "Connection refused". | Both errors say what to give. |
 | "`tidemark ceremony mailbox` must now choose" read like an order. "The network is founded. Missing: elm" named an operator who was a moment behind. | `join` says that it is waiting, and that others can still join. |
 
+## Again, with the package
+
+That trial founded the network and replaced a validator with the plain program. So another newcomer repeated both drills with the package of `809b497a`. Five namespaces on a bridge each had a host name, their own
+`/etc`, `/usr` and `/var`, and the package from `apt-get`. Commands ran as `tidemark` in `/etc/tidemark`, but for one `join` as root, which the guide allows. Servers had their unit's user, command, environment,
+umask and read-only paths, but no systemd or filter on system calls. The APIs were plain HTTP.
+
+Both drills worked as written. The operator who was away was `benched`, and then `ready` after one `join` from a copied folder. All 600 votes that were sent through the change were backed.
+None of the four new shares was in any of the 178 public files and logs, as bytes or as hex.
+
+| what happened | now |
+|---|---|
+| A `join` that root had begun could not be run again as `tidemark`: "Permission denied". | Its folder of letters goes to the key's owner, as its secrets did. |
+| The newcomer, while it waited for its seat, warned that it "cannot reach a quorum", with nobody missing. | Its 15 s begin when it stops observing. |
+
+We also cut every link for 25 s, and left the host names unknown. All four were `ready` 5 s after the links returned. One with a limit of 256 open files stayed `ready` while 900 readers opened its stream.
+
 ## Left as it is
 
 - During a healthy change of committee, `join` prints what it still waits for as warnings, such as "it could leave the mesh without a quorum". They are true, but alarming.
