@@ -98,8 +98,9 @@ With the default and 96,000 votes an epoch, it stayed at 1.4 GB from the 9th to 
 verified batch, as [a score](scores.md) does, and deletes only the receipts whose votes are listed by their deadline, and the votes that have none.
 
 - A vote that was promised its own batch, but is listed as late, keeps its receipt. A proof for each vote would not have shown which later batch lists it, and costs a large fleet ten times the bytes.
-- If no server keeps the batch, the receipts stay, and the next run asks again. What stays takes no room from the latest million.
-- A full fleet downloads a batch for each epoch, which is 4 GB a day at the rated load, however few keys it has. Runs that end within a moment may delete nothing.
+- If no server keeps the batch, the receipts stay, and the next run asks again. So the store grows if every server keeps fewer epochs than it does.
+- What stays takes no room from the latest million. Nothing reports it: `--wait`, `outcomes` and scores are how a submitter learns of a dropped vote.
+- A full fleet downloads a batch for each epoch, which is 4 GB a day at the rated load, however few keys it has. It does so as its votes end, which may be in a wave. Runs that end within a moment may delete nothing.
 
 Two fleets of 2,000 keys each sent 6,000 votes an epoch to 4 validators, for 18 epochs of 3 s. This is one run of the optimised debug build, on a busy machine.
 
