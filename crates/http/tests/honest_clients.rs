@@ -54,13 +54,13 @@ async fn served_of_a_hundred(held_bytes: usize, prove_useful: bool) -> usize {
     let (_, asked, answers) = &*shared.clone();
     let handler = async move |Extension(account): Extension<Account>| {
         let (ration, asked, answers) = &*shared;
-        let deposit = ration.admit(&account, 5).await.unwrap();
+        let bond = ration.admit(&account, 5).await.unwrap();
         if prove_useful {
-            deposit.loan().unwrap().repay(5);
+            bond.loan().unwrap().repay(5);
         }
         asked.add_permits(1);
         let _answer = answers.acquire().await;
-        deposit.settle(5, 5, 0);
+        bond.settle(5, 5, 0);
     };
     let limits = ServerLimits {
         held_bytes,

@@ -204,8 +204,8 @@ pub async fn copy(
     }
     let branches = Vec::from_iter(downloads.iter_mut().map(|it| it.verify(eras, key)));
     let has_forked = downloads.iter().zip(&branches).filter(|(it, branches)| {
-        let is_rival = |(_, branch): &Branch| !it.held.chain.starts_with(branch);
-        branches.iter().any(is_rival)
+        let is_side_branch = |(_, branch): &Branch| !it.held.chain.starts_with(branch);
+        branches.iter().any(is_side_branch)
     });
     let forkers = BTreeSet::from_iter(has_forked.map(|(it, _)| it.place));
     let has_seat = |epoch| eras.at(epoch).membership.validator_with(key).is_some();

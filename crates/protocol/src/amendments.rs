@@ -8,7 +8,7 @@
 //! 1. Someone hands an amendment to a validator's API. A worker *judges* it, that is, checks it
 //!    against the newest membership. If it is valid, the validator writes it to disk, and it
 //!    becomes *pending* there. Only one amendment of each kind is pending at a time. Of two
-//!    rivals, that is the one with the lower hash, so that all validators come to hold the same.
+//!    competitors, that is the one with the lower hash, so that all validators come to hold the same.
 //! 2. Each validator announces its pending amendments, each as a [`Proposal`]. A peer that would
 //!    prefer one to its own fetches it, judges it and announces it too.
 //! 3. Once a quorum have announced an amendment, a validator puts the proposal in its digests.

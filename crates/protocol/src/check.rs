@@ -62,15 +62,15 @@ pub(crate) struct Unchecked {
 
 impl Unchecked {
     /// Whether the submitters' signatures in an authentic parcel are genuine.
-    pub fn passes_audit(self, genesis: &Genesis) -> bool {
+    pub fn passes_recheck(self, genesis: &Genesis) -> bool {
         let header = *self.parcel.header();
-        let audit = Task {
+        let recheck = Task {
             from: header.lane,
             epoch: header.epoch,
-            purpose: Purpose::Audit,
+            purpose: Purpose::Recheck,
             parcels: vec![self],
         };
-        check(genesis, &[audit]).is_ok()
+        check(genesis, &[recheck]).is_ok()
     }
 }
 
@@ -85,7 +85,7 @@ pub(crate) enum Purpose {
     /// up to the one with this hash, and is checked in place of their submitters' signatures.
     Haul(Pull, Option<Box<(Hash, Certificate)>>),
     /// They are already held, and only their submitters' signatures remain to be checked.
-    Audit,
+    Recheck,
 }
 
 /// Parcels that are checked together, and that pass or fail together.
@@ -123,7 +123,7 @@ impl Task {
     /// counts as two.
     pub fn size(&self) -> usize {
         let size = |it: &Unchecked| 2 + it.parcel.submissions.len();
-        if matches!(self.purpose, Purpose::Audit) {
+        if matches!(self.purpose, Purpose::Recheck) {
             0
         } else {
             self.parcels.iter().map(size).sum()
@@ -172,7 +172,7 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
             registry,
         } in &task.parcels
         {
-            if !matches!(task.purpose, Purpose::Audit) {
+            if !matches!(task.purpose, Purpose::Recheck) {
                 authenticate(genesis, parcel, &mut checks)?;
             }
             let submitter = |&place: &u32| parcel.submissions[place as usize].claim.submitter;

@@ -99,7 +99,7 @@ impl CheckQueue {
 
     pub fn push(&mut self, cx: &Context, task: Task) {
         // Validators pack at the same moments, so it pays to wait briefly for more pushed parcels.
-        // But a closing parcel, a pulled one or an audit may be holding up the agreement.
+        // But a closing parcel, a pulled one or a recheck may be holding up the agreement.
         let urgent = !matches!(task.purpose, Purpose::Push { .. })
             || task.parcels.iter().any(|it| it.parcel.header().closes);
         let queue = &mut self.queues[task.from.index()];
@@ -113,11 +113,11 @@ impl CheckQueue {
             queue.due_at = due_at;
         }
         queue.size += task.size();
-        // Our digest cannot be sealed until its epoch's audits are done, so they overtake whatever
+        // Our digest cannot be sealed until its epoch's rechecks are done, so they overtake whatever
         // else the peer has sent. They keep the older arrival time, which measures the backlog.
-        let is_audit = |task: &Task| matches!(task.purpose, Purpose::Audit);
-        let is_overtaken = |(_, it): &(u64, Task)| !is_audit(it) || it.epoch > task.epoch;
-        match is_audit(&task).then(|| queue.tasks.iter().position(is_overtaken)) {
+        let is_recheck = |task: &Task| matches!(task.purpose, Purpose::Recheck);
+        let is_overtaken = |(_, it): &(u64, Task)| !is_recheck(it) || it.epoch > task.epoch;
+        match is_recheck(&task).then(|| queue.tasks.iter().position(is_overtaken)) {
             Some(Some(place)) => queue.tasks.insert(place, (queue.tasks[place].0, task)),
             _ => queue.tasks.push_back((came, task)),
         }
@@ -300,15 +300,15 @@ mod tests {
     }
 
     #[test]
-    fn an_audit_overtakes_all_that_its_peer_has_sent_and_the_audits_of_later_epochs() {
+    fn a_recheck_overtakes_all_that_its_peer_has_sent_and_the_rechecks_of_later_epochs() {
         let network = Network::new();
         let cx = &mut network.context();
         let (mut queue, push) = (CheckQueue::new(cx, 2), Purpose::Push { in_full: true });
         let tasks = [
             (push.clone(), 0),
-            (Purpose::Audit, 2),
+            (Purpose::Recheck, 2),
             (push, 0),
-            (Purpose::Audit, 1),
+            (Purpose::Recheck, 1),
         ];
         for (purpose, epoch) in tasks {
             let parcels = vec![Unchecked {

@@ -24,7 +24,7 @@ pub struct Digest {
     pub owner: ValidatorId,
     /// For each lane, the last parcel that the owner lists. Listing a parcel also lists every
     /// parcel before it. In an epoch that a rescue has reopened, more rows of one tip for each lane
-    /// may follow. They list *rivals*: the other branches of lanes that have forked. One more
+    /// may follow. They list *side branches*: the other branches of lanes that have forked. One more
     /// `None` after the last row says that the owner keeps the batches from before the rescue.
     pub tips: Vec<Option<Tip>>,
     /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an
@@ -82,21 +82,21 @@ impl Digest {
             .filter_map(|(lane, tip)| Some((lane, (*tip)?)))
     }
 
-    /// The most rivals in one digest: each disk may have kept another branch of each liar's lane.
-    pub(crate) fn most_rivals(committee: Committee) -> usize {
+    /// The most side branches in one digest: each disk may have kept another branch of each liar's lane.
+    pub(crate) fn most_side_branches(committee: Committee) -> usize {
         committee.size() * committee.faults()
     }
 
-    /// The most of an honest digest's rivals that only liars have reported. Each may bring a lead of
+    /// The most of an honest digest's side branches that only liars have reported. Each may bring a lead of
     /// parcels that everyone must fetch. Forkers' reports are listed only up to this limit, and the other
     /// f − k liars can report one branch each in the lanes of k forkers.
-    pub(crate) fn most_liars_rivals(committee: Committee) -> usize {
+    pub(crate) fn most_liars_side_branches(committee: Committee) -> usize {
         let faults = committee.faults();
         (3 * faults).max(faults * faults / 4)
     }
 
     /// Lists another branch of a lane, in the first row that has room for it.
-    pub(crate) fn add_rival(&mut self, committee: Committee, lane: ValidatorId, tip: Tip) {
+    pub(crate) fn add_side_branch(&mut self, committee: Committee, lane: ValidatorId, tip: Tip) {
         let size = committee.size();
         let mut places = (size + lane.index()..self.tips.len()).step_by(size);
         let place = places.find(|it| self.tips[*it].is_none());
@@ -112,7 +112,7 @@ impl Digest {
         self.tips.len() > committee.size() && !self.tips.len().is_multiple_of(committee.size())
     }
 
-    /// Says so. No rival may be added afterwards. A field of its own would change the encoding of the
+    /// Says so. No side branch may be added afterwards. A field of its own would change the encoding of the
     /// digests that are in write-ahead logs.
     pub(crate) fn set_keeps_old_batches(&mut self) {
         self.tips.push(None);
@@ -130,9 +130,10 @@ impl SignedDigest {
         let (digest, size) = (&self.digest, genesis.committee().size());
         let is_reopened =
             genesis.lanes_of(digest.epoch).editions().committee != genesis.editions().committee;
-        let most_rivals = usize::from(is_reopened) * Digest::most_rivals(genesis.committee());
-        (size..=size * (1 + most_rivals.min(size)) + 1).contains(&digest.tips.len())
-            && digest.tips[size..].iter().flatten().count() <= most_rivals
+        let most_side_branches =
+            usize::from(is_reopened) * Digest::most_side_branches(genesis.committee());
+        (size..=size * (1 + most_side_branches.min(size)) + 1).contains(&digest.tips.len())
+            && digest.tips[size..].iter().flatten().count() <= most_side_branches
             && digest.evidence.len() <= size
             && genesis.validator_key(digest.owner).is_some_and(|key| {
                 key.verify(genesis, Domain::Digest, &digest.hash(), &self.signature)

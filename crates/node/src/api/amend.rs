@@ -65,19 +65,19 @@ impl Api {
         membership.judge(signed, epoch)?;
         membership.check_room_in(&log, &signed.amendment)?;
 
-        // What we have taken once we take again, even if a rival has come from a peer since.
+        // What we have taken once we take again, even if a competitor has come from a peer since.
         if log.get(&hash).is_some() {
             return Ok(hash);
         }
-        let is_rival = |other: &&Arc<SignedAmendment>| {
+        let is_competitor = |other: &&Arc<SignedAmendment>| {
             other.amendment.kind() == signed.amendment.kind()
                 && other.amendment != signed.amendment
                 && other.amendment.expires >= epoch
                 && membership.authorize(other).is_ok()
         };
-        let rival = log.successors(membership.editions()).find(is_rival);
-        rival.map_or(Ok(hash), |rival| {
-            Err(AmendmentError::Conflicting(rival.amendment.hash()).into())
+        let competitor = log.successors(membership.editions()).find(is_competitor);
+        competitor.map_or(Ok(hash), |competitor| {
+            Err(AmendmentError::Conflicting(competitor.amendment.hash()).into())
         })
     }
 }

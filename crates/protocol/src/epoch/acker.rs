@@ -61,11 +61,11 @@ impl Acker {
     }
 
     /// Acks the parcels of a lane that have no ack from us yet, or that can now be acked as valid.
-    /// If `audited` is set, we are about to check the lane's signatures, so we save the work of a
+    /// If `rechecked` is set, we are about to check the lane's signatures, so we save the work of a
     /// plain ack and wait to give a valid one.
-    pub fn ack_news(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane, audited: bool) {
+    pub fn ack_news(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane, rechecked: bool) {
         let (given, mut limit) = (self.given[owner.index()], self.limit(owner, lane));
-        if audited {
+        if rechecked {
             limit.any = limit.valid;
         }
         // A parcel that a certificate already covers seldom needs our ack. Its owner will ask if it

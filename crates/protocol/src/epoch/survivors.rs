@@ -5,7 +5,7 @@
 //! each lane, and they fetch that and list it in their own digests.
 //!
 //! A liar may have forked its lane, and nothing shows which branch has the receipt. So a digest
-//! lists the other branches too, as *rivals*. A signer that is not running reports nothing, so what it
+//! lists the other branches too, as *side branches*. A signer that is not running reports nothing, so what it
 //! has *deposited* with the anchor log stands in for its report.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +24,7 @@ pub(super) struct Survivors {
     since: Option<u64>,
     /// The last parcel of each lane on each validator's disk, as it first reported them.
     kept: BTreeMap<ValidatorId, Vec<Option<Tip>>>,
-    /// The hashes of each rival that was left with the anchor log, by its keeper and its lane.
+    /// The hashes of each side branch that was left with the anchor log, by its keeper and its lane.
     deposits: BTreeMap<(ValidatorId, ValidatorId), Vec<Hash>>,
 }
 
@@ -62,7 +62,7 @@ impl Survivors {
     }
 
     /// The tip that we hold of what each validator kept of each lane. Nobody counts for two branches,
-    /// or liars could put more rivals in our digest than peers will fetch.
+    /// or liars could put more side branches in our digest than peers will fetch.
     fn held_tips(&self, lanes: &Lanes) -> BTreeMap<(ValidatorId, ValidatorId), Tip> {
         let reported = self
             .tips()
@@ -82,11 +82,11 @@ impl Survivors {
     }
 
     /// The reported tips that we lack, and that following our own chain cannot bring.
-    pub fn missing_rivals(&self, lanes: &Lanes, forked: ValidatorSet) -> Missing {
+    pub fn missing_side_branches(&self, lanes: &Lanes, forked: ValidatorSet) -> Missing {
         let mut missing = Missing::new();
         for (holder, lane, tip) in self.tips() {
-            let is_rival = forked.contains(lane) || tip.height < lanes[lane].next_height();
-            if is_rival && !lanes[lane].has(&tip.hash) {
+            let is_side_branch = forked.contains(lane) || tip.height < lanes[lane].next_height();
+            if is_side_branch && !lanes[lane].has(&tip.hash) {
                 let holders = missing.entry(lane).or_default().entry(tip).or_default();
                 holders.insert(holder);
             }
@@ -109,21 +109,22 @@ impl Survivors {
             || cx.due(since + cx.epoch_ms().max(2 * cx.tuning.silence_ms))
     }
 
-    /// Adds the rivals that we hold to our digest. Any honest disk's may have a receipt, so only those
+    /// Adds the side branches that we hold to our digest. Any honest disk's may have a receipt, so only those
     /// that the owners of forked lanes alone have reported are left out if there are many.
-    pub fn list_rivals(&self, cx: &Context, lanes: &Lanes, digest: &mut Digest) {
+    pub fn list_side_branches(&self, cx: &Context, lanes: &Lanes, digest: &mut Digest) {
         let held = self.held_tips(lanes).into_iter();
-        let mut rivals = Vec::from_iter(held.map(|((holder, lane), tip)| (holder, lane, tip)));
-        rivals.retain(|(_, lane, tip)| !lanes[*lane].is_on_chain(*tip));
-        let forkers: ValidatorSet = rivals.iter().map(|(_, lane, _)| *lane).collect();
-        rivals.sort_by_key(|(holder, ..)| forkers.contains(*holder));
+        let mut side_branches =
+            Vec::from_iter(held.map(|((holder, lane), tip)| (holder, lane, tip)));
+        side_branches.retain(|(_, lane, tip)| !lanes[*lane].is_on_chain(*tip));
+        let forkers: ValidatorSet = side_branches.iter().map(|(_, lane, _)| *lane).collect();
+        side_branches.sort_by_key(|(holder, ..)| forkers.contains(*holder));
         let mut listed = BTreeSet::new();
-        rivals.retain(|(_, lane, tip)| listed.insert((*lane, *tip)));
-        let needed = rivals.partition_point(|(holder, ..)| !forkers.contains(*holder));
-        let most = needed.max(Digest::most_liars_rivals(cx.committee()));
-        rivals.truncate(most.min(Digest::most_rivals(cx.committee())));
-        for (_, lane, tip) in rivals {
-            digest.add_rival(cx.committee(), lane, tip);
+        side_branches.retain(|(_, lane, tip)| listed.insert((*lane, *tip)));
+        let needed = side_branches.partition_point(|(holder, ..)| !forkers.contains(*holder));
+        let most = needed.max(Digest::most_liars_side_branches(cx.committee()));
+        side_branches.truncate(most.min(Digest::most_side_branches(cx.committee())));
+        for (_, lane, tip) in side_branches {
+            digest.add_side_branch(cx.committee(), lane, tip);
         }
     }
 }
@@ -194,7 +195,7 @@ mod tests {
             }
             let mut digest = self.blank(self.cx.me);
             self.survivors
-                .list_rivals(&self.cx, &self.lanes, &mut digest);
+                .list_side_branches(&self.cx, &self.lanes, &mut digest);
             assert!(self.is_genuine(&digest));
             digest
         }
@@ -218,13 +219,13 @@ mod tests {
             signed.is_genuine(&self.cx.genesis)
         }
 
-        /// A liar's digest, with a tip of lane 0 and so many rivals, all of which we lack.
-        fn with_rivals(&self, count: u8) -> Digest {
+        /// A liar's digest, with a tip of lane 0 and so many side branches, all of which we lack.
+        fn with_side_branches(&self, count: u8) -> Digest {
             let mut digest = self.blank(ValidatorId(0));
             digest.tips[0] = Some(self.branch(0, u8::MAX).1);
             for it in 0..count {
                 let tip = self.branch(it % 8, it).1;
-                digest.add_rival(self.cx.committee(), ValidatorId(it % 8), tip);
+                digest.add_side_branch(self.cx.committee(), ValidatorId(it % 8), tip);
             }
             digest
         }
@@ -253,7 +254,7 @@ mod tests {
     }
 
     #[test]
-    fn liars_reports_put_at_most_three_rivals_for_each_of_them_in_our_digest() {
+    fn liars_reports_put_at_most_three_side_branches_for_each_of_them_in_our_digest() {
         for forked in 1..=8 {
             let mut scene = Scene::new();
             let digest = scene.gather(0..8, forked);
@@ -277,21 +278,22 @@ mod tests {
     }
 
     #[test]
-    fn a_digest_has_no_more_rivals_fetched_on_its_owners_word_than_liars_could_have_shown_it() {
+    fn a_digest_has_no_more_side_branches_fetched_on_its_owners_word_than_liars_could_have_shown_it()
+     {
         let mut scene = Scene::new();
-        assert_eq!(scene.backed(scene.with_rivals(24)), 1 + 24);
-        assert_eq!(scene.backed(scene.with_rivals(25)), 1);
+        assert_eq!(scene.backed(scene.with_side_branches(24)), 1 + 24);
+        assert_eq!(scene.backed(scene.with_side_branches(25)), 1);
         // An honest disk's own digest brings us the branch that it kept.
         scene.hold(0, 24);
-        assert_eq!(scene.backed(scene.with_rivals(25)), 1 + 25);
+        assert_eq!(scene.backed(scene.with_side_branches(25)), 1 + 25);
     }
 
     #[test]
-    fn a_digest_with_more_rivals_than_all_the_disks_could_report_is_refused() {
+    fn a_digest_with_more_side_branches_than_all_the_disks_could_report_is_refused() {
         let scene = Scene::new();
-        assert!(scene.is_genuine(&scene.with_rivals(200)));
-        assert!(!scene.is_genuine(&scene.with_rivals(201)));
-        let mut ordinary = scene.with_rivals(1);
+        assert!(scene.is_genuine(&scene.with_side_branches(200)));
+        assert!(!scene.is_genuine(&scene.with_side_branches(201)));
+        let mut ordinary = scene.with_side_branches(1);
         ordinary.epoch = Epoch(9);
         assert!(!scene.is_genuine(&ordinary));
     }

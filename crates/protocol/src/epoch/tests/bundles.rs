@@ -101,7 +101,7 @@ fn a_mangled_bundle_is_a_forgery_even_to_a_validator_that_has_checked_the_whole(
         let parcel = scene.network.parcel_of(None, submissions.to_vec());
         let unchecked = scene.open().lanes.to_check(parcel.shared());
         assert!(
-            !unchecked.passes_audit(&scene.cx.genesis),
+            !unchecked.passes_recheck(&scene.cx.genesis),
             "{submissions:?}"
         );
     }
@@ -225,7 +225,7 @@ fn a_parcel_costs_one_check_for_each_bundle() {
     let parcel = scene.network.parcel_of(None, sent);
     let unchecked = scene.open().lanes.to_check(parcel.shared());
     Operation::CheckInBatch.take_count();
-    assert!(unchecked.passes_audit(&scene.cx.genesis));
+    assert!(unchecked.passes_recheck(&scene.cx.genesis));
     assert_eq!(Operation::CheckInBatch.take_count(), 20);
 }
 
