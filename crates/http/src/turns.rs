@@ -3,10 +3,6 @@
 //! By default, HTTP/2 reads all that a connection has sent and starts every request in it. If
 //! requests come faster than they can even be refused, every client then waits behind those. With
 //! turns, a flood waits in its own sockets, and disappears when its connections close.
-//!
-//! A socket can be read only in order, so whatever is sent after a stale backlog is stale in its turn.
-//! Such a connection is *retired*: its client is told to send new requests on another, and all the
-//! retired connections together get only every second turn.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -14,11 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::{SetOnce, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::ServerLimits;
@@ -37,7 +33,6 @@ pub(crate) struct Backlog {
     since: Mutex<Option<Instant>>,
     /// How many requests have begun since the connection last queued.
     asked: AtomicUsize,
-    retired: SetOnce<()>,
 }
 
 impl Backlog {
@@ -55,26 +50,15 @@ impl Backlog {
         self.since.lock().is_some()
     }
 
-    pub fn retire(&self) {
-        _ = self.retired.set(());
-    }
-
-    pub async fn retired(&self) {
-        self.retired.wait().await;
-    }
-
     fn set(&self, more_to_read: bool) {
         let mut since = self.since.lock();
         *since = more_to_read.then(|| since.unwrap_or_else(Instant::now));
     }
 }
 
-/// Where connections queue. The second line is for those that are retired.
-type Lines = [mpsc::Sender<oneshot::Sender<()>>; 2];
-
 /// The queue of connections that have used up a turn. Each is in it at most once.
 pub(crate) struct Turns {
-    lines: Lines,
+    line: mpsc::Sender<oneshot::Sender<()>>,
     bytes: usize,
 }
 
@@ -84,23 +68,16 @@ impl Turns {
     pub fn start(limits: &ServerLimits) -> Self {
         // A closed connection stays in the queue until its turn comes, so the queue has room for
         // twice as many as can be open.
-        let [(current, first), (retired, second)] = [(); 2].map(|()| {
-            let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
-            (
-                line,
-                stream::poll_fn(move |context| waiting.poll_recv(context)),
-            )
-        });
-        let mut waiting = stream::select(first, second);
+        let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
         tokio::spawn(async move {
-            while let Some(next) = waiting.next().await {
+            while let Some(next) = waiting.recv().await {
                 if next.send(()).is_ok() {
                     tokio::task::yield_now().await;
                 }
             }
         });
         Self {
-            lines: [current, retired],
+            line,
             bytes: limits.turn_bytes,
         }
     }
@@ -128,7 +105,7 @@ impl Turns {
             client,
             backlog,
             write_blocked: false,
-            lines: self.lines.clone(),
+            line: self.line.clone(),
             turn_bytes: self.bytes,
             left: if is_backlogged { 0 } else { self.bytes },
             call: None,
@@ -153,7 +130,7 @@ pub(crate) struct Paced {
     /// Whether the client has stopped reading its responses. The server then stops reading its
     /// requests, since each would add another response to those that are waiting.
     write_blocked: bool,
-    lines: Lines,
+    line: mpsc::Sender<oneshot::Sender<()>>,
     turn_bytes: usize,
     /// How many bytes may still be read in this turn.
     left: usize,
@@ -174,7 +151,7 @@ impl AsyncRead for Paced {
             client,
             backlog,
             write_blocked,
-            lines,
+            line,
             turn_bytes,
             left,
             call,
@@ -196,7 +173,6 @@ impl AsyncRead for Paced {
         if *left == 0 {
             if call.is_none() && backlog.asked.load(Ordering::Relaxed) >= REQUESTS_A_TURN {
                 backlog.asked.store(0, Ordering::Relaxed);
-                let line = &lines[usize::from(backlog.retired.initialized())];
                 let (send, called) = oneshot::channel();
                 line.try_send(send)
                     .map_err(|_| io::Error::other("too many wait to be read"))?;
@@ -270,5 +246,44 @@ impl AsyncWrite for Paced {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::{Account, Ports, listen};
+
+    #[tokio::test]
+    async fn a_connection_queues_no_sooner_because_its_requests_are_large() {
+        let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut fleet = TcpStream::connect(address).await.unwrap();
+        fleet.write_all(&[0; 1000]).await.unwrap();
+        let newcomer = Ports::from(listener).accept().await.unwrap();
+        let ((line, mut queued), backlog) = (mpsc::channel(1), Arc::<Backlog>::default());
+        let (turns, client) = (
+            Turns { line, bytes: 10 },
+            Account::stranger(address.ip()).client,
+        );
+        let mut socket = turns.pace(newcomer, client, backlog.clone(), false).await;
+
+        let mut times_queued = 0;
+        let call = async {
+            while let Some(next) = queued.recv().await {
+                times_queued += 1;
+                next.send(()).unwrap();
+            }
+        };
+        let read = async {
+            for _ in 0..2 * REQUESTS_A_TURN {
+                socket.read_exact(&mut [0; 50]).await.unwrap();
+                backlog.begin_request();
+            }
+        };
+        tokio::select! { () = call => {}, () = read => {} }
+        assert_eq!(times_queued, 2);
     }
 }

@@ -34,10 +34,10 @@ use crate::{Handle, api, upkeep};
 /// How many runs of old batches may wait for the disk.
 const WAITING_RUNS: usize = 8;
 
-/// How far the API's threads give way to voting when the processor is full. They then get a third
-/// as much time as any other thread. With less, they could not even refuse a flood. See
-/// journal/voting-first.md.
-const API_NICENESS: i32 = 5;
+/// How far the API's threads give way to voting when the processor is full. They then get two
+/// thirds as much time as any other thread. With less, they could not refuse what an overload has left
+/// in the sockets. See journal/unread-overload.md.
+const API_NICENESS: i32 = 2;
 
 /// The threads for input and output. Clients have threads of their own, so that no flood of them
 /// can delay a vote.
