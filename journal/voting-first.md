@@ -33,6 +33,8 @@ neither served nor refused in 15 s. The switches are in commit `d3d6572`.
 
 With the whole core, the median receipt fell from 0.76 s to 0.36. With a fifth of it the scene still fails, by three requests.
 
+We later moved to [nice 2](unread-overload.md), since at 5 a mesh did not recover from a heavy overload.
+
 ## Wrong guesses
 
 - That more niceness is better. At 10 the API has too little time even to refuse.

@@ -107,7 +107,7 @@ In the field, with 8 frozen, a draft of the window counted only 98.3%, where ear
 
 ## Open
 
-- **A processor-bound overload misses the aim.** Seven real validators shared one core of a busy machine, in the test build, with epochs of 6 s
+- **A processor-bound overload misses the aim.** [A later page](unread-overload.md) has its cause, and a partial cure. Seven real validators shared one core of a busy machine, in the test build, with epochs of 6 s
   and fleets. At best they counted 31,500 in an epoch. Two epochs at twice that counted 100 and 52% of it, and two at four times 83 and 66%.
   The lag stayed under 1.2 s, but **the next two epochs, at 0.4 times, had only 32% counted.** Most losses were unanswered, so we guess that the
   queue was in the sockets, where an old request is served for a whole epoch if the room is empty. Later runs bore that out, with 14 to 24 MB unread. The API had 23% of
@@ -124,6 +124,8 @@ In the field, with 8 frozen, a draft of the window counted only 98.3%, where ear
   Its first form forbade a busy quorum in any one second, and failed in the next run: 5 of 7 refused 15 late votes as the links slowed. That too asked more
   than the old check, whose jams had to last 2.4 s and left out slow links. So it now takes 2 s. The window did mistake suddenly slower links for a queue.
   Its goal now follows the longest round trip, which should end that, but we have not run the stricter check again.
+- **Three waits can still overrun.** The default wait is only an estimate, and so is a long one on a new connection. Enforcing both needs a request to name its line apart from its wait.
+  A late wave's flight has no bound, by our choice of votes over lag.
 - Keys that fill a line keep others out of that line, and a flood that states no wait slows new connections too.
 - An admitted request is served even if its client hangs up. Its vote still counts.
 - The core lost only 91 lines and four timers.
