@@ -88,7 +88,8 @@ and its percentages flatter by as much. The host also grew quieter from the firs
 | 2 | r b | 122, 121, 120 | 98; 0.9 | 123, 102, 109 | 98; 1.6 | 1.5 |
 | 2 | r b a | 118, 118, 127 | 98; 0.9 | 109, 104, 108 | 98; 1.1 | 1.2 |
 
-The bold rows are the nearest to what we adopted. Neither is exactly that.
+The bold rows are the nearest to what we adopted. Neither is exactly that. In all the trials, **t** also let a connection with small requests read about four turns at once,
+since HTTP/2 starts only one request at each pause. `one_long_request_does_not_wait_behind_a_flood_for_each_piece_of_its_body` caught that. Some of the gain of **t** may have gone with the mistake.
 
 **The priority is a real trade-off.** At nice 5 more is counted during an overload, but no variant recovered from five times. At nice 2 all four did. We chose recovery, since that is promised.
 

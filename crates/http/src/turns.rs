@@ -109,7 +109,7 @@ impl Turns {
             turn_bytes: self.bytes,
             left: if is_backlogged { 0 } else { self.bytes },
             call: None,
-            paused: false,
+            paused: None,
         }
     }
 }
@@ -134,8 +134,8 @@ pub(crate) struct Paced {
     turn_bytes: usize,
     /// How many bytes may still be read in this turn.
     left: usize,
-    /// Whether reading has paused since this turn was used up.
-    paused: bool,
+    /// How many requests had begun when reading last paused, if it has since this turn was used up.
+    paused: Option<usize>,
     /// While the connection is queued, the signal that its next turn has come.
     call: Option<oneshot::Receiver<()>>,
 }
@@ -171,7 +171,8 @@ impl AsyncRead for Paced {
             return Poll::Pending;
         }
         if *left == 0 {
-            if call.is_none() && backlog.asked.load(Ordering::Relaxed) >= REQUESTS_A_TURN {
+            let asked = backlog.asked.load(Ordering::Relaxed);
+            if call.is_none() && asked >= REQUESTS_A_TURN {
                 backlog.asked.store(0, Ordering::Relaxed);
                 let (send, called) = oneshot::channel();
                 line.try_send(send)
@@ -180,12 +181,12 @@ impl AsyncRead for Paced {
             }
             if let Some(called) = call {
                 let _ = ready!(Pin::new(called).poll(context));
-            } else if !std::mem::replace(paused, true) {
-                // HTTP/2 starts the requests that it has read only once reading pauses.
+            } else if paused.replace(asked) != Some(asked) {
+                // HTTP/2 starts the requests that it has read only once reading pauses, and one at each pause.
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            (*left, *call, *paused) = (*turn_bytes, None, false);
+            (*left, *call, *paused) = (*turn_bytes, None, None);
         }
         let room = buffer.remaining().min(*left);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
