@@ -25,7 +25,7 @@ If fleets merged perfectly, the lone quarter would still take 20%. So 85% at fiv
 |---|---|
 | nice 2 | The API [gives way](voting-first.md) less. |
 | **c** | A backlog from before the last cutoff is refused, as the room's is. So is a request whose stated wait ran out in its socket. |
-| **t** | A connection queues to be read after eight requests, and not after one. |
+| **t** | A connection queues to be read after 32 requests, and not after one. In the trials that was 8. |
 | **g** | A fleet gathers for up to 175 ms longer while the validator leaves one of its requests overdue, but not just before a cutoff. |
 
 ## The trials
@@ -33,7 +33,7 @@ If fleets merged perfectly, the lone quarter would still take 20%. So 85% at fiv
 Each cell is one run of a release build without AVX-512, with six meshes side by side on 32 cores. *During* is what three epochs counted, as a percentage of the capacity.
 *After* is the percentage of the next epoch's votes that was counted, and its receipt p99 in seconds. A calm epoch has 98% and 0.3 s, since the workload sends some votes late.
 
-The first round is `TRIAL1`, with a capacity of 66,100. There **g** also followed any `busy`, and **c** also ended the default wait. Other letters are trials that we dropped:
+The first round had a capacity of 66,100. There **g** also followed any `busy`, and **c** also ended the default wait. Other letters are trials that we dropped:
 
 - **s** refuses all that has lain for 300 ms, and **x** closes a connection after 3 s of backlog.
 - **d** refuses before the router, and **l** hands submissions to the driver only every 200 ms while the API is behind.
@@ -60,7 +60,7 @@ The first round is `TRIAL1`, with a capacity of 66,100. There **g** also followe
 | 0 | s t g d h l | 64, 64, 65 | 98; 1.1 | 65, 24, 48 | 98; 1.2 | 4.5 |
 | 0 | s t g d h x | 65, 63, 57 | 98; 1.0 | 65, 24, 52 | 98; 1.2 | 3.9 |
 
-The second round is `TRIAL2`, and every row has **c t g**. **Its host was busy while the capacity was measured, and gave only 42,000.** So its loads were about a third lighter,
+In the second round, every row has **c t g**. **Its host was busy while the capacity was measured, and gave only 42,000.** So its loads were about a third lighter,
 and its percentages flatter by as much. The host also grew quieter from the first rows to the last. Compare only neighbours.
 
 - **r** *retires* a stale connection: HTTP/2 tells its client to open another, and its backlog gets fewer turns.
@@ -88,8 +88,18 @@ and its percentages flatter by as much. The host also grew quieter from the firs
 | 2 | r b | 122, 121, 120 | 98; 0.9 | 123, 102, 109 | 98; 1.6 | 1.5 |
 | 2 | r b a | 118, 118, 127 | 98; 0.9 | 109, 104, 108 | 98; 1.1 | 1.2 |
 
-The bold rows are the nearest to what we adopted. Neither is exactly that. In all the trials, **t** also let a connection with small requests read about four turns at once,
-since HTTP/2 starts only one request at each pause. `one_long_request_does_not_wait_behind_a_flood_for_each_piece_of_its_body` caught that. Some of the gain of **t** may have gone with the mistake.
+The bold rows are the nearest to what we adopted. Neither is exactly that. In all the trials, **t** also let a connection with small requests read several turns at once,
+since HTTP/2 starts only one request at each pause. `one_long_request_does_not_wait_behind_a_flood_for_each_piece_of_its_body` caught that.
+
+Much of the gain went with that mistake, so we made the turn 32 requests. These last runs are of the test build, with AVX-512 and on a busy machine, and assume a capacity of 70,000.
+The two at three times ran side by side. **Only the last row is the adopted code.**
+
+| requests in a turn | times | during | the three epochs after | worst lag, s |
+|---|---|---|---|---|
+| 8 | 2 | 140, 83, 59 | 76, 99, 99 | 1.3 |
+| 8 | 5 | 107, 38, 53 | 6, 20, 39 | 2.3 |
+| 8 | 3 | 86, 40, 38 | 29, 54, 83 | 1.9 |
+| **32** | 3 | 100, 78, 68 | 52, 94, 99 | 1.7 |
 
 **The priority is a real trade-off.** At nice 5 more is counted during an overload, but no variant recovered from five times. At nice 2 all four did. We chose recovery, since that is promised.
 
@@ -103,6 +113,6 @@ since HTTP/2 starts only one request at each pause. `one_long_request_does_not_w
 
 - **85% is missed,** at five times above all, and the next epoch's p99 is about 1 s.
 - Whenever the window holds the load back, and not the API, a fifth less is counted. We suspect small parcels, and copies that are checked before they are known for copies. We did not measure that.
-- **With AVX-512 the same multiple is more requests.** In the test build on a busy machine, 350,000 votes an epoch left 25 to 29% counted in the next, at nice 2 with **r**.
+- **With AVX-512 the same multiple is more requests.** There a heavy overload **still spoils the next epoch,** as the last table shows.
 - Clients that do not merge, those of `81a23fb` included, get no gain from **g**. We did not measure them, nor what nice 2 and **g** do to a wave in the field.
 - A backlog's age is that of its connection, so fresh requests behind it are refused too.

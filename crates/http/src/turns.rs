@@ -23,8 +23,8 @@ use crate::ports::Newcomer;
 use crate::timers::STALE_AFTER;
 
 /// The cost is in starting requests, and not in their bytes. So a connection queues only once it has
-/// started this many, which is about as many small submissions as fit in a turn.
-const REQUESTS_A_TURN: usize = 8;
+/// started this many. With shorter turns, an overloaded mesh counts less: see journal/unread-overload.md.
+const REQUESTS_A_TURN: usize = 32;
 
 /// The state that is shared between a connection's socket and its requests.
 #[derive(Default)]
@@ -262,7 +262,7 @@ mod tests {
         let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap();
         let mut fleet = TcpStream::connect(address).await.unwrap();
-        fleet.write_all(&[0; 1000]).await.unwrap();
+        fleet.write_all(&[0; 4000]).await.unwrap();
         let newcomer = Ports::from(listener).accept().await.unwrap();
         let ((line, mut queued), backlog) = (mpsc::channel(1), Arc::<Backlog>::default());
         let (turns, client) = (
