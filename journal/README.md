@@ -48,8 +48,10 @@ won, and our wrong guesses.
 | [waiting-room.md](waiting-room.md) | one window and a waiting room, in place of the gate, the door and jams |
 | [review-of-admission.md](review-of-admission.md) | what a hostile review of admission and bundles found |
 | [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
+| [unread-overload.md](unread-overload.md) | an overload that the API cannot even read |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [spreading.md](spreading.md) | clients that spread, and share what they learn |
+| [slowest-of-seventeen.md](slowest-of-seventeen.md) | why eight failures slowed a wave and lost votes |
 | [merging.md](merging.md) | joining many callers' requests |
 | [rushes.md](rushes.md) | where a rush at the cutoff lost its votes, and how they are counted now |
 | [tails.md](tails.md) | flat tails against earned ones, which we kept |
@@ -141,8 +143,7 @@ Each has a test that is expected to fail, but for the replays, whose test passes
 These have no test yet:
 
 - A request can [queue past its wait](waiting-room.md#one-goal-for-all-and-waits-that-hold) in a late wave, if it states no wait, or if it states a long one on a new connection.
-- [The waiting room](waiting-room.md#open) recovers slowly from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
-- Eight validators that return at the crest of a tenfold wave [cost 0.5% of its votes](field.md#a-second-trial).
+- A mesh can [recover slowly](unread-overload.md#open) from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A submitter, or a liar that has clients, can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
