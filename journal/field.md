@@ -149,3 +149,21 @@ Validators now keep their pages, and the one that holds the others up narrows it
 
 1. Are 99.9% now counted with 8 frozen, and with 8 killed and back?
 2. Does the wave meet its aim with default settings, and do 400,000 a second hold? If not, what fills first?
+
+These ran in order on one set of new machines, at the draft `460a2e8`. It also let a cold lane share its checks, which was taken out again because it made three votes late in a test.
+
+| `wave --scale 10`, unless it says otherwise | counted | receipt p99, and by epoch | worst lag | asks | cores | MB |
+|---|---|---|---|---|---|---|
+| 8 killed, and back | all | 2,752: 3,260, 2,997, 1,979, 2,487, 1,004 | 1,367 | 1.89 | 13.1 | 723 |
+| 8 frozen | all but 5 | 2,972: 855, 3,401, 1,971, 1,857, 3,258 | 1,353 | 1.82 | 12.2 | 752 |
+| none down | all | 771: 855, 564, 574, 542, 799 | 677 | 1.02 | 12.8 | 586 |
+| `quarry --scale 40`. The load ran late from the third epoch | 96.1% | 10,589: 1,355, 7,988, 11,909, 11,732, 12,589 | 6,952 | 2.10 | 50.3 | 2,610 |
+
+**The rate no longer collapses with 8 down.** In the heavy frozen epoch it stayed at about 250,000 to 480,000 a second. [slowest-of-seventeen.md](slowest-of-seventeen.md) has what each change gained.
+
+**400,000 a second hold until the first cutoff,** on 3.0 of each machine's 4 cores. Counting 4.8 million entries then takes one thread 1.1 s of processor time, and it gets under half a core.
+Receipts slow down, clients send copies, the API's share doubles, and the machines stay full. A tenth got no receipt. A validator spent 5.6 µs for each submission receipted, against the roofline's 1.8.
+
+## The final figures
+
+[performance.md](../docs/performance.md#on-separate-machines) needs every row from the one commit that ships. Do the draft's figures hold there, and on other machines?

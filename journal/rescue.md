@@ -23,7 +23,7 @@ branches in digests. **We have not built it,** so what follows is from reading t
 - **The signed record has no place for the hash.** `Rescue` is part of `tidemark/v1`, and released clients refuse one with another field. They could not follow a network through
   a new rescue. So the hash needs a second signature, which the log and the validators check and readers do not.
 - **The old code could not simply go.** `validator 3` and `anchor log 3` store deposits. A folder that was upgraded between `rescue sign` and the reopened epochs' batches
-  has receipts that only those deposits honour. It needs a migration that all operators do alike, or the old gathering.
+  has receipts that only those deposits honour. The changelog says to finish a rescue before upgrading, but such a folder must still open whole.
 - **Operators would take two rounds, not one.** Nobody could sign until all had exported, and a late export would make everyone sign again.
 
 It may well be safer. But it is not as much smaller as it looks, and it would replace the most tested part of recovery. It is best done with the next change of the signed format.

@@ -17,7 +17,7 @@ and half were refused as `busy`. [Small simulated runs](crowds.md#slow-links) sh
 ## What we changed
 
 - For the third, hasty failovers give notices, and stand in a line. The first packs after half a round trip, and the rest after a whole one.
-- For the second, we tried a goal that gains a third of whatever the round trip has over 1.5 s. **It is not adopted yet.** With 8 down, one starved peer can make heartbeats that slow,
+- For the second, we tried a goal that gains a third of whatever the round trip has over 1.5 s (`f4d915d`). **It is not adopted yet.** With 8 down, one starved peer can make heartbeats that slow,
   and all windows would then loosen in an overload. That has to be measured first.
 
 These are single simulated runs, with the first epoch and then the second. Slowness multiplies the cost of all work.
