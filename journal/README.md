@@ -116,6 +116,7 @@ won, and our wrong guesses.
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [figures-with-the-gate.md](figures-with-the-gate.md) | all figures from before bundles and the waiting room |
+| [one-machine.md](one-machine.md) | timed in turn with the baseline and `81a23fb`, and the last runs by epoch |
 | [field.md](field.md) | the trial on separate machines |
 
 ## Open bugs
