@@ -71,7 +71,7 @@ won, and our wrong guesses.
 | [sifting.md](sifting.md) | finding forgeries without spoiling good batches |
 | [work-per-submission.md](work-per-submission.md) | what every validator does for every submission |
 | [request-cost.md](request-cost.md) | what a request costs at both ends of HTTP |
-| [page-faults.md](page-faults.md) | page faults, against memory in a flood |
+| [page-faults.md](page-faults.md) | keeping freed pages for parcels, but not for floods |
 | [outcomes.md](outcomes.md) | one request for all outcomes, binary replies, and refusing at the door |
 | [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
@@ -154,6 +154,8 @@ These have no test yet:
 - A server's first search for [a last agreed hash](last-agreed.md) after a start reads back through every quiet epoch.
 - A client's first start from a URL on a slow link can make a vote late: see [what is left](starting.md#what-is-left).
 - The first wave after a start [has its first signatures checked by everyone](checks-under-load.md#left-open).
+- On machines that have just booted, [the first wave is slow](field.md#the-final-figures).
+- A fleet with a full store [downloads every batch](fleet.md), and its store grows if no server keeps those that it needs.
 - A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
 - An emptied anchor log [takes no amendment](bugs/registry/unsigned-amendment-from-peers.md) whose signatures nobody has kept.
 - Only `rescue submit` checks that [a quorum has copied](bugs/rescues/one-copy-is-not-enough-in-a-rescue.md) each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.

@@ -167,3 +167,24 @@ Receipts slow down, clients send copies, the API's share doubles, and the machin
 ## The final figures
 
 [performance.md](../docs/performance.md#on-separate-machines) needs every row from the one commit that ships. Do the draft's figures hold there, and on other machines?
+
+They do, but for scale 40, which was worse. That page has the totals. These are in the order of running, on one set of new machines at `28c2648`, with a second set for the lossy links. No run broke a promise.
+
+| `wave --scale 10`, unless it says otherwise | receipt p99 by epoch | cores |
+|---|---|---|
+| none down | 3,544, 577, 606, 596, 716 | 14.8 |
+| 8 frozen | 1,226, 2,922, 1,769, 1,315, 3,233 | 12.2 |
+| 8 killed, and back | 1,416, 2,634, 1,591, 1,116, 1,945 | 12.0 |
+| `--singles`, no fleets | 6,000, 3,486, 2,906, 2,455, 5,438 | 27.8 |
+| `quarry --scale 25` | 741, 886, 620, 608, 621 | 34.7 |
+| none down, again | 1,244, 549, 540, 534, 665 | 12.8 |
+| `quarry --scale 40` | 1,291, 12,894, 67,770, 47,094, 39,769 | 48.0 |
+| `wave` on lossy links | 584, 472, 452, 443, 470 | 5.1 |
+
+**The first epoch on new machines has taken over 3 s on each of the last five sets.** Every run starts new processes, so the machines are the cause. We think that the host has yet to supply their memory, but have not shown it.
+
+**A validator spends 5.5 µs on a submission** at scale 25, where it spent 10 in the first trial. That is three times the roofline. The lag there was 2,539 in the first epoch, and 1,369 to 1,815 afterwards.
+
+**At scale 40 the clients' machines fell behind too,** by 28 s against the draft's 5. We have not found why, so those receipt times say little about the mesh.
+
+**Lone signatures fill the machines for longer,** and their clients still ask 3.3 validators a request.

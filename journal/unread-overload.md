@@ -30,6 +30,8 @@ If fleets merged perfectly, the lone quarter would still take 20%. So 85% at fiv
 
 ## The trials
 
+The variants are in `dd2681c` and `b5c93a1`.
+
 Each cell is one run of a release build without AVX-512, with six meshes side by side on 32 cores. *During* is what three epochs counted, as a percentage of the capacity.
 *After* is the percentage of the next epoch's votes that was counted, and its receipt p99 in seconds. A calm epoch has 98% and 0.3 s, since the workload sends some votes late.
 
