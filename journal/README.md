@@ -144,6 +144,8 @@ Each has a test that is expected to fail, but for the replays, whose test passes
 These have no test yet:
 
 - A request can [queue past its wait](waiting-room.md#one-goal-for-all-and-waits-that-hold) in a late wave, if it states no wait, or if it states a long one on a new connection.
+  So can a large bundle behind a short lead, which [fails the outside scene `room`](../tests/outside/RESULTS.md).
+- With round trips of 6 s at the rated load, [one epoch counted only 4.7%](one-machine.md). [stretched-links.md](stretched-links.md) has the causes that we know.
 - A mesh can [recover slowly](unread-overload.md#open) from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
