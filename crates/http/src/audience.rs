@@ -8,11 +8,13 @@
 //! holds the most, if its own then holds no more than that one. This only evens out the shares, and
 //! so it comes to an end.
 //!
-//! With more addresses than places, the shares cannot be even, so the addresses take *turns*. One
-//! that has no stream takes the place of the oldest. Turns are few, and an address that has just had
-//! one must wait for the next. So those who come straight back evict nobody, and leave the turns to others.
+//! With more addresses than places, the shares cannot be even, so the addresses take *turns*. One that
+//! has no stream takes a place that is drawn by lot, so that nobody can choose the victim. Turns are few,
+//! and an address that has just had one must wait for the next. So those who come straight back evict
+//! nobody, and leave the turns to others.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::clients::OpenConnection;
-use crate::timers::{BETWEEN_TURNS, SHORTEST_TURN};
+use crate::timers::{BEFORE_TURNS, BETWEEN_TURNS};
 
 /// The most turns that may end in one second.
 const TURNS_A_SECOND: usize = 20;
@@ -32,20 +34,15 @@ pub(crate) struct Audience(Mutex<Places>);
 
 #[derive(Default)]
 struct Places {
-    /// The bytes that each stream takes.
-    streams: BTreeMap<Key, usize>,
+    /// The bytes that each stream takes, by its address and its number.
+    streams: BTreeMap<(IpAddr, u64), usize>,
     by_address: HashMap<IpAddr, usize>,
     bytes: usize,
     issued: u64,
+    /// When an address first found no place, since the places were last half empty.
+    full_since: Option<Instant>,
     /// The turns that have lately ended, the latest first.
     ended: VecDeque<(Instant, IpAddr)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Key {
-    address: IpAddr,
-    number: u64,
-    since: Instant,
 }
 
 impl Audience {
@@ -55,17 +52,13 @@ impl Audience {
         // The rest is for lines on their way, for other readers, and for those about to be refused.
         let room = client.budget_bytes() / 8 * 7;
         let places = &mut *self.0.lock();
+        places.full_since.take_if(|_| places.bytes < room / 2);
         while places.bytes + bytes > room {
-            let uneven = places.uneven_share(address, bytes);
-            let key = uneven.or_else(|| places.end_a_turn_for(address))?;
-            places.remove(key);
+            let displaced = places.displace_one_for(address, bytes);
+            displaced.or_else(|| places.end_a_turn_for(address))?;
         }
         places.issued += 1;
-        let key = Key {
-            address,
-            number: places.issued,
-            since: Instant::now(),
-        };
+        let key = (address, places.issued);
         places.insert(key, bytes);
         let (audience, client) = (self.clone(), client.clone());
         Some(Place {
@@ -77,49 +70,45 @@ impl Audience {
 }
 
 impl Places {
-    /// The newest place of the address that holds the most, unless taking it would be unfair.
-    fn uneven_share(&self, newcomer: IpAddr, bytes: usize) -> Option<Key> {
+    /// Takes the newest place of the address that holds the most, unless that would be unfair.
+    fn displace_one_for(&mut self, newcomer: IpAddr, bytes: usize) -> Option<()> {
         let (&largest, &held) = self.by_address.iter().max_by_key(|(_, held)| **held)?;
-        let last = Key {
-            address: largest,
-            number: u64::MAX,
-            since: Instant::now(),
-        };
-        let (&key, &freed) = self.streams.range(..=last).next_back()?;
+        let (&key, &freed) = self.streams.range(..=(largest, u64::MAX)).next_back()?;
         let own = self.by_address.get(&newcomer).unwrap_or(&0) + bytes;
         // An address with one stream is left with nothing, so it gives way only to a far smaller one.
-        (own <= (held - freed).max(held / 4)).then_some(key)
+        self.remove((own <= (held - freed).max(held / 4)).then_some(key)?)
     }
 
-    /// The oldest place, if the newcomer may have a turn in it.
-    fn end_a_turn_for(&mut self, newcomer: IpAddr) -> Option<Key> {
+    /// Takes a place by lot, if the newcomer may have a turn.
+    fn end_a_turn_for(&mut self, newcomer: IpAddr) -> Option<()> {
         let now = Instant::now();
         let within = |time| self.ended.partition_point(|(at, _)| now - *at < time);
         let (this_second, lately) = (within(Duration::from_secs(1)), within(BETWEEN_TURNS));
         self.ended.truncate(lately);
-        if this_second >= TURNS_A_SECOND
-            || self.by_address.contains_key(&newcomer)
+        if self.by_address.contains_key(&newcomer)
+            || now - *self.full_since.get_or_insert(now) < BEFORE_TURNS
+            || this_second >= TURNS_A_SECOND
             || self.ended.iter().any(|(_, address)| *address == newcomer)
         {
             return None;
         }
-        let oldest = self.streams.keys().min_by_key(|it| it.number);
-        let oldest = *oldest.filter(|it| now - it.since >= SHORTEST_TURN)?;
-        self.ended.push_front((now, oldest.address));
-        Some(oldest)
+        let lot = (RandomState::new().hash_one(now) as usize).checked_rem(self.streams.len())?;
+        let key = *self.streams.keys().nth(lot)?;
+        self.ended.push_front((now, key.0));
+        self.remove(key)
     }
 
-    fn insert(&mut self, key: Key, bytes: usize) {
+    fn insert(&mut self, key: (IpAddr, u64), bytes: usize) {
         self.streams.insert(key, bytes);
-        *self.by_address.entry(key.address).or_default() += bytes;
+        *self.by_address.entry(key.0).or_default() += bytes;
         self.bytes += bytes;
     }
 
-    fn remove(&mut self, key: Key) -> Option<()> {
+    fn remove(&mut self, key: (IpAddr, u64)) -> Option<()> {
         let bytes = self.streams.remove(&key)?;
         self.bytes -= bytes;
-        if let left @ 1.. = self.by_address.remove(&key.address)? - bytes {
-            self.by_address.insert(key.address, left);
+        if let left @ 1.. = self.by_address.remove(&key.0)? - bytes {
+            self.by_address.insert(key.0, left);
         }
         Some(())
     }
@@ -129,7 +118,7 @@ impl Places {
 pub(crate) struct Place {
     audience: Arc<Audience>,
     client: Arc<OpenConnection>,
-    key: Key,
+    key: (IpAddr, u64),
 }
 
 impl Place {
@@ -195,22 +184,21 @@ mod tests {
         );
         let follow = |host: u32| audience.admit(&table.admit(host.to_be_bytes().into()).0);
         let come = |hosts: std::ops::Range<u32>| Vec::from_iter(hosts.filter_map(follow));
-        let first = come(0..600);
-        let cut = || first.iter().filter(|place| !place.renew()).count();
-        assert_eq!([first.len(), cut()], [448, 0]);
+        let cut = |places: &[Place]| places.iter().filter(|place| !place.renew()).count();
+        let mut places = come(0..600);
+        assert_eq!([places.len(), cut(&places)], [448, 0]);
 
-        tokio::time::advance(SHORTEST_TURN).await;
-        assert!(come(0..448).is_empty(), "they have a stream each");
-        let second = come(448..600);
-        assert_eq!([second.len(), cut()], [20, 20]);
+        tokio::time::advance(BEFORE_TURNS).await;
+        places.extend(come(448..600));
+        assert_eq!([places.len(), cut(&places)], [468, 20]);
 
-        // The oldest were cut. They come straight back, and leave the next turn to a newcomer.
+        // Those that have a stream, or have just lost one, leave the next turn to a newcomer.
         tokio::time::advance(Duration::from_secs(1)).await;
-        assert!(come(0..20).is_empty() && first[20].renew());
-        let newcomer = follow(1000);
-        assert!(newcomer.is_some() && cut() == 21);
+        assert!(come(0..468).is_empty());
+        places.extend(follow(1000));
+        assert_eq!([places.len(), cut(&places)], [469, 21]);
 
         tokio::time::advance(BETWEEN_TURNS).await;
-        assert_eq!(come(0..20).len(), 20);
+        assert_eq!(come(0..468).len(), 20);
     }
 }

@@ -33,14 +33,15 @@ pub const DOUBT_POLL: Duration = Duration::from_millis(50);
 /// The time after which an idle stream gets an empty line, so that both ends can tell a quiet
 /// stream from a dead one.
 pub const HEARTBEAT: Duration = Duration::from_secs(5);
-/// No stream's turn is shorter. A reader that finds no place is told to come back after this long.
-pub const SHORTEST_TURN: Duration = Duration::from_secs(10);
+/// How long the streams' places must be full before addresses take turns in them, so that a crowd that
+/// arrives together cuts nobody off. A reader that finds no place is told to come back after as long.
+pub const BEFORE_TURNS: Duration = Duration::from_secs(10);
 /// For how long an address whose turn has ended can end no other's.
 pub const BETWEEN_TURNS: Duration = Duration::from_mins(5);
 
 const _: () = {
-    // A stream that has lost its place ends at its next heartbeat, before that place can pass on again.
-    assert!(HEARTBEAT.as_millis() < SHORTEST_TURN.as_millis());
+    // A reader that has lost its place learns so by its next heartbeat, and cannot take another's at once.
+    assert!(HEARTBEAT.as_millis() + BEFORE_TURNS.as_millis() < BETWEEN_TURNS.as_millis());
     // Whoever polls looks many times before giving up.
     assert!(10 * RATION_POLL.as_millis() < RATION_PATIENCE.as_millis());
     assert!(10 * DOUBT_POLL.as_millis() < LONGEST_DOUBT.as_millis());
