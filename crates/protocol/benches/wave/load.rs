@@ -105,7 +105,8 @@ impl Network {
                 genuine: claims.len(),
             }
         };
-        let early = (0..SUBMITTERS / 100).map(|it| (Epoch(0), it));
+        let early =
+            (0..SUBMITTERS / 100 * crate::setting("EARLY", 1) as u32).map(|it| (Epoch(0), it));
         let all = early.chain((0..SUBMITTERS).map(|it| (WAVE, it)));
         let mut errands = Vec::from_iter(all.map(errand));
         errands.sort_by_key(|it| it.at_ms);

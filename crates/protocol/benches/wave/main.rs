@@ -7,6 +7,7 @@
 //!
 //! - `TAPE`: a file in which to keep the tape, which is good until the protocol behaves otherwise.
 //! - `SLOWNESS`: scales the simulated processors' prices, in percent. The default is 100.
+//! - `EARLY`: what percentage of the submitters also vote in the epoch before. The default is 1.
 //! - `DOWN`: how many validators stop. The default is none.
 //! - `DOWN_AT`: the millisecond at which they stop, losing what they hold. The crest is at 15500.
 //! - `LAGGARD`: scales one of the slowest processors' prices again, in percent.

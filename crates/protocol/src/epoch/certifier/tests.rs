@@ -142,3 +142,18 @@ fn checkers_that_have_just_frozen_are_not_replaced_by_their_frozen_neighbours() 
     assert_eq!((asked.len(), (asked & owner.frozen).len()), (4, 0));
     assert!(owner.round(ValidatorSet::EMPTY).is_empty() && owner.is_certified());
 }
+
+#[test]
+fn after_a_start_only_a_light_lane_asks_everyone_and_idle_liars_stop_neither_kind() {
+    for (submissions, asked) in [(LOADED, 10), (LOADED - 1, 24)] {
+        let mut owner = Owner::new(submissions, 24);
+        (owner.peers, owner.certifier) = (Peers::new(&owner.cx, 0), Certifier::new(Epoch(0)));
+        exchange_heartbeats(&mut owner.cx, &mut owner.peers, &[10; 24], 20);
+        owner.certifier.seek(&mut owner.cx, &owner.parcel);
+        owner.certifier.choose_checkers(&owner.cx, &owner.peers);
+        assert_eq!(owner.certifier.checkers().len(), asked);
+        let liars = owner.first_checkers(8);
+        (0..2).for_each(|_| _ = owner.round(liars));
+        assert!(owner.is_certified());
+    }
+}
