@@ -7,14 +7,27 @@
 //! Whoever came first must not keep everyone out. So a newcomer takes a place from the address that
 //! holds the most, if its own then holds no more than that one. This only evens out the shares, and
 //! so it comes to an end.
+//!
+//! With more addresses than places, the shares cannot be even, so the addresses take *turns*. One
+//! that has no stream takes the place of the oldest. Turns are few, and an address that has just had
+//! one must wait for the next. So those who come straight back evict nobody, and leave the turns to others.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::clients::OpenConnection;
+
+/// No stream's turn is shorter. A reader that finds no place is told to come back after this long.
+pub(crate) const SHORTEST_TURN: Duration = Duration::from_secs(10);
+/// The most turns that may end in one second.
+const TURNS_A_SECOND: usize = 20;
+/// For how long an address whose turn has ended can end no other's.
+const BETWEEN_TURNS: Duration = Duration::from_mins(5);
 
 /// The places of one server's open streams.
 #[derive(Default)]
@@ -22,11 +35,20 @@ pub(crate) struct Audience(Mutex<Places>);
 
 #[derive(Default)]
 struct Places {
-    /// The bytes that each stream takes, by its address and its number.
-    streams: BTreeMap<(IpAddr, u64), usize>,
+    /// The bytes that each stream takes.
+    streams: BTreeMap<Key, usize>,
     by_address: HashMap<IpAddr, usize>,
     bytes: usize,
     issued: u64,
+    /// The turns that have lately ended, the latest first.
+    ended: VecDeque<(Instant, IpAddr)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    address: IpAddr,
+    number: u64,
+    since: Instant,
 }
 
 impl Audience {
@@ -37,10 +59,16 @@ impl Audience {
         let room = client.budget_bytes() / 8 * 7;
         let places = &mut *self.0.lock();
         while places.bytes + bytes > room {
-            places.displace_one_for(address, bytes)?;
+            let uneven = places.uneven_share(address, bytes);
+            let key = uneven.or_else(|| places.end_a_turn_for(address))?;
+            places.remove(key);
         }
         places.issued += 1;
-        let key = (address, places.issued);
+        let key = Key {
+            address,
+            number: places.issued,
+            since: Instant::now(),
+        };
         places.insert(key, bytes);
         let (audience, client) = (self.clone(), client.clone());
         Some(Place {
@@ -52,26 +80,49 @@ impl Audience {
 }
 
 impl Places {
-    /// Takes the newest place of the address that holds the most, unless that would be unfair.
-    fn displace_one_for(&mut self, newcomer: IpAddr, bytes: usize) -> Option<()> {
+    /// The newest place of the address that holds the most, unless taking it would be unfair.
+    fn uneven_share(&self, newcomer: IpAddr, bytes: usize) -> Option<Key> {
         let (&largest, &held) = self.by_address.iter().max_by_key(|(_, held)| **held)?;
-        let (&key, &freed) = self.streams.range(..=(largest, u64::MAX)).next_back()?;
+        let last = Key {
+            address: largest,
+            number: u64::MAX,
+            since: Instant::now(),
+        };
+        let (&key, &freed) = self.streams.range(..=last).next_back()?;
         let own = self.by_address.get(&newcomer).unwrap_or(&0) + bytes;
         // An address with one stream is left with nothing, so it gives way only to a far smaller one.
-        self.remove((own <= (held - freed).max(held / 4)).then_some(key)?)
+        (own <= (held - freed).max(held / 4)).then_some(key)
     }
 
-    fn insert(&mut self, key: (IpAddr, u64), bytes: usize) {
+    /// The oldest place, if the newcomer may have a turn in it.
+    fn end_a_turn_for(&mut self, newcomer: IpAddr) -> Option<Key> {
+        let now = Instant::now();
+        let within = |time| self.ended.partition_point(|(at, _)| now - *at < time);
+        let (this_second, lately) = (within(Duration::from_secs(1)), within(BETWEEN_TURNS));
+        self.ended.truncate(lately);
+        if this_second >= TURNS_A_SECOND
+            || self.by_address.contains_key(&newcomer)
+            || self.ended.iter().any(|(_, address)| *address == newcomer)
+        {
+            return None;
+        }
+        let oldest = self.streams.keys().min_by_key(|it| it.number);
+        let oldest = *oldest.filter(|it| now - it.since >= SHORTEST_TURN)?;
+        self.ended.push_front((now, oldest.address));
+        Some(oldest)
+    }
+
+    fn insert(&mut self, key: Key, bytes: usize) {
         self.streams.insert(key, bytes);
-        *self.by_address.entry(key.0).or_default() += bytes;
+        *self.by_address.entry(key.address).or_default() += bytes;
         self.bytes += bytes;
     }
 
-    fn remove(&mut self, key: (IpAddr, u64)) -> Option<()> {
+    fn remove(&mut self, key: Key) -> Option<()> {
         let bytes = self.streams.remove(&key)?;
         self.bytes -= bytes;
-        if let left @ 1.. = self.by_address.remove(&key.0)? - bytes {
-            self.by_address.insert(key.0, left);
+        if let left @ 1.. = self.by_address.remove(&key.address)? - bytes {
+            self.by_address.insert(key.address, left);
         }
         Some(())
     }
@@ -81,7 +132,7 @@ impl Places {
 pub(crate) struct Place {
     audience: Arc<Audience>,
     client: Arc<OpenConnection>,
-    key: (IpAddr, u64),
+    key: Key,
 }
 
 impl Place {
@@ -137,5 +188,32 @@ mod tests {
         let readers = Vec::from_iter((100..110).map_while(|host| follow(host, 100)));
         let kept = swollen.iter().filter(|(place, _)| place.renew()).count();
         assert_eq!([swollen.len(), readers.len(), kept], [7, 10, 6]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn more_addresses_than_places_take_turns_and_do_not_evict_each_other_for_ever() {
+        let (table, audience) = (
+            ConnectionTable::new(2000, 2 << 20),
+            Arc::<Audience>::default(),
+        );
+        let follow = |host: u32| audience.admit(&table.admit(host.to_be_bytes().into()).0);
+        let come = |hosts: std::ops::Range<u32>| Vec::from_iter(hosts.filter_map(follow));
+        let first = come(0..600);
+        let cut = || first.iter().filter(|place| !place.renew()).count();
+        assert_eq!([first.len(), cut()], [448, 0]);
+
+        tokio::time::advance(SHORTEST_TURN).await;
+        assert!(come(0..448).is_empty(), "they have a stream each");
+        let second = come(448..600);
+        assert_eq!([second.len(), cut()], [20, 20]);
+
+        // The oldest were cut. They come straight back, and leave the next turn to a newcomer.
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!(come(0..20).is_empty() && first[20].renew());
+        let newcomer = follow(1000);
+        assert!(newcomer.is_some() && cut() == 21);
+
+        tokio::time::advance(BETWEEN_TURNS).await;
+        assert_eq!(come(0..20).len(), 20);
     }
 }

@@ -29,8 +29,16 @@ were to be refused piled up behind the others' proofs, and 3,386 streams were st
 strangers could then make a server hold 550 MB more. Taking HTTP/1 sockets out of the library would make those nearly free, and
 do nothing for our own clients, which use HTTP/2.
 
-**Cost.** One server still serves only some thousands. Someone with thousands of addresses can keep new streams out of it, but not other
-reads. A flood of other connections can still evict followers.
+**That fix broke another promise.** With one stream at each of 5,000 addresses the shares are even, so every later reader was refused for good.
+The outside scene `followers-many-addresses` showed it. Now such addresses take turns: one with no stream takes the oldest place. Three bounds keep the first fault away.
+
+- A turn lasts at least 10 s, so a crowd that arrives together cuts nobody off.
+- At most 20 turns end in a second, where 3,500 streams a second were cut at first.
+- An address whose turn has ended can end no other's for five minutes. With the rate alone, those who come straight back would win nearly every turn.
+  By calculation, 800 of them at two asks a second would leave a polite newcomer one chance in 80.
+
+**Cost.** One server still serves only some thousands. Someone with over 11,000 addresses can use up every turn, and a newcomer then has
+only the same chance as each of their asks. A flood of other connections can still evict followers.
 
 **Tests.** `readers_past_the_limit_are_refused_and_evict_none_that_came_before`, in `crates/node/src/api/tests/reading.rs`, and those in
 `crates/http/src/audience.rs` and `clients.rs`.
