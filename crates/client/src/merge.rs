@@ -22,11 +22,21 @@ use tidemark_types::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::failover::Ask;
 use crate::timers::GATHER;
 use crate::{Client, EraRoster, Server};
+
+/// A setting for trials, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
 
 /// A busy validator packs this many of a submitter's submissions in an epoch ahead of the rest.
 const FIRST_FEW: u32 = 5;
@@ -43,6 +53,8 @@ pub(crate) struct Merger {
     /// How many submissions each validator has had of each submitter, during the epoch `counted_in`.
     counts: HashMap<(ValidatorId, SubmitterId), u32>,
     counted_in: Epoch,
+    refused: HashMap<Kind, (Instant, Refusal)>,
+    slow: HashMap<ValidatorId, Instant>,
 }
 
 /// What the parts of one request have in common. A validator replies only when it has answered the
@@ -100,6 +112,15 @@ impl Client {
             is_copy: ask.is_copy,
             is_past_first_few: merger.count(validator, &submissions, now) > FIRST_FEW,
         };
+        if let Some(&(at, refusal)) = merger.refused.get(&kind)
+            && at.elapsed()
+                < Duration::from_millis(knob!("HOLD", 0).min(refusal.retry_after_ms.unwrap_or(0)))
+        {
+            return Box::pin(std::future::ready(Some(vec![
+                Err(refusal);
+                submissions.len()
+            ])));
+        }
         let (caller, said) = oneshot::channel();
         let part = Part {
             submissions,
@@ -114,7 +135,7 @@ impl Client {
         if let Some(first) = unqueued {
             let (queue, parts) = unbounded_channel();
             merger.queues.insert(kind, queue);
-            let mut next = NextRequest::to(server.clone());
+            let mut next = NextRequest::to(server.clone(), shared.clone(), kind);
             next.add(first);
             tokio::spawn(serve_queue(shared.clone(), kind, parts, next));
         }
@@ -148,7 +169,15 @@ async fn serve_queue(
         while let Ok(part) = parts.try_recv() {
             next.add(part);
         }
-        let mut gathering = pin!(timeout(GATHER, next.send()));
+        let slow_at = merger.lock().slow.get(&kind.validator).copied();
+        let is_slow = slow_at.is_some_and(|it| it.elapsed() < crate::timers::PROMPT);
+        let sent = timeout(GATHER, next.send());
+        let mut gathering = pin!(async {
+            _ = sent.await;
+            if is_slow && knob!("COARSE", 0) > 0 {
+                tokio::time::sleep(Duration::from_millis(knob!("COARSE", 0))).await;
+            }
+        });
         loop {
             tokio::select! {
                 Some(part) = parts.recv() => next.add(part),
@@ -167,6 +196,8 @@ async fn serve_queue(
 /// A request that is being filled.
 struct NextRequest {
     server: Server,
+    merger: Arc<Mutex<Merger>>,
+    kind: Kind,
     submissions: Vec<Submission>,
     /// The longest that any of its parts may queue.
     wait: Duration,
@@ -175,8 +206,10 @@ struct NextRequest {
 }
 
 impl NextRequest {
-    fn to(server: Server) -> Self {
+    fn to(server: Server, merger: Arc<Mutex<Merger>>, kind: Kind) -> Self {
         Self {
+            merger,
+            kind,
             server,
             submissions: Vec::new(),
             wait: Duration::ZERO,
@@ -204,7 +237,16 @@ impl NextRequest {
         let request = SubmitRequest { submissions, sole };
         let (mut callers, wait) = (take(&mut self.callers), take(&mut self.wait));
         let reply = post(self.server.clone(), request, ValidatorSet::EMPTY, wait);
+        let (merger, kind) = (self.merger.clone(), self.kind);
         tokio::spawn(async move {
+            let reply = async {
+                let mut reply = pin!(reply);
+                if let Ok(said) = timeout(crate::timers::PROMPT, &mut reply).await {
+                    return said;
+                }
+                merger.lock().slow.insert(kind.validator, Instant::now());
+                reply.await
+            };
             let all_have_left = async {
                 for (_, caller) in &mut callers {
                     caller.closed().await;
@@ -217,6 +259,16 @@ impl NextRequest {
             let Some(answers) = said else {
                 return;
             };
+            if let Some(Err(refusal)) = answers.first()
+                && answers.iter().all(|it| {
+                    it.as_ref()
+                        .is_err_and(|it| it.code == tidemark_types::RefusalCode::Busy)
+                })
+            {
+                let mut merger = merger.lock();
+                merger.refused.insert(kind, (Instant::now(), *refusal));
+                merger.slow.insert(kind.validator, Instant::now());
+            }
             let mut answers = answers.into_iter();
             for (length, caller) in callers {
                 // A caller leaves once another validator has served it.

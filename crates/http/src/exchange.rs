@@ -71,6 +71,16 @@ impl Exchange {
         backlog: &Backlog,
     ) -> Response<ResponseBody> {
         let is_open_to_pages = conventions::cover(&request);
+        if request.uri().path() == "/v1/submissions"
+            && let Some(door) = &site.door
+            && let Some(error) = door(request.headers(), request.extensions().get().unwrap())
+        {
+            let mut body = request.into_body();
+            while let Some(Ok(_)) = body.frame().await {}
+            return error
+                .into_response()
+                .map(|body| ResponseBody::new(body, self));
+        }
         // The future is boxed, so that its memory is freed before the handler runs, which may take
         // long.
         let reading = Box::pin(self.read(*request, limits, backlog));

@@ -18,6 +18,10 @@ pub struct Site {
     /// The same routes without the [`conventions`], for requests that those would not affect.
     pub(crate) bare: Router,
     pub(crate) reader: Option<Arc<BatchReader>>,
+    /// Refuses a submission by its headers alone.
+    pub door: Option<
+        Arc<dyn Fn(&hyper::HeaderMap, &crate::Account) -> Option<crate::Error> + Send + Sync>,
+    >,
 }
 
 impl From<Router> for Site {
@@ -26,6 +30,7 @@ impl From<Router> for Site {
             bare: router.clone(),
             router,
             reader: None,
+            door: None,
         }
     }
 }

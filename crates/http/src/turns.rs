@@ -7,7 +7,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -22,8 +22,15 @@ use crate::ServerLimits;
 use crate::clients::OpenConnection;
 use crate::ports::Newcomer;
 
-/// How long a connection must have had unread data before its requests count as stale.
-const STALE_AFTER: Duration = Duration::from_secs(1);
+/// A setting for trials, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
 
 /// The state that is shared between a connection's socket and its requests.
 #[derive(Default)]
@@ -31,17 +38,17 @@ pub(crate) struct Backlog {
     /// The time since which the socket has continuously had more to read.
     since: Mutex<Option<Instant>>,
     /// Whether a request has begun in this turn.
-    asked: AtomicBool,
+    asked: AtomicU64,
 }
 
 impl Backlog {
     /// Records that a request has begun. If it may have waited so long to be read that its sender
     /// has asked another validator, returns when that wait may have begun.
     pub fn begin_request(&self) -> Option<Instant> {
-        self.asked.store(true, Ordering::Relaxed);
+        self.asked.fetch_add(1, Ordering::Relaxed);
         self.since
             .lock()
-            .filter(|since| since.elapsed() > STALE_AFTER)
+            .filter(|since| since.elapsed() > Duration::from_millis(knob!("AFTER", 1000)))
     }
 
     /// Whether the server has put off reading what may be waiting in the socket.
@@ -77,7 +84,7 @@ impl Turns {
         });
         Self {
             line,
-            bytes: limits.turn_bytes,
+            bytes: knob!("TURN", 4096) as usize,
         }
     }
 
@@ -97,7 +104,9 @@ impl Turns {
         let is_backlogged =
             is_tls || socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
         *backlog.since.lock() = is_backlogged.then_some(queued_at);
-        backlog.asked.store(is_backlogged, Ordering::Relaxed);
+        backlog
+            .asked
+            .store(100 * u64::from(is_backlogged), Ordering::Relaxed);
         Paced {
             socket,
             client,
@@ -158,6 +167,14 @@ impl AsyncRead for Paced {
         if backlog.is_unread() && has_hung_up(socket) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
+        let longest = Duration::from_millis(knob!("CLOSE", 1 << 40));
+        if backlog
+            .since
+            .lock()
+            .is_some_and(|it| it.elapsed() > longest)
+        {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         if *write_blocked {
             return Poll::Pending;
         }
@@ -171,7 +188,8 @@ impl AsyncRead for Paced {
         if *left == 0 {
             // The cost is in starting requests. So a turn that started none, as in the middle of a
             // long body, is followed by another without queueing.
-            if call.is_none() && backlog.asked.swap(false, Ordering::Relaxed) {
+            if call.is_none() && backlog.asked.load(Ordering::Relaxed) >= knob!("ASKED", 1) {
+                backlog.asked.store(0, Ordering::Relaxed);
                 let (send, called) = oneshot::channel();
                 line.try_send(send)
                     .map_err(|_| io::Error::other("too many wait to be read"))?;

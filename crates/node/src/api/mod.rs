@@ -102,6 +102,7 @@ fn router(
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: RecentReceipts::new(),
     };
+    let api = Arc::new(api);
     let routes = submitting
         .routes(routes!(outcomes::outcomes))
         .routes(routes!(read::fate))
@@ -116,8 +117,15 @@ fn router(
         .routes(routes!(operate::evidence))
         .routes(routes!(operate::readyz))
         .routes(routes!(operate::metrics))
-        .with_state(Arc::new(api))
+        .with_state(api.clone())
         .merge(numbers)
         .merge(tidemark_http::batch_routes(reader.clone()));
-    tidemark_http::finish(title, routes.merge(page::routes().into())).naming_the_era(reader)
+    let mut site =
+        tidemark_http::finish(title, routes.merge(page::routes().into())).naming_the_era(reader);
+    if std::env::var("DOOR").is_ok() {
+        site.door = Some(Arc::new(move |headers, account| {
+            api.receive(headers, account).err()
+        }));
+    }
+    site
 }
