@@ -7,14 +7,17 @@
 //! share a request join one *queue*. A quiet queue sends at once. It then gathers parts until that
 //! request is answered, or [`GATHER`] has passed, and sends at once any request that fills up. So
 //! a queue holds back less than one request, and the connection limits how many are unanswered.
+//!
+//! A request costs a validator far more than a submission in it does. So while one leaves our requests
+//! overdue, its queues gather for longer.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::mem::take;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
@@ -22,10 +25,10 @@ use tidemark_types::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::failover::Ask;
-use crate::timers::GATHER;
+use crate::timers::{GATHER, PROMPT};
 use crate::{Client, EraRoster, Server};
 
 /// A busy validator packs this many of a submitter's submissions in an epoch ahead of the rest.
@@ -43,6 +46,27 @@ pub(crate) struct Merger {
     /// How many submissions each validator has had of each submitter, during the epoch `counted_in`.
     counts: HashMap<(ValidatorId, SubmitterId), u32>,
     counted_in: Epoch,
+    unanswered: HashMap<ValidatorId, Arc<Unanswered>>,
+}
+
+/// When each request to one validator was sent, oldest first. A request holds its entry until it ends.
+#[derive(Default)]
+struct Unanswered(Mutex<VecDeque<Weak<Instant>>>);
+
+impl Unanswered {
+    fn add(&self) -> Arc<Instant> {
+        let sent_at = Arc::new(Instant::now());
+        self.0.lock().push_back(Arc::downgrade(&sent_at));
+        sent_at
+    }
+
+    /// How much longer to gather: a small part of the time by which the oldest is overdue, if it is.
+    fn delay(&self) -> Option<Duration> {
+        let mut requests = self.0.lock();
+        while requests.pop_front_if(|it| it.strong_count() == 0).is_some() {}
+        let overdue = requests.front()?.upgrade()?.elapsed().checked_sub(PROMPT)?;
+        Some(overdue.min(2 * PROMPT) / 8)
+    }
 }
 
 /// What the parts of one request have in common. A validator replies only when it has answered the
@@ -114,7 +138,12 @@ impl Client {
         if let Some(first) = unqueued {
             let (queue, parts) = unbounded_channel();
             merger.queues.insert(kind, queue);
-            let mut next = NextRequest::to(server.clone());
+            // A validator may hold these back without being short of time.
+            let unanswered = match kind.is_past_first_few {
+                true => Arc::default(),
+                false => merger.unanswered.entry(validator).or_default().clone(),
+            };
+            let mut next = NextRequest::to(server.clone(), unanswered);
             next.add(first);
             tokio::spawn(serve_queue(shared.clone(), kind, parts, next));
         }
@@ -148,7 +177,11 @@ async fn serve_queue(
         while let Ok(part) = parts.try_recv() {
             next.add(part);
         }
-        let mut gathering = pin!(timeout(GATHER, next.send()));
+        let (delay, answered) = (next.unanswered.delay(), timeout(GATHER, next.send()));
+        let mut gathering = pin!(async {
+            _ = answered.await;
+            OptionFuture::from(delay.map(sleep)).await
+        });
         loop {
             tokio::select! {
                 Some(part) = parts.recv() => next.add(part),
@@ -167,6 +200,7 @@ async fn serve_queue(
 /// A request that is being filled.
 struct NextRequest {
     server: Server,
+    unanswered: Arc<Unanswered>,
     submissions: Vec<Submission>,
     /// The longest that any of its parts may queue.
     wait: Duration,
@@ -175,9 +209,10 @@ struct NextRequest {
 }
 
 impl NextRequest {
-    fn to(server: Server) -> Self {
+    fn to(server: Server, unanswered: Arc<Unanswered>) -> Self {
         Self {
             server,
+            unanswered,
             submissions: Vec::new(),
             wait: Duration::ZERO,
             callers: Vec::new(),
@@ -204,6 +239,7 @@ impl NextRequest {
         let request = SubmitRequest { submissions, sole };
         let (mut callers, wait) = (take(&mut self.callers), take(&mut self.wait));
         let reply = post(self.server.clone(), request, ValidatorSet::EMPTY, wait);
+        let under_way = self.unanswered.add();
         tokio::spawn(async move {
             let all_have_left = async {
                 for (_, caller) in &mut callers {
@@ -214,6 +250,7 @@ impl NextRequest {
                 said = reply => said,
                 () = all_have_left => None,
             };
+            drop(under_way);
             let Some(answers) = said else {
                 return;
             };
@@ -239,5 +276,26 @@ async fn post(
             let reply: CompactReply = decode(&body.ok()?).ok()?;
             reply.into_answers(&sent).ok()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn gathering_lasts_longer_only_while_a_request_is_overdue() {
+        let unanswered = Unanswered::default();
+        let (answered, slow) = (unanswered.add(), unanswered.add());
+        sleep(PROMPT / 2).await;
+        drop(answered);
+        assert_eq!(unanswered.delay(), None);
+        sleep(PROMPT).await;
+        assert_eq!(unanswered.delay(), Some(PROMPT / 16));
+        sleep(20 * PROMPT).await;
+        let _recent = unanswered.add();
+        assert_eq!(unanswered.delay(), Some(PROMPT / 4));
+        drop(slow);
+        assert_eq!((unanswered.delay(), unanswered.0.lock().len()), (None, 1));
     }
 }

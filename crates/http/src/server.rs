@@ -268,6 +268,9 @@ impl ConnectionServer {
                     .await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
+                    if reason == BusyReason::StaleRequest {
+                        backlog.retire();
+                    }
                 }
                 Ok::<_, Infallible>(response)
             }
@@ -276,12 +279,18 @@ impl ConnectionServer {
         let mut conversation = Conversation::new(socket.clone(), requests.clone());
         let http = http(requests);
         let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
-        tokio::select! {
-            biased;
-            () = client.evicted() => return,
-            () = conversation.run(connection.as_mut()) => return,
-            () = self.stalled(client) => {}
-            () = self.stopped() => {}
+        let (mut stalled, mut is_retired) = (pin!(self.stalled(client)), false);
+        loop {
+            tokio::select! {
+                biased;
+                () = client.evicted() => return,
+                () = backlog.retired(), if !is_retired => is_retired = true,
+                () = conversation.run(connection.as_mut()) => return,
+                () = &mut stalled => break,
+                () = self.stopped() => break,
+            }
+            // Closing it would have its client send the whole backlog again.
+            connection.as_mut().graceful_shutdown();
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub const USUAL_IDLE: Duration = Duration::from_secs(60);
 /// How long responses in progress may take to finish when their connection is being closed.
 pub const PARTING: Duration = Duration::from_secs(1);
+/// How long a connection must have had unread data before that counts toward its requests' waits.
+pub const STALE_AFTER: Duration = Duration::from_secs(1);
 /// The longest pause in an oversized body that we read only to discard it.
 pub const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
 

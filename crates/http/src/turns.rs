@@ -3,42 +3,48 @@
 //! By default, HTTP/2 reads all that a connection has sent and starts every request in it. If
 //! requests come faster than they can even be refused, every client then waits behind those. With
 //! turns, a flood waits in its own sockets, and disappears when its connections close.
+//!
+//! A socket can be read only in order, so whatever is sent after a stale backlog is stale in its turn.
+//! Such a connection is *retired*: its client is told to send new requests on another, and all the
+//! retired connections together get only every second turn.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::ServerLimits;
 use crate::clients::OpenConnection;
 use crate::ports::Newcomer;
+use crate::timers::STALE_AFTER;
 
-/// How long a connection must have had unread data before its requests count as stale.
-const STALE_AFTER: Duration = Duration::from_secs(1);
+/// The cost is in starting requests, and not in their bytes. So a connection queues only once it has
+/// started this many, which is about as many small submissions as fit in a turn.
+const REQUESTS_A_TURN: usize = 8;
 
 /// The state that is shared between a connection's socket and its requests.
 #[derive(Default)]
 pub(crate) struct Backlog {
     /// The time since which the socket has continuously had more to read.
     since: Mutex<Option<Instant>>,
-    /// Whether a request has begun in this turn.
-    asked: AtomicBool,
+    /// How many requests have begun since the connection last queued.
+    asked: AtomicUsize,
+    retired: SetOnce<()>,
 }
 
 impl Backlog {
     /// Records that a request has begun. If it may have waited so long to be read that its sender
     /// has asked another validator, returns when that wait may have begun.
     pub fn begin_request(&self) -> Option<Instant> {
-        self.asked.store(true, Ordering::Relaxed);
+        self.asked.fetch_add(1, Ordering::Relaxed);
         self.since
             .lock()
             .filter(|since| since.elapsed() > STALE_AFTER)
@@ -49,15 +55,26 @@ impl Backlog {
         self.since.lock().is_some()
     }
 
+    pub fn retire(&self) {
+        _ = self.retired.set(());
+    }
+
+    pub async fn retired(&self) {
+        self.retired.wait().await;
+    }
+
     fn set(&self, more_to_read: bool) {
         let mut since = self.since.lock();
         *since = more_to_read.then(|| since.unwrap_or_else(Instant::now));
     }
 }
 
+/// Where connections queue. The second line is for those that are retired.
+type Lines = [mpsc::Sender<oneshot::Sender<()>>; 2];
+
 /// The queue of connections that have used up a turn. Each is in it at most once.
 pub(crate) struct Turns {
-    line: mpsc::Sender<oneshot::Sender<()>>,
+    lines: Lines,
     bytes: usize,
 }
 
@@ -67,16 +84,23 @@ impl Turns {
     pub fn start(limits: &ServerLimits) -> Self {
         // A closed connection stays in the queue until its turn comes, so the queue has room for
         // twice as many as can be open.
-        let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
+        let [(current, first), (retired, second)] = [(); 2].map(|()| {
+            let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
+            (
+                line,
+                stream::poll_fn(move |context| waiting.poll_recv(context)),
+            )
+        });
+        let mut waiting = stream::select(first, second);
         tokio::spawn(async move {
-            while let Some(next) = waiting.recv().await {
+            while let Some(next) = waiting.next().await {
                 if next.send(()).is_ok() {
                     tokio::task::yield_now().await;
                 }
             }
         });
         Self {
-            line,
+            lines: [current, retired],
             bytes: limits.turn_bytes,
         }
     }
@@ -97,13 +121,14 @@ impl Turns {
         let is_backlogged =
             is_tls || socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
         *backlog.since.lock() = is_backlogged.then_some(queued_at);
-        backlog.asked.store(is_backlogged, Ordering::Relaxed);
+        let asked = usize::from(is_backlogged) * REQUESTS_A_TURN;
+        backlog.asked.store(asked, Ordering::Relaxed);
         Paced {
             socket,
             client,
             backlog,
             write_blocked: false,
-            line: self.line.clone(),
+            lines: self.lines.clone(),
             turn_bytes: self.bytes,
             left: if is_backlogged { 0 } else { self.bytes },
             call: None,
@@ -128,7 +153,7 @@ pub(crate) struct Paced {
     /// Whether the client has stopped reading its responses. The server then stops reading its
     /// requests, since each would add another response to those that are waiting.
     write_blocked: bool,
-    line: mpsc::Sender<oneshot::Sender<()>>,
+    lines: Lines,
     turn_bytes: usize,
     /// How many bytes may still be read in this turn.
     left: usize,
@@ -149,7 +174,7 @@ impl AsyncRead for Paced {
             client,
             backlog,
             write_blocked,
-            line,
+            lines,
             turn_bytes,
             left,
             call,
@@ -169,9 +194,9 @@ impl AsyncRead for Paced {
             return Poll::Pending;
         }
         if *left == 0 {
-            // The cost is in starting requests. So a turn that started none, as in the middle of a
-            // long body, is followed by another without queueing.
-            if call.is_none() && backlog.asked.swap(false, Ordering::Relaxed) {
+            if call.is_none() && backlog.asked.load(Ordering::Relaxed) >= REQUESTS_A_TURN {
+                backlog.asked.store(0, Ordering::Relaxed);
+                let line = &lines[usize::from(backlog.retired.initialized())];
                 let (send, called) = oneshot::channel();
                 line.try_send(send)
                     .map_err(|_| io::Error::other("too many wait to be read"))?;

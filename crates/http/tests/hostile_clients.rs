@@ -8,7 +8,8 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
-use tidemark_http::{Account, ServerLimits, listen, serve};
+use tidemark_http::{Account, Error, ServerLimits, listen, serve};
+use tidemark_types::BusyReason;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{self, Instant, sleep, timeout};
@@ -474,4 +475,37 @@ async fn connections_that_have_long_waited_to_be_accepted_are_closed_and_the_nex
     assert!(refusals > 0);
     assert_eq!(refusals + requests.load(Ordering::Relaxed), QUEUED);
     echo(&mut send(address, "").await).await;
+}
+
+#[tokio::test]
+async fn a_stale_connection_takes_no_new_request_but_answers_those_that_it_has() {
+    let release = Arc::new(tokio::sync::Notify::new());
+    let released = release.clone();
+    let stale = || async { Error::from(BusyReason::StaleRequest.retry_after(1)) };
+    let router = Router::new()
+        .route("/slow", get(|| async move { released.notified().await }))
+        .route("/stale", get(stale));
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let never = std::future::pending();
+    tokio::spawn(serve(listener, router, patient(), |_| {}, never));
+
+    let socket = TcpStream::connect(address).await.unwrap();
+    let (sender, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let ask = |path: &str| {
+        let request = hyper::Request::get(format!("http://{address}/{path}"));
+        let sent = sender.clone().send_request(request.body(()).unwrap(), true);
+        async { sent?.0.await.map(|it| it.status()) }
+    };
+    let slow = ask("slow");
+    assert!(!ask("stale").await.unwrap().is_success());
+    let sent_away = async { while ask("other").await.is_ok() {} };
+    timeout(SOON, sent_away).await.expect("it takes requests");
+
+    time::pause();
+    time::advance(SOON).await;
+    time::resume();
+    release.notify_one();
+    assert!(slow.await.unwrap().is_success());
 }
