@@ -51,7 +51,9 @@ pub(crate) struct Merger {
 
 /// When each request to one validator was sent, oldest first. A request holds its entry until it ends.
 #[derive(Default)]
-struct Unanswered(Mutex<VecDeque<Weak<Instant>>>);
+struct Unanswered(Mutex<VecDeque<Weak<Instant>>>, Mutex<Option<Instant>>);
+
+static BUSY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("BUSY").is_ok());
 
 impl Unanswered {
     fn add(&self) -> Arc<Instant> {
@@ -62,6 +64,9 @@ impl Unanswered {
 
     /// How much longer to gather: a small part of the time by which the oldest is overdue, if it is.
     fn delay(&self) -> Option<Duration> {
+        if *BUSY && self.1.lock().is_some_and(|it| it.elapsed() < PROMPT) {
+            return Some(PROMPT / 4);
+        }
         let mut requests = self.0.lock();
         while requests.pop_front_if(|it| it.strong_count() == 0).is_some() {}
         let overdue = requests.front()?.upgrade()?.elapsed().checked_sub(PROMPT)?;
@@ -239,7 +244,7 @@ impl NextRequest {
         let request = SubmitRequest { submissions, sole };
         let (mut callers, wait) = (take(&mut self.callers), take(&mut self.wait));
         let reply = post(self.server.clone(), request, ValidatorSet::EMPTY, wait);
-        let under_way = self.unanswered.add();
+        let (under_way, unanswered) = (self.unanswered.add(), self.unanswered.clone());
         tokio::spawn(async move {
             let all_have_left = async {
                 for (_, caller) in &mut callers {
@@ -254,6 +259,12 @@ impl NextRequest {
             let Some(answers) = said else {
                 return;
             };
+            if answers.iter().all(|it| {
+                it.as_ref()
+                    .is_err_and(|it| it.code == tidemark_types::RefusalCode::Busy)
+            }) {
+                *unanswered.1.lock() = Some(Instant::now());
+            }
             let mut answers = answers.into_iter();
             for (length, caller) in callers {
                 // A caller leaves once another validator has served it.

@@ -32,6 +32,16 @@ use crate::timers::{PARTING, USUAL_IDLE};
 use crate::turns::{Backlog, Paced, Turns, has_hung_up};
 use crate::{Account, Error, Site};
 
+/// A setting for trials, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
 /// The limit on headers in HTTP/2. It is lower, because there one compressed byte can stand for a
@@ -268,7 +278,7 @@ impl ConnectionServer {
                     .await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
-                    if reason == BusyReason::StaleRequest {
+                    if reason == BusyReason::StaleRequest && knob!("RETIRE", 1) == 1 {
                         backlog.retire();
                     }
                 }
@@ -283,7 +293,7 @@ impl ConnectionServer {
         loop {
             tokio::select! {
                 biased;
-                () = client.evicted() => return,
+                () = client.evicted() => return (self.count_busy)(BusyReason::Readers),
                 () = backlog.retired(), if !is_retired => is_retired = true,
                 () = conversation.run(connection.as_mut()) => return,
                 () = &mut stalled => break,

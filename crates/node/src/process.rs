@@ -52,7 +52,8 @@ impl Runtimes {
             (Builder::new_current_thread(), Builder::new_multi_thread());
         clients.worker_threads(api_threads).thread_name("api");
         // On Linux this sets one thread's priority. Lowering it needs no privilege.
-        let nice = getpriority_process(None)? + API_NICENESS;
+        let nice = getpriority_process(None)?
+            + std::env::var("NICE").map_or(API_NICENESS, |it| it.parse().unwrap());
         clients.on_thread_start(move || {
             if let Err(error) = setpriority_process(None, nice) {
                 warn!(%error, "the API will compete with voting for the processor");
