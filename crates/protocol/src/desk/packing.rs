@@ -138,6 +138,7 @@ impl Desk {
                 self.requests.refuse(cx, waiter.slots(), refusal);
             } else if draft.size() + size <= room && !has_its_share {
                 self.requests.note_packed(cx, waiter.slots());
+                if super::crowds::knob("TR") == 3 { eprintln!("K {} e{} for{} hasty{} own{} again{} dup{} end{} {} {} {}", size, open.epoch.0, waiter.bundle.epoch().0, (waiter.crowd == super::Crowd::Hasty) as u8, waiter.own_lane_only as u8, waiter.not_before.0.min(1), open.lanes.find(&waiter.bundle[0]).is_some() as u8, (next_epoch_ms == 0) as u8, cx.me.0, cx.now, format_args!("{}/{} {}", submitter.0, waiter.bundle[0].claim.project.0, waiter.since)); }
                 draft.add(waiter);
             } else if (has_its_share || lane.is_too_full_for(size)) && !close {
                 let refusal = BusyReason::LaneFull.retry_after(next_epoch_ms);

@@ -91,7 +91,7 @@ impl Window {
 
     /// Sets the width from one parcel. `wanting` is how many are still in flight or in the room.
     pub fn on_landing(&mut self, cx: &Context, parcel: &Landing, wanting: u64) {
-        let goal_ms = parcel.round_trip_ms + cx.tuning.slack_ms;
+        let goal_ms = parcel.round_trip_ms + cx.tuning.slack_ms + parcel.round_trip_ms.saturating_sub(cx.tuning.silence_ms) * super::crowds::knob("GOAL") / 100;
         // Our own parcels pass the other lanes' that queue here. If we are the bottleneck, that would
         // hide it from us alone, and we would take more clients than anyone.
         let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);
@@ -102,6 +102,7 @@ impl Window {
         let least = (self.quiet_ms * LEAST_PER_SECOND / 1000).clamp(NARROWEST, MOST_FOR_A_DELAY);
         let fitting =
             least.max(parcel.in_flight * goal_ms / flight_ms + wanting / WANTING_PER_PLACE);
+        if super::crowds::knob("RE") == 1 && goal_ms > cx.tuning.silence_ms && self.goal_ms.is_some_and(|it| 2 * it < goal_ms) { self.narrowed = None; }
         self.narrowed = if flight_ms > goal_ms {
             let is_late_wave = self.narrowed.is_none() && is_last_third(cx);
             (wanting > 0 && !is_late_wave).then_some(fitting)
@@ -110,6 +111,7 @@ impl Window {
             let needed = self.narrowed.filter(|&width| width < 2 * wanting);
             needed.map(|width| width.max(fitting))
         };
+        if super::crowds::knob("TR") == 1 { eprintln!("L {} {} flight {} backlog {} goal {goal_ms} inflight {} wanting {wanting} w {:?}", cx.me.0, cx.now, parcel.flight_ms, parcel.backlog_ms, parcel.in_flight, self.narrowed); }
         (self.flight_ms, self.goal_ms) = (flight_ms, Some(goal_ms));
         self.round_ms = self.narrowed.map_or(flight_ms, |width| {
             (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))

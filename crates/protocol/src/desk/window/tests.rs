@@ -83,18 +83,40 @@ impl Model {
         (taken / seconds, longest_ms)
     }
 
+    /// Offers a load while the epochs go by. Returns how many were admitted each second.
+    fn offer_by_the_clock(&mut self, per_second: u64, seconds: u64) -> u64 {
+        let each_second = (0..seconds).map(|_| {
+            let (taken, _) = self.offer(per_second, 1);
+            self.cx.unix_ms += 1000;
+            taken
+        });
+        each_second.sum::<u64>() / seconds
+    }
+
+    /// Lands a parcel while so many submissions, forged or not, want a place. Returns whether a client
+    /// that will not queue is then admitted.
+    fn has_no_queue_after(&mut self, in_flight: u64, flight_ms: u64, wanting: u64) -> bool {
+        let parcel = self.landing(in_flight, flight_ms);
+        self.window.on_landing(&self.cx, &parcel, wanting);
+        self.window.queue_ms(&self.cx, wanting) == 0
+    }
+
+    fn landing(&self, in_flight: u64, flight_ms: u64) -> Landing {
+        Landing {
+            in_flight,
+            flight_ms,
+            round_trip_ms: self.distance_ms,
+            backlog_ms: 0,
+        }
+    }
+
     fn pack(&mut self, size: u64) {
         if size > 0 {
             (self.in_room, self.in_flight) = (self.in_room - size, self.in_flight + size);
             self.free_at =
                 self.free_at.max(1000 * self.cx.now) + size * 1_000_000 / self.per_second;
             let acked_at = self.free_at / 1000 + self.distance_ms + self.hidden_ms;
-            let landing = Landing {
-                in_flight: self.in_flight,
-                flight_ms: acked_at - self.cx.now,
-                round_trip_ms: self.distance_ms,
-                backlog_ms: 0,
-            };
+            let landing = self.landing(self.in_flight, acked_at - self.cx.now);
             self.parcels.push_back((acked_at, size, landing));
         }
     }
@@ -268,19 +290,49 @@ fn neither_distance_nor_a_burst_that_the_mesh_can_take_is_mistaken_for_overload(
 fn a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end() {
     let mut model = Model::new(200, 4000);
     model.cx.unix_ms = model.cx.genesis.start_ms(Epoch(1));
-    let mut offer = |per_second, seconds| {
-        let each_second = (0..seconds).map(|_| {
-            let (taken, _) = model.offer(per_second, 1);
-            model.cx.unix_ms += 1000;
-            taken
-        });
-        each_second.sum::<u64>() / seconds
-    };
     for _ in 0..3 {
-        offer(100, 8);
-        assert_eq!(offer(10_000, 3), 10_000);
-        offer(0, 1);
+        model.offer_by_the_clock(100, 8);
+        assert_eq!(model.offer_by_the_clock(10_000, 3), 10_000);
+        model.offer_by_the_clock(0, 1);
     }
-    offer(10_000, 8);
-    assert!(offer(10_000, 4) < 5000);
+    model.offer_by_the_clock(10_000, 8);
+    assert!(model.offer_by_the_clock(10_000, 4) < 5000);
+}
+
+/// So close to the cutoff, there is no time to queue.
+#[test]
+fn a_rush_at_every_cutoff_is_taken_whole_even_after_an_overload() {
+    let mut model = Model::new(200, 6000);
+    model.cx.unix_ms = model.cx.genesis.start_ms(Epoch(1));
+    model.offer_by_the_clock(30_000, 12);
+    model.wait_ms = 0;
+    for _ in 0..5 {
+        model.offer_by_the_clock(1000, 11);
+        assert_eq!(model.offer_by_the_clock(15_000, 1), 15_000);
+    }
+}
+
+#[test]
+fn a_flood_that_gets_no_receipts_does_not_keep_the_window_narrow_once_receipts_are_quick() {
+    let mut model = Model::new(0, 0);
+    let mut round = |flight_ms| model.has_no_queue_after(2000, flight_ms, 2000);
+    assert_eq!([40, 900, 900].map(&mut round), [true, false, false]);
+    assert_eq!([40; 4].map(&mut round), [true; 4]);
+}
+
+#[test]
+fn bursts_of_forgeries_that_delay_no_receipt_make_no_queue() {
+    let mut model = Model::new(200, 0);
+    model.has_no_queue_after(80, 200, 400_000);
+    assert!((0..50).all(|_| model.has_no_queue_after(80, 200, 2 * NARROWEST)));
+}
+
+#[test]
+fn forgeries_cannot_make_one_slow_receipt_a_lasting_queue() {
+    let mut model = Model::new(200, 0);
+    for beat in 0..50 {
+        let flight_ms = if beat == 20 { 1500 } else { 200 };
+        let has_no_queue = model.has_no_queue_after(80, flight_ms, 2 * NARROWEST);
+        assert!(has_no_queue || (20..32).contains(&beat), "at beat {beat}");
+    }
 }

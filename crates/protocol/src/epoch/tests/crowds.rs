@@ -113,3 +113,28 @@ fn a_flood_of_notices_displaces_only_its_senders_own() {
         assert_eq!(scene.wait_for(&parcel, false) > BEAT_MS, is_awaited);
     }
 }
+
+/// The liar has each bundle from our parcel, so even the proofs in its notices are good.
+#[test]
+fn few_submissions_wait_for_a_crowd_that_liars_could_have_made_up() {
+    let mut network = Network::of(4);
+    let charter = Charter {
+        epoch_ms: 120_000,
+        limits: Limits {
+            submitter_quota: 1000,
+            lane_parcels: 8192,
+            lead_parcels: 1024,
+            ..Limits::for_submitters(400_000)
+        },
+        ..network.genesis.charter().clone()
+    };
+    network.genesis = Genesis::new(charter).unwrap();
+    let mut scene = Scene::of(network);
+    let waits = (0..1000).filter(|it| {
+        let parcel = (scene.network).parcel(None, &[claim(it % 4, 0, (it / 4) as u8)]);
+        let wait_ms = scene.wait_for(&parcel, false);
+        scene.hear_notice(LIAR, LIAR, &parcel);
+        wait_ms > BEAT_MS
+    });
+    assert_eq!(waits.count(), 3);
+}
