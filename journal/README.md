@@ -17,6 +17,7 @@ won, and our wrong guesses.
 | [favourite.md](favourite.md) | who proposes the subset, and what liars can do about it |
 | [open-epochs.md](open-epochs.md) | a bounded backlog, gaps, and validators that forget |
 | [liars-costs.md](liars-costs.md) | one allowance, one verdict and one fetcher, and gluts at the cutoff |
+| [timers.md](timers.md) | each crate's timers in one place |
 | [libraries.md](libraries.md) | what we did not write |
 | [storage.md](storage.md) | our own journal against a key-value store |
 | [syncs-in-a-row.md](syncs-in-a-row.md) | how many syncs a batch waits for, and why each is needed |
@@ -51,6 +52,7 @@ won, and our wrong guesses.
 | [merging.md](merging.md) | joining many callers' requests |
 | [rushes.md](rushes.md) | where a rush at the cutoff lost its votes, and how they are counted now |
 | [tails.md](tails.md) | flat tails against earned ones, which we kept |
+| [stretched-links.md](stretched-links.md) | the rated load on very slow links |
 | [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
 | [hostile-clients.md](hostile-clients.md) | what a client can make a server hold |
 | [read-budget.md](read-budget.md) | one memory budget for readers and connections, and the allocator |
@@ -132,6 +134,8 @@ Each has a test that is expected to fail, but for the replays, whose test passes
 | [A process that is starting afresh after a rescue can die of a broken pipe](bugs/operating/restart-dies-of-a-broken-pipe.md) | a review |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bugs/operating/sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | the simulator |
+| [When every link slows down at once, every validator is busy for a moment](bugs/load/slower-links-look-like-a-queue.md) | the second outside checker |
+| [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | a review |
 
 These have no test yet:
 
@@ -140,7 +144,7 @@ These have no test yet:
 - Eight validators that return at the crest of a tenfold wave [cost 0.5% of its votes](field.md#a-second-trial).
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
-- A liar or a submitter can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
+- A submitter, or a liar that has clients, can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
 - On very slow links, a failover [waits for the first validator's copy](bugs/load/slow-links-multiply-copies.md), so a liar there can make that vote late.
 - A scheduled upgrade can lose a few votes of older clients, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
 - With syncs of a second or more, [clients get `no_quorum`](syncs-in-a-row.md#what-is-left).

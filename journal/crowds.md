@@ -99,7 +99,7 @@ At the rated load, the first epoch went from 81.2% counted and 91 deliveries to 
 
 **The aim of 30 is missed.** Votes of the last 2.9 s are still packed by all nine, since their first validator may be dead. On 25 real validators, five epochs of `quarry` made 35.7 deliveries,
 with a level lag of 15.7 to 16.4 s. **Only 44% were counted in the first epoch,** and half were refused as `busy`. The machine was short of processor time, and the load ran late.
-We have no such run without this change.
+We have no such run without this change. [stretched-links.md](stretched-links.md) has the causes.
 
 ## Other workloads afterwards
 

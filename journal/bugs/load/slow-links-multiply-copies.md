@@ -17,5 +17,6 @@ the cutoff they would pack all that is not yet known to be safe. Learning that t
 About half of the copies would remain, unless we let a lying validator make votes late.
 
 **Since then.** [A hasty failover now waits for the first validator's copy](../../crowds.md#slow-links), and relies on it. That leaves 62 deliveries in the first epoch, and 30.2 in the second.
+[If that copy is late, only one of the others now packs](../../stretched-links.md). The test has 55 and 26. What is left is the price of counting the last votes of a first validator that has died.
 
-**Test.** `when_every_link_is_slow_each_submission_is_still_sent_round_about_once`, in `crates/sim/tests/sim/intake.rs`.
+**Test.** `when_every_link_is_slow_each_submission_is_still_sent_round_about_once`, in `crates/sim/tests/sim/slow_links.rs`.

@@ -93,7 +93,13 @@ impl Window {
 
     /// Sets the width from one parcel. `wanting` is how many are still in flight or in the room.
     pub fn on_landing(&mut self, cx: &Context, parcel: &Landing, wanting: u64) {
-        let goal_ms = parcel.round_trip_ms + cx.tuning.slack_ms;
+        // Heartbeats this slow usually mean that the links themselves are. A window then takes many
+        // seconds to widen, and must not narrow for a small delay, or because the links have just slowed.
+        let excess_ms = parcel.round_trip_ms.saturating_sub(cx.tuning.silence_ms);
+        let goal_ms = parcel.round_trip_ms + cx.tuning.slack_ms + excess_ms / 3;
+        if excess_ms > 0 && self.goal_ms.is_some_and(|before| 2 * before < goal_ms) {
+            self.narrowed = None;
+        }
         // Our own parcels pass the other lanes' that queue here. If we are the bottleneck, that would
         // hide it from us alone, and we would take more clients than anyone.
         let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);

@@ -34,7 +34,7 @@ fn slow_mesh(epochs: u64) -> Scenario {
 #[should_panic(expected = "too many copies")]
 fn when_every_link_is_slow_each_submission_is_still_sent_round_about_once() {
     let (epochs, _) = play(&slow_mesh(2), 1, rows(Workload::Quarry, 2_000, &[1.0; 2]));
-    for (epoch, most) in epochs.iter().zip([70.0, 35.0]) {
+    for (epoch, most) in epochs.iter().zip([60.0, 30.0]) {
         let is_as_known = epoch.deliveries <= most && epoch.on_time() >= 0.999;
         assert!(is_as_known, "the bug has grown: {epoch}");
     }

@@ -358,3 +358,18 @@ fn forgeries_cannot_make_one_slow_receipt_a_lasting_queue() {
         assert!(has_no_queue || (20..32).contains(&beat), "at beat {beat}");
     }
 }
+
+#[test]
+fn on_very_slow_links_a_small_delay_has_nothing_refused() {
+    let mut model = Model::new(6000, 100_000);
+    (model.hidden_ms, model.wait_ms) = (300, 0);
+    assert_eq!(model.offer(1000, 30).0, 1000);
+}
+
+#[test]
+fn the_window_opens_as_soon_as_heartbeats_show_that_the_links_have_slowed() {
+    let mut model = Model::new(200, 0);
+    assert!(!model.has_no_queue_after(80, 950, 1000));
+    model.distance_ms = 1700;
+    assert!(model.has_no_queue_after(80, 1700, 1000));
+}
