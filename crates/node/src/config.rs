@@ -29,7 +29,8 @@ pub struct Config {
     pub newcomer: bool,
     /// The folder for the write-ahead log and the archive.
     pub data_dir: PathBuf,
-    /// How many of the latest epochs' batches to keep. By default, all are kept.
+    /// How many of the latest epochs' batches to keep whole. By default, all are. Of older ones, only
+    /// the headers and results are kept.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep_epochs: Option<u64>,
     // Off by default, because it gives up entries that a server which is merely down may still

@@ -36,6 +36,7 @@ mod metrics;
 mod observer;
 mod offering;
 mod outbox;
+mod outlining;
 mod peers;
 mod process;
 mod queries;

@@ -25,6 +25,7 @@ use crate::driver::{Ending, Exits, drive};
 use crate::keys::KeyFolder;
 use crate::offering::offer_history;
 use crate::outbox::{Outbox, nap};
+use crate::outlining::fetch_outlines;
 use crate::queries::Queries;
 use crate::reclaiming::reclaim_entries;
 use crate::timers::API_SHUTDOWN;
@@ -119,6 +120,7 @@ impl Process {
             setup.history.founders.clone(),
             setup.history.preferred.clone(),
         ));
+        network.spawn(fetch_outlines(handle.clone(), self.log.clone()));
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
         let founders = setup.history.founders.clone();
         let attesting = attest(handle.history.clone(), self.key_folder.clone(), founders);

@@ -6,7 +6,8 @@
 pub const PEER_FORMAT: &str = "tidemark/8";
 
 /// The format of a validator's or an observer's data folder. Raise the number with any new kind of
-/// record or file, and any change of encoding. `crates/tidemark/tests/stored` notices the encodings.
+/// record, any file that the release before could not ignore, and any change of encoding.
+/// `crates/tidemark/tests/stored` notices the encodings.
 ///
 /// A validator may go back to the release before, until a batch has been made with this one. So
 /// while its folder has an earlier label, it must write nothing that is new in this format.

@@ -40,6 +40,11 @@ impl Folder {
         Self::upgrade(path, label, &[])
     }
 
+    /// Whether its label names a key.
+    pub fn has_owner(&self) -> bool {
+        self.label.key.is_some()
+    }
+
     /// Like [`Self::open`], but also takes a folder in one of the `earlier` formats, whose files
     /// must all be valid in the new one. Its label is raised before anything else is written, so
     /// that an earlier program refuses the folder and does not misread it.

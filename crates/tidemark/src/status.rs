@@ -202,13 +202,14 @@ fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>])
         );
     }
     let ahead = validators.iter().filter_map(|answer| match answer {
-        StatusOrError::Given(status) if status.next > log.next => Some(status.history.kept_from),
+        StatusOrError::Given(status) if status.next > log.next => Some(status.history.missing),
         _ => None,
     });
-    ahead.min().filter(|kept_from| *kept_from > log.next).map(|_| {
+    // A validator that misses nothing has every header and its results, which is all that the log needs.
+    (log.state == AnchorState::Behind && ahead.min() > Some(0)).then(|| {
         format!(
-            "WARNING: the anchor log needs epoch {}, which no validator that answers keeps. Refill \
-             it from an observer or a backup.",
+            "WARNING: the anchor log needs epoch {}, and every validator that answers lacks some old \
+             batches. If the log gets no further, refill it from an observer or a backup.",
             log.next
         )
     })

@@ -15,7 +15,7 @@ use super::Slot;
 use super::headers::{attesters, handover, standing_header};
 use super::leisure::at_leisure;
 use super::sweep::{Sweep, pages};
-use crate::history::{History, NotHeld};
+use crate::history::History;
 use crate::keys::KeyFolder;
 use crate::timers::{ANCHORED_POLL, LONGEST_RETIREMENT, SWEEP_PAUSE, USUAL_RETIREMENT};
 
@@ -135,7 +135,8 @@ impl<'a> Signer<'a> {
 
     /// Fills some slots, and returns whether it filled any.
     pub fn sign_some(&self, sweep: &mut Sweep) -> Result<bool, Error> {
-        let is_due = |epoch, slot| self.is_due(epoch, slot);
+        let has_header = |it| self.history.has_outline(it) || handover(&self.eras, it).is_some();
+        let is_due = |epoch, slot| self.is_due(epoch, slot) && has_header(epoch);
         let due = sweep.next((self.history, &self.eras), is_due).concat();
         let slots = Vec::from_iter(due.iter().filter_map(|&it| Some((it, self.sign(it)?))));
         if !slots.is_empty() {
@@ -161,11 +162,7 @@ impl<'a> Signer<'a> {
     }
 
     fn is_due(&self, epoch: Epoch, slot: Option<Slot>) -> bool {
-        let is_kept = || {
-            let why = self.history.not_held(epoch);
-            !matches!(why, Some(NotHeld::KeptOnlyFrom(_))) || handover(&self.eras, epoch).is_some()
-        };
-        slot.is_none_or(|it| it == Slot::Unsigned && self.attester(epoch).is_some()) && is_kept()
+        slot.is_none_or(|it| it == Slot::Unsigned && self.attester(epoch).is_some())
     }
 
     /// The terms of each secret whose every epoch is anchored.

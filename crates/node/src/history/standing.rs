@@ -91,7 +91,7 @@ impl History {
     async fn ask(&self, log: &Server) -> Option<(Epoch, Hash)> {
         let status = log.anchor_status_in(self.genesis().hash()).await.ok()?;
         let epoch = Epoch(status.next.min(self.next()).0.checked_sub(1)?);
-        if self.stands(epoch) || self.not_held(epoch).is_some() {
+        if self.stands(epoch) || !self.has_outline(epoch) {
             return None;
         }
         Some((epoch, log.header(epoch).await.ok()??.batch.header.hash()))

@@ -157,6 +157,17 @@ async fn keep_little(rig: &Rig) {
     }
 }
 
+/// Stops the validators, and leaves their folders as a program that kept no outlines did.
+fn lose_outlines(rig: &Rig) {
+    rig.mesh.kill(&VALIDATORS);
+    let folders = VALIDATORS.map(|it| std::fs::read_dir(rig.mesh.network.disk(it)).unwrap());
+    for file in folders.into_iter().flatten().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("outlines") {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_signer_that_keeps_little_refills_an_emptied_log_from_an_observer() {
     let rig = Rig::start_after_gaps(200).await;
@@ -164,7 +175,7 @@ async fn a_signer_that_keeps_little_refills_an_emptied_log_from_an_observer() {
     keep_little(&rig).await;
     let epoch = rig.listing(&rig.save().await).await;
     until_seen_anchored(&rig.folder.path().join("observer"), epoch).await;
-    rig.mesh.kill(&VALIDATORS);
+    lose_outlines(&rig);
     rig.wipe(&[Node::Anchor]);
     rig.resume_anchor().await;
 
@@ -182,7 +193,11 @@ async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody
     let rig = Rig::start_after_gaps(200).await;
     rig.save().await;
     keep_little(&rig).await;
+    lose_outlines(&rig);
     rig.wipe(&[Node::Anchor]);
+    for node in VALIDATORS {
+        crate::pruning::launch_keeping_less(&rig, node);
+    }
     rig.resume_anchor().await;
     until_logged(&rig, VALIDATORS[0], "needs epoch 0, which is not kept here").await;
 

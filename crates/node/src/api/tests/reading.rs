@@ -254,7 +254,7 @@ async fn a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_rou
     let status = api.handle.status();
     assert_eq!(
         (status.state, status.history.missing),
-        (tidemark_types::api::State::Voting, 18)
+        (tidemark_types::api::State::Voting, 18 + 82)
     );
     assert!(api.request("/readyz").await.status().is_success());
 }

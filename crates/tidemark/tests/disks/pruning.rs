@@ -1,0 +1,65 @@
+//! Every validator keeps only the last few batches whole. They are still the anchor log's backup.
+
+use std::fs;
+
+use tidemark_lab::mesh::Node;
+use tidemark_types::{Epoch, Hash};
+
+use crate::rig::{Rig, VALIDATORS, until};
+
+pub fn launch_keeping_less(rig: &Rig, node: Node) {
+    let settings = [("TIDEMARK_KEEP_EPOCHS", "20".as_ref())];
+    rig.mesh.launch_with(node, &settings).unwrap();
+}
+
+/// A mesh in which nobody keeps the first batches, and the hashes of all that are anchored.
+pub async fn pruned() -> (Rig, Vec<Hash>) {
+    let rig = Rig::start_with(|charter| charter.epoch_ms = 200).await;
+    rig.save().await;
+    for node in VALIDATORS {
+        rig.mesh.kill(&[node]);
+        launch_keeping_less(&rig, node);
+    }
+    for node in VALIDATORS {
+        let first = rig.mesh.network.disk(node).join("batches.records");
+        until("old batches to go", async || {
+            (!first.exists()).then_some(())
+        })
+        .await;
+    }
+    let anchored = rig.anchored().await;
+    (rig, anchored)
+}
+
+async fn until_the_log_serves(rig: &Rig, hashes: &[Hash]) {
+    for (epoch, hash) in (0..).map(Epoch).zip(hashes) {
+        let served = async || rig.client.anchor().batch(epoch).await.ok();
+        assert_eq!(until("the log's batch", served).await.hash, *hash);
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_log_regains_every_batch_although_all_keep_less_and_each_disk_was_replaced() {
+    let (rig, anchored) = pruned().await;
+    for node in VALIDATORS {
+        rig.wipe(&[node]);
+        launch_keeping_less(&rig, node);
+        rig.resume(&[]).await;
+    }
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    until_the_log_serves(&rig, &anchored).await;
+    rig.save().await;
+}
+
+#[tokio::test]
+async fn a_batch_that_rots_in_the_log_is_mended_although_nobody_keeps_it_whole() {
+    let (rig, anchored) = pruned().await;
+    rig.mesh.kill(&[Node::Anchor]);
+    let file = rig.mesh.network.disk(Node::Anchor).join("batches.records");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[60] ^= 1;
+    fs::write(file, bytes).unwrap();
+    rig.resume_anchor().await;
+    until_the_log_serves(&rig, &anchored).await;
+}
