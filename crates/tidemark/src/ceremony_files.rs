@@ -13,8 +13,8 @@ use tidemark_ceremony::proposed::Outcome;
 use tidemark_ceremony::{Card, CeremonySecret, LetterBody, Operator, Roster};
 use tidemark_client::printable;
 use tidemark_types::files::{
-    FileError, erase_secret, folder_of, is_written, read_key, read_secret, read_text,
-    sync_folder_of, write_secret, write_whole,
+    FileError, erase_secret, folder_of, is_written, make_durable, make_folder, read_key,
+    read_secret, read_text, write_secret, write_whole,
 };
 use tidemark_types::{Hash, Member, SecretKey};
 
@@ -91,6 +91,7 @@ pub struct PrivateFiles<'a> {
 impl<'a> PrivateFiles<'a> {
     pub fn beside(key_file: &'a Path) -> Result<Self> {
         let key = read_key(key_file)?;
+        make_durable(key_file)?;
         Ok(Self { key_file, key })
     }
 
@@ -109,7 +110,7 @@ impl<'a> PrivateFiles<'a> {
             self.secret(&card)?;
             return Ok(card);
         }
-        fs::create_dir_all(public.0).with_context(|| format!("cannot make {dir}"))?;
+        make_folder(public.0).with_context(|| format!("cannot make {dir}"))?;
         self.check_apart_from(public.0)?;
         self.write(&self.file(card.sealing_key, SECRET), &secret.0)?;
         Ok(card)
@@ -142,6 +143,7 @@ impl<'a> PrivateFiles<'a> {
         if !is_written(&file) {
             self.write(&file, &rand::random::<[u8; 32]>())?;
         }
+        make_durable(&file)?;
         Ok(CeremonySecret(read_32_bytes(&file)?))
     }
 
@@ -200,12 +202,13 @@ impl<'a> PrivateFiles<'a> {
             }
             erase_secret(&unfinished)?;
             self.write(&unfinished, &share)?;
-            erase_secret(secret)?;
         }
         if unfinished.exists() {
-            let renamed = fs::rename(&unfinished, file).and_then(|()| sync_folder_of(file));
-            renamed.map_err(|why| FileError::Write(file.into(), why))?;
+            // Even if it is gone, since an earlier try may have failed to sync that.
+            erase_secret(secret)?;
+            fs::rename(&unfinished, file).map_err(|why| FileError::Write(file.into(), why))?;
         }
+        make_durable(file)?;
         self.give_to_the_keys_owner(file)
     }
 

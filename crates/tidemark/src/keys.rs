@@ -1,13 +1,12 @@
 //! `tidemark keygen`, and the rule for the public keys that people hand to other commands.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::builder::BoolishValueParser;
 use serde_json::json;
 use tidemark_types::files::{
-    HandedKey, UnmarkedKeys, is_written, read_key, read_text, sync_folder_of, write_key,
+    HandedKey, UnmarkedKeys, is_written, make_durable, make_folder, read_key, read_text, write_key,
 };
 use tidemark_types::{PublicKey, Registrar, SecretKey};
 
@@ -34,8 +33,7 @@ impl Keygen {
         let Some(count) = self.count else {
             return self.one(&self.file, !self.show);
         };
-        fs::create_dir_all(&self.file)
-            .and_then(|()| sync_folder_of(&self.file))
+        make_folder(&self.file)
             .with_context(|| format!("cannot make the folder {}", self.file.display()))?;
         (0..count).try_for_each(|name| {
             let file = self.file.join(format!("{name}.key"));
@@ -46,6 +44,8 @@ impl Keygen {
     fn one(&self, file: &Path, is_new: bool) -> Result<()> {
         if is_new {
             write_key(file, &SecretKey::generate(&mut rand::rng()))?;
+        } else {
+            make_durable(file)?;
         }
         let key = read_key(file)?.public();
         self.output

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use tidemark_types::files::{create_whole, make_durable};
 
 /// The exit code when it is too early to tell, because the batch that decides is not anchored yet.
 /// It is 3 because `clap` exits with 2 for a usage error.
@@ -37,18 +38,16 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-pub fn write(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
-}
-
+/// Writes a file in place, so that it may be a pipe, and syncs it.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    write(path, serde_json::to_string_pretty(value)? + "\n")
+    let json = serde_json::to_string_pretty(value)? + "\n";
+    std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(make_durable(path)?)
 }
 
-/// Like [`write_json`], but fails if the file exists.
+/// Writes a new file, whole and synced. Fails if the file exists.
 pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let json = serde_json::to_string_pretty(value)? + "\n";
-    std::fs::File::create_new(path)
-        .and_then(|mut file| file.write_all(json.as_bytes()))
+    create_whole(path, json.as_bytes(), 0o666)
         .with_context(|| format!("cannot create {}", path.display()))
 }

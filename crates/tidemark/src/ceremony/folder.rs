@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tidemark_ceremony::proposed::{Board, Proposal, Transcript};
 use tidemark_client::printable;
 use tidemark_types::encode;
-use tidemark_types::files::{is_written, write_whole};
+use tidemark_types::files::{is_written, make_durable, make_folder, write_whole};
 
 use crate::ceremony_files::{PROPOSAL, read_json, write_json_whole};
 
@@ -35,9 +35,10 @@ impl Folder {
     pub fn create(path: &Path, board: &Board) -> Result<Self> {
         let (dir, file) = (path.display(), path.join(PROPOSAL));
         if !is_written(&file) {
-            fs::create_dir_all(path).with_context(|| format!("cannot make {dir}"))?;
+            make_folder(path).with_context(|| format!("cannot make {dir}"))?;
             write_json_whole(&file, board.proposal())?;
         }
+        make_durable(&file)?;
         let (folder, proposal) = Self::open(path)?;
         ensure!(
             proposal.hash() == board.hash(),

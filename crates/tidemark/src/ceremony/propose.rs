@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidemark_ceremony::proposed::{Board, Enrolment, Proposal, Succession};
 use tidemark_client::{printable, unix_ms};
-use tidemark_types::files::read_key;
+use tidemark_types::files::{make_durable, read_key};
 use tidemark_types::{Charter, Contact, Hash};
 
 use super::folder::Folder;
@@ -81,6 +81,7 @@ impl Enrol {
         let file = PathBuf::from(format!("{}.enrolment", self.name));
         let (name, peer, api) = (self.name, self.peer, address::url(&self.api)?);
         let enrolment = Enrolment::new(Contact { name, peer, api }, &read_key(&self.key)?)?;
+        make_durable(&self.key)?;
         write_json_whole(&file, &enrolment)?;
         let text = format!(
             "Send {} to the proposer. It holds no secret.",

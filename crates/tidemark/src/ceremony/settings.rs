@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use serde_json::json;
 use tidemark_ceremony::proposed::Proposal;
-use tidemark_types::files::{is_written, read_genesis, read_text, write_genesis, write_whole};
+use tidemark_types::files::{
+    is_written, make_durable, read_genesis, read_text, write_genesis, write_whole,
+};
 use tidemark_types::{Charter, Contact};
 use toml::{Table, Value};
 
@@ -44,8 +46,9 @@ impl Settings {
         if !is_written(&self.genesis) {
             write_genesis(&self.genesis, charter)?;
         }
+        make_durable(&self.genesis)?;
         if is_written(&self.mesh) {
-            return Ok(());
+            return Ok(make_durable(&self.mesh)?);
         }
         let urls = match &proposal.succession {
             Some(succession) => Vec::from_iter(&succession.urls),
@@ -97,7 +100,7 @@ impl Settings {
         if new != old {
             write_whole(&self.config, new.as_bytes())?;
         }
-        Ok(())
+        Ok(make_durable(&self.config)?)
     }
 }
 

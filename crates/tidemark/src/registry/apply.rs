@@ -7,15 +7,16 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidemark_client::{Client, Error, plan_changes};
 use tidemark_types::api::RequestCode;
-use tidemark_types::files::{read_key, read_text, write_whole};
+use tidemark_types::files::{make_folder, read_key, read_text, write_whole};
 use tidemark_types::{
     Change, Epoch, Membership, RegistryChange, SecretKey, SignedAmendment, encode,
 };
 
 use super::describe::{ORDERS, summary};
+use crate::ceremony_files::write_json_whole;
 use crate::keys::KeyArgs;
 use crate::mesh::MeshArgs;
-use crate::output::{OutputArgs, write, write_json};
+use crate::output::OutputArgs;
 
 const RETRY: Duration = Duration::from_secs(1);
 /// For how many epochs an amendment is good, by default.
@@ -174,13 +175,12 @@ impl Apply {
             return Err(error).context("nothing was sent: delete the note beside the key, or move the key to a folder that you can write in");
         }
         if let Some(folder) = &self.save {
-            std::fs::create_dir_all(folder)
-                .with_context(|| format!("cannot create {}", folder.display()))?;
+            make_folder(folder).with_context(|| format!("cannot create {}", folder.display()))?;
             let file = folder.join(format!("registry-{number}-{hash}.json"));
-            write_json(&file, signed)?;
+            write_json_whole(&file, signed)?;
             // A validator takes no request that is longer than the longest binary amendment.
             if file.metadata()?.len() > SignedAmendment::MOST_BYTES as u64 {
-                write(&file.with_extension("bin"), encode(signed))?;
+                write_whole(&file.with_extension("bin"), &encode(signed))?;
             }
         }
         Ok(client.amend(signed).await?)
