@@ -60,9 +60,7 @@ fn parse(bytes: &[u8]) -> Result<Option<Line>> {
         !text.trim().contains('\n'),
         "each line must end in a line feed"
     );
-    // No field can hold any of these, so a spreadsheet's quotes need no more care.
-    let fields = text.split(|it: char| ",;\"".contains(it) || it.is_whitespace());
-    match Vec::from_iter(fields.filter(|it| !it.is_empty()))[..] {
+    match fields(&text)?[..] {
         [] => Ok(None),
         [time, key, project, hash] => Ok(Some(Line {
             time: block_time(time).map_err(Error::msg)?,
@@ -75,6 +73,34 @@ fn parse(bytes: &[u8]) -> Result<Option<Line>> {
             others.len()
         ),
     }
+}
+
+/// Splits a line at one kind of separator, so that no field can move into another's place.
+fn fields(line: &str) -> Result<Vec<&str>> {
+    let cells = match [';', ','].into_iter().find(|&it| line.contains(it)) {
+        Some(separator) => Vec::from_iter(line.split(separator)),
+        None => Vec::from_iter(line.split_whitespace()),
+    };
+    let mut fields = Vec::from_iter(cells.into_iter().map(unquoted));
+    // A spreadsheet fills each row up to the width of its widest.
+    while fields.pop_if(|it| it.is_empty()).is_some() {}
+    ensure!(
+        !fields.contains(&""),
+        "a field is empty: expected TIME KEY PROJECT HASH"
+    );
+    ensure!(
+        !fields
+            .iter()
+            .any(|it| it.contains([',', '"']) || it.contains(char::is_whitespace)),
+        "expected four fields, TIME KEY PROJECT HASH, with one kind of separator, and no space inside any: write a fraction with a point"
+    );
+    Ok(fields)
+}
+
+fn unquoted(cell: &str) -> &str {
+    let cell = cell.trim();
+    let inside = cell.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+    inside.unwrap_or(cell).trim()
 }
 
 /// Reads a block's time, as a chain's node or an explorer shows it.
@@ -95,10 +121,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_decimal_comma_and_an_empty_cell_never_make_another_vote() {
+        let hash = Hash::of(b"snapshot").to_string();
+        for separator in [";", "\t", " ", "; ", "\",\""] {
+            for cells in [["60,5", "3", "", &hash], ["60,5", "", "3", &hash]] {
+                let line = cells.join(separator);
+                assert!(parse(line.as_bytes()).is_err(), "{line}");
+            }
+        }
+        assert!(parse(format!("\"60,5\",3,{hash}").as_bytes()).is_err());
+        assert!(parse(b";;;\r\n").unwrap().is_none());
+    }
+
+    #[test]
     fn a_line_that_a_spreadsheet_saved_is_the_same_vote() {
         let hash = Hash::of(b"snapshot");
         for line in [
             format!("60 7 near {hash}"),
+            format!("60\t7  near\t{hash}"),
+            format!("60, 7, near, {hash},,"),
             format!("\u{feff}0x3c;7;near;{hash}\r\n"),
             format!("\"1970-01-01T00:01:00Z\",\"7\",\"near\",\"{hash}\"\n"),
         ] {
