@@ -90,10 +90,11 @@ impl Client {
         Ok(number)
     }
 
-    /// A number that can be used without asking anyone.
+    /// A number that can be used without asking anyone. A key's needs no news of rescues, since a
+    /// signature with the wrong number is only refused.
     pub(crate) fn known_number(&self, subject: Subject) -> Option<u32> {
         let number = self.numbers_since_rescue().get(subject);
-        number.filter(|_| !self.is_out_of_touch())
+        number.filter(|_| matches!(subject, Subject::Key(_)) || !self.is_out_of_touch())
     }
 
     /// Like [`newest_membership`](Self::newest_membership), and remembers all its numbers. Many votes
@@ -172,8 +173,13 @@ impl Client {
         numbers.rescue
     }
 
+    /// The era of the last rescue that is known.
+    pub(crate) fn last_rescue(&self) -> Option<u64> {
+        self.eras().last_restart().map(|it| it.era)
+    }
+
     fn numbers_since_rescue(&self) -> MutexGuard<'_, Numbers> {
-        let rescue = self.eras().last_restart().map(|it| it.era);
+        let rescue = self.last_rescue();
         let mut numbers = self.numbers.lock();
         if numbers.rescue < rescue {
             (numbers.by_route, numbers.membership, numbers.rescue) = (HashMap::new(), None, rescue);

@@ -3,7 +3,7 @@
 //! A submitter that sends two hashes for one project and epoch backs neither. That happens to an
 //! honest one when two blocks fall in one epoch, or when it computes a snapshot again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
@@ -36,8 +36,11 @@ pub enum SignError {
 #[derive(Default)]
 pub(crate) struct Signed {
     hashes: BTreeMap<(Epoch, SubmitterId, ProjectId), Hash>,
-    /// The latest epoch of which a claim has been forgotten.
-    forgotten: Option<Epoch>,
+    /// The epochs of which a claim has been forgotten. Those between them are not refused, or a clock
+    /// that was ahead for a moment would bar all the epochs that it had skipped.
+    forgotten: BTreeSet<Epoch>,
+    /// When there are too many of those, the oldest give way to this. Every epoch before it is refused.
+    floor: Epoch,
 }
 
 impl Client {
@@ -46,13 +49,26 @@ impl Client {
         let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
         self.signed.lock().record(claim, now, late_window)
     }
+
+    /// What [`record`](Self::record) would say.
+    pub(crate) fn may_sign(&self, claim: &Claim) -> Result<(), SignError> {
+        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
+        self.signed.lock().admit(claim, now, late_window)
+    }
 }
 
 impl Signed {
     fn record(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
+        self.admit(claim, now, late_window)?;
+        self.hashes
+            .insert((claim.epoch, claim.submitter, claim.project), claim.hash);
+        Ok(())
+    }
+
+    /// Makes room for a claim, unless it may contradict an earlier one.
+    fn admit(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
         let (project, epoch) = (claim.project, claim.epoch);
-        let vote = (epoch, claim.submitter, project);
-        match self.hashes.get(&vote) {
+        match self.hashes.get(&(epoch, claim.submitter, project)) {
             Some(&signed) if signed == claim.hash => return Ok(()),
             Some(&signed) => {
                 return Err(SignError::SecondHash {
@@ -67,15 +83,19 @@ impl Signed {
             && let Some(oldest) = self.hashes.first_entry()
             && oldest.key().0.plus(late_window) < now
         {
-            self.forgotten = Some(oldest.remove_entry().0.0);
+            self.forgotten.insert(oldest.remove_entry().0.0);
         }
-        if Some(epoch) <= self.forgotten {
+        while self.forgotten.len() > REMEMBERED_CLAIMS
+            && let Some(oldest) = self.forgotten.pop_first()
+        {
+            self.floor = self.floor.max(oldest.next());
+        }
+        if epoch < self.floor || self.forgotten.contains(&epoch) {
             return Err(SignError::Forgotten(epoch));
         }
         if self.is_full() && epoch > now.plus(late_window) {
             return Err(SignError::TooFarAhead(epoch));
         }
-        self.hashes.insert(vote, claim.hash);
         Ok(())
     }
 
@@ -109,6 +129,19 @@ mod tests {
         // Even if the clock is set back.
         let again = signed.record(&claim(7, 0, 2), Epoch(7), 4);
         assert_eq!(again, Err(SignError::Forgotten(Epoch(7))));
+    }
+
+    #[test]
+    fn a_clock_that_was_ahead_bars_only_the_epochs_whose_claims_are_forgotten() {
+        let mut signed = Signed::default();
+        for epoch in [10].into_iter().chain(1000..1010 + MANY) {
+            signed.record(&claim(epoch, 0, 1), Epoch(epoch), 4).unwrap();
+        }
+        signed.record(&claim(12, 0, 1), Epoch(12), 4).unwrap();
+        for epoch in [10, 1000] {
+            let again = signed.record(&claim(epoch, 0, 2), Epoch(epoch), 4);
+            assert_eq!(again, Err(SignError::Forgotten(Epoch(epoch))));
+        }
     }
 
     #[test]

@@ -130,9 +130,7 @@ impl Voting {
         let state = ours(&self.0)?;
         client.call(|_| async move {
             let (voting, ended) = &mut *state.lock().await;
-            while let Some(voted) = voting.next().await {
-                ended.push(voted);
-            }
+            voting.all_into(ended).await;
             let row = |Voted {
                            vote,
                            epoch,

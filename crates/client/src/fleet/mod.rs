@@ -1,16 +1,18 @@
 //! [`Fleet`]: votes with many keys, and loses no vote to a crash.
 //!
-//! A vote is on the disk before it is signed, and a receipt is before it is reported. So after a
-//! crash the fleet knows all that it may have signed, and which of that to send again. Saving waits for
-//! no server: a vote whose key or project has yet to be looked up is saved as it was given.
+//! A vote is on the disk before it is signed, and a receipt is before it is reported. The vote stays in
+//! the store's *outbox*, as it was given, until the caller has been told how it ended. So after a crash
+//! the fleet knows all that it may have signed, and takes up each vote in the outbox as if it were new.
+//! Saving waits for no server.
 
 mod keys;
+mod reporting;
 mod sending;
 mod store;
 mod tidying;
 mod waiting;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,16 +20,18 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use tidemark_types::{
-    Claim, Epoch, Fate, Hash, Project, ProjectId, PublicKey, Receipt, SecretKey, SubmitterId,
+    Claim, Epoch, Fate, Hash, Invalid, Project, ProjectId, PublicKey, Receipt, SecretKey,
 };
 use tokio::sync::Notify;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 pub use self::keys::{STORE_NAME, read_keys};
-use self::store::{Change, Row, Store};
+use self::reporting::Given;
+pub use self::reporting::Voting;
+use self::store::{Row, Store};
 pub use self::store::{SavedVote, StoreError};
-use crate::{Client, Error, Failure, SignError};
+use crate::{Client, Error, Failure, SignError, may_be_of_a_later_era};
 
 /// How many of the latest votes a fleet's store keeps by default. See journal/building-on-it.md.
 pub const KEEP_VOTES: u64 = 1_000_000;
@@ -72,23 +76,6 @@ pub enum VoteError {
     Store(#[from] StoreError),
 }
 
-/// Votes that are on their way. They go on if this is dropped.
-pub struct Voting(UnboundedReceiver<Voted>);
-
-impl Voting {
-    /// The next vote to end. There is none once all have ended, or the fleet has been dropped.
-    pub async fn next(&mut self) -> Option<Voted> {
-        self.0.recv().await
-    }
-
-    /// Waits for all the votes, and returns them in the order in which they ended.
-    pub async fn all(mut self) -> Vec<Voted> {
-        let mut all = Vec::new();
-        while self.0.recv_many(&mut all, usize::MAX).await > 0 {}
-        all
-    }
-}
-
 /// Signs and submits for many keys, and keeps its latest votes and their receipts in one file.
 ///
 /// It never signs two hashes for one key, project and epoch, as long as it has that file, and no
@@ -114,15 +101,6 @@ impl Voting {
 pub struct Fleet {
     shared: Arc<Shared>,
     tasks: Mutex<JoinSet<()>>,
-    /// Takes the saved votes whose numbers must be looked up.
-    waiting: UnboundedSender<(Row, Given)>,
-}
-
-/// A vote that has yet to end, and where to report how it does.
-struct Given {
-    vote: Vote,
-    epoch: Epoch,
-    ended: UnboundedSender<Voted>,
 }
 
 /// What a fleet's tasks need.
@@ -130,15 +108,19 @@ struct Shared {
     client: Client,
     store: Store,
     keys: HashMap<PublicKey, SecretKey>,
-    /// The numbers of the keys that have been found in the registry.
-    numbers: Mutex<HashMap<PublicKey, SubmitterId>>,
+    /// Takes the saved votes whose numbers must be looked up.
+    to_look_up: UnboundedSender<(Row, Given)>,
+    /// Those votes, until the store has their numbers or they have failed.
+    unnumbered: Mutex<BTreeSet<(Epoch, Row)>>,
     /// Some votes have ended, so the store is probably idle.
     has_delivered: Notify,
 }
 
 impl Fleet {
-    /// Opens or creates the file `store`, and waits for no server. Saved votes that lack a receipt,
-    /// and can still get one, are sent again, and are returned beside the fleet.
+    /// Opens or creates the file `store`, and waits for no server. Saved votes whose end was never
+    /// reported are taken up again, however old, and are returned beside the fleet.
+    ///
+    /// The whole file is read, and is refused if it is damaged.
     pub async fn open(
         client: &Client,
         store: &Path,
@@ -155,48 +137,45 @@ impl Fleet {
         keys: impl IntoIterator<Item = SecretKey>,
         keep_votes: u64,
     ) -> Result<(Self, Voting), Error> {
-        let genesis = client.genesis();
-        let keys: HashMap<_, _> = keys.into_iter().map(|it| (it.public(), it)).collect();
-        let shared = Shared {
+        let (to_look_up, arriving) = unbounded_channel();
+        let shared = Arc::new(Shared {
             client: client.clone(),
-            store: Store::open(store, genesis.hash()).await?,
+            keys: keys.into_iter().map(|it| (it.public(), it)).collect(),
+            store: Store::open(store, client.genesis().hash()).await?,
             has_delivered: Notify::new(),
-            numbers: Mutex::default(),
-            keys,
-        };
-        shared.learn_numbers(genesis.registry());
-        let oldest = shared.oldest_open();
-        let saved = shared.store.unanswered_from(oldest).await?;
-        let unnumbered = shared.store.waiting().await?;
-
-        let ((ended, voting), (waiting, arriving)) = (unbounded_channel(), unbounded_channel());
-        let resume = |vote, epoch| shared.take(vote, epoch, &ended);
-        let saved = saved.into_iter().filter_map(|(it, project)| {
-            let (key, hash) = (it.key, it.claim.hash);
-            Some((resume(Vote { key, project, hash }, it.claim.epoch)?, it))
+            unnumbered: Mutex::default(),
+            to_look_up,
         });
-        let saved = Vec::from_iter(saved);
-        let mut change = Change::default();
-        for (row, epoch, vote) in unnumbered {
-            match resume(vote, epoch) {
-                Some(given) => _ = waiting.send((row, given)),
-                None if epoch < oldest => change.done_waiting.push(row),
+        let fleet = Self {
+            shared: shared.clone(),
+            tasks: Mutex::default(),
+        };
+        // The client's submitters must not contradict an earlier run. If one has, it is too late.
+        for claim in shared.store.claims_from(shared.oldest_open()).await? {
+            _ = client.record(&claim);
+        }
+
+        let ((ended, voting), mut resumed) = (Voting::new(), Vec::new());
+        for (row, epoch, vote) in shared.store.outbox().await? {
+            let ended = ended.clone();
+            let given = Given { vote, epoch, ended };
+            match shared.mistake_in(&given) {
                 // The next run may have its key again.
-                None => {}
+                Some(why @ VoteError::NotOurKey) if shared.is_open(epoch) => {
+                    given.end(Err(why), None)
+                }
+                Some(why) => shared.end(row, given, Err(why)),
+                None => resumed.push((row, given)),
             }
         }
-        if !change.done_waiting.is_empty() {
-            shared.save(change, Vec::new()).await?;
-        }
-        let fleet = Self {
-            shared: Arc::new(shared),
-            tasks: Mutex::default(),
-            waiting,
-        };
-        fleet.spawn(fleet.shared.clone().deliver(saved));
-        fleet.spawn(fleet.shared.clone().keep_looking_up(arriving));
-        fleet.spawn(fleet.shared.clone().keep_tidying(keep_votes));
-        Ok((fleet, Voting(voting)))
+        let (numbered, unnumbered) = shared.number(resumed);
+        let allowed = shared.save(Vec::new(), numbered).await?;
+        shared.look_up_later(unnumbered);
+        fleet.spawn(shared.clone().deliver(allowed));
+        fleet.spawn(shared.clone().keep_looking_up(arriving));
+        fleet.spawn(shared.store.clone().keep_clearing_outbox());
+        fleet.spawn(shared.keep_tidying(keep_votes));
+        Ok((fleet, voting))
     }
 
     /// Votes in the epoch of a block with this time. See [`vote_in`](Self::vote_in).
@@ -206,40 +185,51 @@ impl Fleet {
     }
 
     /// Saves votes, and returns once they are on the disk. Each is then sent until it has a receipt,
-    /// is refused for good, or has missed its cutoff. Each fails alone, and repeating one is safe.
+    /// is refused for good, or is past its late window. Each fails alone, and repeating one is safe.
     pub async fn vote_in(&self, epoch: Epoch, votes: &[Vote]) -> Result<Voting, Error> {
-        let (shared, (ended, voting)) = (self.shared.clone(), unbounded_channel());
-        let is_early = epoch > shared.client.current_epoch().next();
-        let (mut change, mut numbered, mut unnumbered) = (Change::default(), vec![], vec![]);
-        for given in (votes.iter()).filter_map(|it| shared.take(it.clone(), epoch, &ended)) {
-            match shared.claim(&given) {
-                _ if is_early => given.end(Err(VoteError::Early(epoch))),
-                Some(claim) => {
-                    change.numbered.push((given.vote.clone(), claim));
-                    numbered.push(given);
-                }
-                None => {
-                    change.waiting.push((epoch, given.vote.clone()));
-                    unnumbered.push(given);
-                }
+        let (shared, (ended, voting)) = (self.shared.clone(), Voting::new());
+        let mut taken = Vec::new();
+        for vote in votes {
+            let (vote, ended) = (vote.clone(), ended.clone());
+            let given = Given { vote, epoch, ended };
+            match shared.mistake_in(&given) {
+                Some(why) => given.end(Err(why), None),
+                None => taken.push((shared.store.new_row(), given)),
             }
         }
+        let new = Vec::from_iter(taken.iter().map(|(row, it)| (*row, epoch, it.vote.clone())));
+        let (numbered, unnumbered) = shared.number(taken);
         // In a task, what has been saved is sent even if the caller stops waiting.
-        let ((is_saved, saving), waiting) = (tokio::sync::oneshot::channel(), self.waiting.clone());
+        let (is_saved, saving) = tokio::sync::oneshot::channel();
         self.spawn(async move {
-            let saved = shared.save(change, numbered).await;
-            _ = is_saved.send(saved.as_ref().map(drop).map_err(Clone::clone));
-            let (saved, rows) = saved.unwrap_or_default();
-            (rows.into_iter().zip(unnumbered)).for_each(|it| _ = waiting.send(it));
-            shared.deliver(saved).await;
+            match shared.save(new, numbered).await {
+                Ok(allowed) => {
+                    shared.look_up_later(unnumbered);
+                    _ = is_saved.send(Ok(()));
+                    shared.deliver(allowed).await;
+                }
+                Err(why) => _ = is_saved.send(Err(why)),
+            }
         });
         (saving.await).map_err(|_| self.shared.store.error(store::CLOSED))??;
-        Ok(Voting(voting))
+        Ok(voting)
     }
 
-    /// An epoch's votes with their receipts, apart from any that have yet to be looked up.
+    /// An epoch's votes with their receipts, apart from any that have yet to be looked up. Each receipt
+    /// is verified again, and left out if a rescue has made it void.
     pub async fn saved(&self, epoch: Epoch) -> Result<Vec<SavedVote>, Error> {
-        Ok(self.shared.store.votes(epoch).await?)
+        let mut votes = self.shared.store.votes(epoch).await?;
+        for vote in &mut votes {
+            let Some(receipt) = &vote.receipt else {
+                continue;
+            };
+            match self.shared.verify_stored(receipt).await {
+                Err(Invalid::Replaced) => vote.receipt = None,
+                Err(why) if may_be_of_a_later_era(why) => return Err(Error::NotInOffice),
+                verdict => verdict?,
+            }
+        }
+        Ok(votes)
     }
 
     /// Waits for the proved fate of each vote that is saved for an epoch. See [`Client::outcomes`].
@@ -264,9 +254,10 @@ impl Fleet {
     }
 
     /// Deletes the votes and receipts before an epoch, so that their space is used again, and signs
-    /// nothing more for those epochs. Votes that a batch may still list are kept.
+    /// nothing more for those epochs. Votes that a batch may still list are kept. The anchor log must
+    /// show that none can, so nothing is deleted while it does not answer.
     pub async fn forget_before(&self, epoch: Epoch) -> Result<(), Error> {
-        let epoch = epoch.min(self.shared.oldest_open());
+        let epoch = epoch.min(self.shared.oldest_unsettled().await);
         Ok(self.shared.store.forget_before(epoch).await?)
     }
 
@@ -296,35 +287,32 @@ impl Drop for Fleet {
 }
 
 impl Shared {
-    /// The oldest epoch whose votes a batch may still list.
+    /// The oldest epoch whose votes a batch may still list, by this machine's clock.
     fn oldest_open(&self) -> Epoch {
         let late_window = self.client.genesis().limits().late_window;
         self.client.current_epoch().minus(late_window)
     }
 
-    /// Takes charge of a vote, or ends it at once if no look-up could help it.
-    fn take(&self, vote: Vote, epoch: Epoch, ended: &UnboundedSender<Voted>) -> Option<Given> {
-        let (name, ended) = (&vote.project, ended.clone());
-        let mistake = if !self.keys.contains_key(&vote.key) {
-            VoteError::NotOurKey
-        } else if !Project::is_name(name) && name.parse::<ProjectId>().is_err() {
-            Arc::new(Error::UnknownProject(name.clone())).into()
-        } else {
-            return Some(Given { vote, epoch, ended });
-        };
-        Given { vote, epoch, ended }.end(Err(mistake));
-        None
+    /// Whether an epoch's votes are worth another try, by that clock.
+    fn is_open(&self, epoch: Epoch) -> bool {
+        (self.oldest_open()..=self.client.current_epoch().next()).contains(&epoch)
     }
-}
 
-impl Given {
-    fn end(self, receipt: Result<Receipt, VoteError>) {
-        // The caller need not listen.
-        _ = self.ended.send(Voted {
-            vote: self.vote,
-            epoch: self.epoch,
-            receipt,
-        });
+    /// What is wrong with a vote, if no look-up could help it.
+    fn mistake_in(&self, Given { vote, epoch, .. }: &Given) -> Option<VoteError> {
+        let name = &vote.project;
+        if !self.keys.contains_key(&vote.key) {
+            Some(VoteError::NotOurKey)
+        } else if !Project::is_name(name) && name.parse::<ProjectId>().is_err() {
+            Some(Arc::new(Error::UnknownProject(name.clone())).into())
+        } else {
+            (*epoch > self.client.current_epoch().next()).then_some(VoteError::Early(*epoch))
+        }
+    }
+
+    /// Reports a saved vote, which leaves the outbox once the caller has the report.
+    fn end(&self, row: Row, given: Given, receipt: Result<Receipt, VoteError>) {
+        given.end(receipt, Some(self.store.ticket(row)));
     }
 }
 

@@ -4,64 +4,72 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_types::{Claim, Receipt, sign_bundles};
+use tidemark_types::{Claim, Invalid, Receipt, sign_bundles};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::store::{Change, Row};
-use super::{Given, SavedVote, Shared, StoreError};
+use super::store::{Change, OutboxRow, Row};
+use super::{Given, Shared, StoreError};
 use crate::timers::{FIRST_RESEND, LONGEST_RESEND};
-use crate::{Failure, unix_ms};
+use crate::{Failure, SignError, unix_ms};
 
+/// A vote whose key and project have been given their numbers.
+pub(super) struct Numbered {
+    pub row: Row,
+    pub given: Given,
+    pub claim: Claim,
+    /// The last rescue that was known then. After another, the numbers may be somebody else's.
+    pub rescue: Option<u64>,
+}
+
+/// A vote that may be signed, with any receipt that the store has for it.
+pub(super) type Allowed = (Numbered, Option<Receipt>);
 /// What the mesh said to a vote.
-type Answer = ((Given, Claim), Result<Receipt, Failure>);
+type Answer = (Numbered, Result<Receipt, Failure>);
 
 impl Shared {
-    /// Makes a change whose numbered votes are these. Reports those that may not be signed, and
-    /// returns the rest, with the rows of the votes that have begun to wait.
+    /// Adds rows to the outbox, and binds the `numbered` votes' places to their hashes, in one
+    /// transaction. Reports the votes that may not be signed, and returns the rest.
     pub(super) async fn save(
         &self,
-        change: Change,
-        numbered: Vec<Given>,
-    ) -> Result<(Vec<(Given, SavedVote)>, Vec<Row>), StoreError> {
+        new: Vec<OutboxRow>,
+        numbered: Vec<Numbered>,
+    ) -> Result<Vec<Allowed>, StoreError> {
         // The client may have signed with the same key outside the fleet. It is asked here, and not
         // on the store's thread, where a `fork()` could find its lock held.
-        let objections = Vec::from_iter(change.numbered.iter().map(|it| self.client.record(&it.1)));
-        let (verdicts, rows) = match self.store.save_votes(change, objections).await {
-            Ok(saved) => saved,
+        let ask = |it: &Numbered| (it.given.vote.key, it.claim, self.client.may_sign(&it.claim));
+        let claims = numbered.iter().map(ask).collect();
+        let verdicts = match self.store.save_votes(Change { new, claims }).await {
+            Ok(verdicts) => verdicts,
             Err(why) => {
-                (numbered.into_iter()).for_each(|it| it.end(Err(why.clone().into())));
+                for it in numbered {
+                    it.given.end(Err(why.clone().into()), None);
+                }
                 return Err(why);
             }
         };
-        let mut saved = Vec::new();
-        for (given, verdict) in numbered.into_iter().zip(verdicts) {
-            match verdict {
-                Ok(vote) => saved.push((given, vote)),
-                Err(why) => given.end(Err(why.into())),
+        let mut allowed = Vec::new();
+        for (vote, verdict) in numbered.into_iter().zip(verdicts) {
+            // What the client has no room to remember, the store remembers.
+            match verdict.map(|receipt| (self.client.record(&vote.claim), receipt)) {
+                Err(why) | Ok((Err(why @ SignError::SecondHash { .. }), _)) => {
+                    self.end(vote.row, vote.given, Err(why.into()));
+                }
+                Ok((_, receipt)) => allowed.push((vote, receipt)),
             }
         }
-        Ok((saved, rows))
+        Ok(allowed)
     }
 
-    /// Gets receipts for the votes that have none, saves those, and reports every vote.
-    pub(super) async fn deliver(self: Arc<Self>, votes: Vec<(Given, SavedVote)>) {
+    /// Gets receipts for the votes that have no valid one, saves those, and reports every vote.
+    pub(super) async fn deliver(self: Arc<Self>, votes: Vec<Allowed>) {
         let mut by_signer = BTreeMap::<_, Vec<_>>::new();
-        for (
-            given,
-            SavedVote {
-                key,
-                claim,
-                receipt,
-            },
-        ) in votes
-        {
-            let signer = (claim.epoch, claim.submitter, key);
-            match receipt {
-                Some(receipt) => given.end(Ok(receipt)),
-                None => by_signer.entry(signer).or_default().push((given, claim)),
-            }
+        for (vote, receipt) in votes {
+            // No new vote waits while a stored receipt is checked.
+            let (claim, key) = (vote.claim, vote.given.vote.key);
+            let signer = (claim.epoch, claim.submitter, key, receipt.is_some());
+            by_signer.entry(signer).or_default().push((vote, receipt));
         }
         let ((answers, mut arriving), mut senders) = (unbounded_channel(), JoinSet::new());
         // The latest epoch goes first, since its votes can still be counted.
@@ -73,56 +81,74 @@ impl Shared {
         // All that arrives during one write shares the next.
         let mut arrived = Vec::<Answer>::new();
         while arriving.recv_many(&mut arrived, usize::MAX).await > 0 {
-            let receipts = arrived.iter().filter_map(|it| it.1.clone().ok());
-            let is_final = |it: &&Answer| !matches!(it.1, Err(why) if may_pass(why));
-            let answered = arrived
-                .iter()
-                .filter(is_final)
-                .map(|((_, claim), _)| *claim);
-            let saving = self
-                .store
-                .save_answers(receipts.collect(), answered.collect());
-            let saved = saving.await;
-            for ((given, _), answer) in arrived.drain(..) {
+            let receipt = |it: &Answer| Some((it.0.given.vote.key, it.1.clone().ok()?));
+            let receipts = arrived.iter().filter_map(receipt).collect();
+            let saved = self.store.save_receipts(receipts, self.client.eras()).await;
+            for (vote, answer) in arrived.drain(..) {
                 let if_saved = |receipt| Ok(saved.clone().map(|()| receipt)?);
-                given.end(answer.map_err(Into::into).and_then(if_saved));
+                self.end(
+                    vote.row,
+                    vote.given,
+                    answer.map_err(Into::into).and_then(if_saved),
+                );
             }
         }
         senders.join_all().await;
         self.has_delivered.notify_one();
     }
 
-    /// Signs one key's claims for one epoch, and sends them again and again until their cutoff.
-    async fn insist(
-        self: Arc<Self>,
-        mut votes: Vec<(Given, Claim)>,
-        answers: UnboundedSender<Answer>,
-    ) {
-        let (key, first) = (votes[0].0.vote.key, votes[0].1);
-        let (genesis, secret) = (self.client.genesis(), &self.keys[&key]);
-        let (number, cutoff_ms) = (first.submitter, genesis.cutoff_ms(first.epoch));
-        let submitter = self.client.numbered_submitter(number, secret.clone());
-        let mut pause = FIRST_RESEND;
-        loop {
-            let claims = Vec::from_iter(votes.iter().map(|it| it.1));
-            let signed = sign_bundles(&claims, genesis, secret);
-            let said = submitter.submit(&signed).await;
-            if submitter.id() != number {
-                self.numbers.lock().insert(key, submitter.id());
+    /// Verifies a receipt from the store. No server's reply came with it, to tell of the era that
+    /// signed it or of a rescue that has made it void, so this first asks for such news.
+    pub(super) async fn verify_stored(&self, receipt: &Receipt) -> Result<(), Invalid> {
+        Box::pin(self.client.is_replaced(self.client.known.newest())).await;
+        self.client.verify(receipt).await
+    }
+
+    /// Signs one key's claims for one epoch, and sends them for as long as a batch could list them.
+    async fn insist(self: Arc<Self>, allowed: Vec<Allowed>, answers: UnboundedSender<Answer>) {
+        let mut votes = Vec::new();
+        for (vote, stored) in allowed {
+            match stored {
+                Some(receipt) if self.verify_stored(&receipt).await.is_ok() => {
+                    self.end(vote.row, vote.given, Ok(receipt));
+                }
+                _ => votes.push(vote),
             }
-            let left = Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()));
+        }
+        let (genesis, mut pause) = (self.client.genesis(), FIRST_RESEND);
+        while let Some(first) = votes.first() {
+            let (
+                Claim {
+                    epoch, submitter, ..
+                },
+                rescue,
+            ) = (first.claim, first.rescue);
+            if rescue != self.client.last_rescue() {
+                return self.look_up_later(votes.into_iter().map(|it| (it.row, it.given)));
+            }
+            let secret = &self.keys[&first.given.vote.key];
+            let claims = Vec::from_iter(votes.iter().map(|it| it.claim));
+            let submitter = self.client.numbered_submitter(submitter, secret.clone());
+            let said = submitter
+                .submit(&sign_bundles(&claims, genesis, secret))
+                .await;
+            let is_renumbered = rescue != self.client.last_rescue();
             for (vote, answer) in std::mem::take(&mut votes).into_iter().zip(said) {
                 match answer {
-                    Err(why) if may_pass(why) && !left.is_zero() => votes.push(vote),
+                    Err(why) if is_renumbered || may_pass(why) && self.is_open(epoch) => {
+                        votes.push(vote)
+                    }
                     answer => _ = answers.send((vote, answer)),
                 }
             }
-            if votes.is_empty() {
-                return;
+            if !votes.is_empty() && !is_renumbered {
+                let in_time = match genesis.cutoff_ms(epoch).checked_sub(unix_ms()) {
+                    Some(left_ms) => Duration::from_millis(left_ms / 2).clamp(FIRST_RESEND, pause),
+                    None => pause,
+                };
+                sleep(in_time.mul_f64(rand::random_range(0.5..1.0))).await;
+                pause = LONGEST_RESEND.min(2 * pause);
             }
-            let in_time = pause.min(left / 2).max(FIRST_RESEND);
-            sleep(in_time.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = LONGEST_RESEND.min(2 * pause);
         }
     }
 }

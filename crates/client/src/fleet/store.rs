@@ -5,26 +5,30 @@ use std::fs::File;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use redb::{
-    Database, DatabaseError, ReadableDatabase, ReadableTable, ReadableTableMetadata,
+    Database, DatabaseError, ReadableDatabase, ReadableTable, ReadableTableMetadata, StorageError,
     TableDefinition, WriteTransaction,
 };
 use tidemark_types::files::sync_folder_of;
 use tidemark_types::{
-    Claim, Epoch, Hash, ProjectId, PublicKey, Receipt, Signature, Submission, SubmitterId, decode,
-    encode,
+    Claim, Epoch, Genesis, Hash, ProjectId, PublicKey, Receipt, Signature, Submission, SubmitterId,
+    decode, encode,
 };
+use tokio::sync::Notify;
 
 use super::Vote;
 use crate::SignError;
+use crate::timers::POLL;
 
-/// A waiting vote's place in the order of arrival.
+/// A vote's place in the outbox, in the order of arrival.
 pub(super) type Row = u64;
-/// Its epoch, key, project and hash.
-type Waiting<'a> = (u64, [u8; 32], &'a str, [u8; 32]);
+pub(super) type OutboxRow = (Row, Epoch, Vote);
+/// A vote as it was given: its epoch, key, project and hash.
+type AsGiven<'a> = (u64, [u8; 32], &'a str, [u8; 32]);
 /// A vote's epoch, submitter and project.
 type Place = (u64, u32, u32);
 /// The epoch of a vote, and the hash of its parcel.
@@ -38,18 +42,20 @@ const NETWORK: TableDefinition<&str, [u8; 32]> = TableDefinition::new("network")
 const FORMAT: &str = "fleet 1";
 /// Votes may have been deleted before this epoch, so nothing new is signed there.
 const FLOOR: TableDefinition<(), u64> = TableDefinition::new("floor");
-/// Each vote's hash, and the public key that signs it.
+/// Each vote's hash, and the public key that signs it. A key and its replacement share a place, so
+/// that they cannot sign two hashes. The row names the one that got the receipt.
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
-/// Those that have neither a receipt nor a refusal for good, each with its project as it was given.
+/// The votes whose end has not been reported.
+const OUTBOX: TableDefinition<Row, AsGiven> = TableDefinition::new("waiting");
+/// An earlier release kept some of those here, each with its project as it was given.
 const UNANSWERED: TableDefinition<Place, &str> = TableDefinition::new("unanswered");
-/// The votes whose key or project has yet to be looked up. None of them has been signed.
-const WAITING: TableDefinition<Row, Waiting> = TableDefinition::new("waiting");
 /// Each is an [`Inclusion`] if the flag is set, and otherwise a whole receipt.
 const RECEIPTS: TableDefinition<Place, (bool, &[u8])> = TableDefinition::new("receipts");
 /// Most of a receipt is its parcel's acks, which many receipts share.
 const PARCELS: TableDefinition<ParcelPlace, &[u8]> = TableDefinition::new("parcels");
 const CACHE_BYTES: usize = 32 << 20;
 pub(super) const CLOSED: &str = "it is closed";
+const START_AFRESH: &str = "Move it away to begin a new one, and give that no other hash for an epoch that these keys have voted in";
 
 /// A fleet's file cannot be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,69 +77,122 @@ pub struct SavedVote {
 }
 
 /// What one transaction does to the votes.
-#[derive(Default)]
 pub(super) struct Change {
-    pub numbered: Vec<(Vote, Claim)>,
-    pub waiting: Vec<(Epoch, Vote)>,
-    pub done_waiting: Vec<Row>,
+    pub new: Vec<OutboxRow>,
+    /// What each key is about to sign, with any objection of the client's.
+    pub claims: Vec<(PublicKey, Claim, Result<(), SignError>)>,
+}
+
+/// Travels with a vote's report. Dropping it takes the vote out of the outbox, unless the store is closed.
+pub(super) struct Ticket(Row, Arc<Outbox>);
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.1.reported.lock().push(self.0);
+        self.1.has_reported.notify_one();
+    }
+}
+
+#[derive(Default)]
+struct Outbox {
+    next_row: AtomicU64,
+    /// The rows that the next write removes.
+    reported: Mutex<Vec<Row>>,
+    has_reported: Notify,
 }
 
 #[derive(Clone)]
 pub(super) struct Store {
     path: Arc<Path>,
     database: Arc<RwLock<Option<Database>>>,
+    outbox: Arc<Outbox>,
+    /// Why every call now fails. After a failed write, reads would succeed, and leave votes out.
+    unusable: Arc<OnceLock<String>>,
     pub descriptor: RawFd,
 }
 
 impl Store {
     /// Opens or creates the store of one network. No other process can open it meanwhile.
     pub async fn open(path: &Path, network: Hash) -> Result<Self, StoreError> {
-        let (path, database) = (path.into(), Arc::default());
         let mut store = Self {
-            path,
-            database,
+            path: path.into(),
+            database: Arc::default(),
+            outbox: Arc::default(),
+            unusable: Arc::default(),
             descriptor: -1,
         };
-        let open = |store: &Self| {
+        let open = move |store: &Self| {
             let (database, descriptor) = open_file(&store.path)?;
+            let next_row = store.commit(&database, |it| prepare(it, network))?;
+            store.outbox.next_row.store(next_row, Relaxed);
             *store.database.write() = Some(database);
             Ok(descriptor)
         };
         store.descriptor = store.blocking(open).await?;
-        store.write(move |it| prepare(it, network)).await?;
         Ok(store)
     }
 
     /// Lets go of the file, as soon as no transaction is under way.
     pub fn close(&self) {
-        self.database.write().take();
+        let was_usable = self.unusable.set(CLOSED.into()).is_ok();
+        if let Some(database) = self.database.write().take()
+            && was_usable
+            && self.has_reported()
+        {
+            // If this fails, the next run only reports those votes again.
+            _ = self.commit(&database, |_| Ok(()));
+        }
     }
 
-    /// Saves the numbered votes that contradict no saved one, and meet no `objections`. Each comes back
-    /// with any receipt that it has already. The waiting ones come back as their rows.
+    /// Fails if the store is closed, or a write has failed.
+    pub fn check_usable(&self) -> Result<(), StoreError> {
+        self.unusable
+            .get()
+            .map_or(Ok(()), |why| Err(self.error(why)))
+    }
+
+    pub fn new_row(&self) -> Row {
+        self.outbox.next_row.fetch_add(1, Relaxed)
+    }
+
+    pub fn ticket(&self, row: Row) -> Ticket {
+        Ticket(row, self.outbox.clone())
+    }
+
+    fn has_reported(&self) -> bool {
+        !self.outbox.reported.lock().is_empty()
+    }
+
+    /// Removes reported votes from the outbox, if no other write soon does.
+    pub async fn keep_clearing_outbox(self) {
+        loop {
+            self.outbox.has_reported.notified().await;
+            tokio::time::sleep(POLL).await;
+            // A store that fails is reported by the next call.
+            if self.has_reported() && self.write(|_| Ok(())).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Saves the new rows, and the claims that contradict no saved one and meet no objection. Each claim
+    /// comes back as any receipt that it has already, which is not verified.
     pub async fn save_votes(
         &self,
         change: Change,
-        objections: Vec<Result<(), SignError>>,
-    ) -> Result<(Vec<Result<SavedVote, SignError>>, Vec<Row>), StoreError> {
+    ) -> Result<Vec<Result<Option<Receipt>, SignError>>, StoreError> {
         self.write(move |transaction| {
-            let mut waiting = transaction.open_table(WAITING)?;
-            let first = waiting.last()?.map_or(0, |it| it.0.value() + 1);
-            let rows = Vec::from_iter((first..).take(change.waiting.len()));
-            for (row, (epoch, vote)) in rows.iter().zip(&change.waiting) {
-                waiting.insert(row, (epoch.0, vote.key.0, &*vote.project, vote.hash.0))?;
-            }
-            for row in change.done_waiting {
-                waiting.remove(row)?;
+            let mut outbox = transaction.open_table(OUTBOX)?;
+            for (row, epoch, vote) in &change.new {
+                outbox.insert(row, (epoch.0, vote.key.0, &*vote.project, vote.hash.0))?;
             }
 
             let floor = floor(&transaction.open_table(FLOOR)?)?;
-            let mut unanswered = transaction.open_table(UNANSWERED)?;
             let mut saved = transaction.open_table(VOTES)?;
             let receipts = transaction.open_table(RECEIPTS)?;
             let parcels = transaction.open_table(PARCELS)?;
-            let save = |((vote, claim), objection): ((Vote, Claim), _)| {
-                let (Claim { project, epoch, .. }, key) = (claim, vote.key);
+            let save = |(key, claim, objection): (PublicKey, Claim, _)| {
+                let Claim { project, epoch, .. } = claim;
                 let verdict = match saved.get(place(&claim))?.map(|it| Hash(it.value().0)) {
                     Some(signed) if signed != claim.hash => Err(SignError::SecondHash {
                         project,
@@ -145,47 +204,38 @@ impl Store {
                     Some(_) => Ok(()),
                 };
                 let receipt = receipt(&receipts, &parcels, claim)?;
-                if verdict.is_ok() {
+                if verdict.is_ok() && receipt.is_none() {
                     saved.insert(place(&claim), (claim.hash.0, key.0))?;
-                    if receipt.is_none() {
-                        unanswered.insert(place(&claim), &*vote.project)?;
-                    }
                 }
-                Ok(verdict.map(|()| SavedVote {
-                    key,
-                    claim,
-                    receipt,
-                }))
+                Ok(verdict.map(|()| receipt))
             };
-            let verdicts = change.numbered.into_iter().zip(objections).map(save);
-            Ok((verdicts.collect::<Fallible<_>>()?, rows))
+            change.claims.into_iter().map(save).collect()
         })
         .await
     }
 
-    /// Saves receipts, except where a vote has one with as early a deadline. The `answered` votes, which
-    /// include theirs, will not be resumed.
-    pub async fn save_answers(
+    /// Saves receipts, each with the key that got it, except where a vote has one with as early a
+    /// deadline that holds in these `eras`.
+    pub async fn save_receipts(
         &self,
-        new: Vec<Receipt>,
-        answered: Vec<Claim>,
+        new: Vec<(PublicKey, Receipt)>,
+        eras: Arc<Genesis>,
     ) -> Result<(), StoreError> {
-        if answered.is_empty() {
+        if new.is_empty() {
             return Ok(());
         }
         self.write(move |transaction| {
-            let mut unanswered = transaction.open_table(UNANSWERED)?;
-            for claim in &answered {
-                unanswered.remove(place(claim))?;
-            }
+            let mut votes = transaction.open_table(VOTES)?;
             let mut receipts = transaction.open_table(RECEIPTS)?;
             let mut parcels = transaction.open_table(PARCELS)?;
-            for new in new {
+            for (key, new) in new {
                 let claim = *new.claim();
                 let old = receipt(&receipts, &parcels, claim)?;
-                if old.is_some_and(|old| old.deadline() <= new.deadline()) {
+                let holds = |old: &Receipt| *old == new || old.verify(&eras).is_ok();
+                if old.is_some_and(|old| old.deadline() <= new.deadline() && holds(&old)) {
                     continue;
                 }
+                votes.insert(place(&claim), (claim.hash.0, key.0))?;
                 let (is_acked, bytes) = match new {
                     Receipt::Acked {
                         submission,
@@ -228,34 +278,23 @@ impl Store {
         .await
     }
 
-    /// The votes from an epoch on that have no answer, each with its project as it was given.
-    pub async fn unanswered_from(
-        &self,
-        epoch: Epoch,
-    ) -> Result<Vec<(SavedVote, String)>, StoreError> {
+    /// All that may have been signed from an epoch on.
+    pub async fn claims_from(&self, epoch: Epoch) -> Result<Vec<Claim>, StoreError> {
         self.with_database(move |database| {
-            let transaction = database.begin_read()?;
-            let (saved, mut votes) = (transaction.open_table(VOTES)?, Vec::new());
-            for row in transaction
-                .open_table(UNANSWERED)?
-                .range((epoch.0, 0, 0)..)?
-            {
-                let (place, project) = row?;
-                let value = saved.get(place.value())?.ok_or("a vote is missing")?;
-                votes.push((
-                    unreceipted(place.value(), value.value()),
-                    project.value().into(),
-                ));
+            let (table, mut claims) = (database.begin_read()?.open_table(VOTES)?, Vec::new());
+            for row in table.range((epoch.0, 0, 0)..)? {
+                let (place, value) = row?;
+                claims.push(unreceipted(place.value(), value.value()).claim);
             }
-            Ok(votes)
+            Ok(claims)
         })
         .await
     }
 
-    /// The votes that wait for a look-up, in the order in which they were given.
-    pub async fn waiting(&self) -> Result<Vec<(Row, Epoch, Vote)>, StoreError> {
+    /// The votes in the outbox, in the order in which they were given.
+    pub async fn outbox(&self) -> Result<Vec<OutboxRow>, StoreError> {
         self.with_database(|database| {
-            let (table, mut votes) = (database.begin_read()?.open_table(WAITING)?, Vec::new());
+            let (table, mut votes) = (database.begin_read()?.open_table(OUTBOX)?, Vec::new());
             for row in table.iter()? {
                 let (row, value) = row?;
                 let (epoch, key, project, hash) = value.value();
@@ -303,21 +342,40 @@ impl Store {
         &self,
         change: impl FnOnce(&WriteTransaction) -> Fallible<T> + Send + 'static,
     ) -> Result<T, StoreError> {
-        self.with_database(|database| {
-            let mut transaction = database.begin_write()?;
-            // Otherwise a start after a crash would read the whole file.
-            transaction.set_quick_repair(true);
-            let result = change(&transaction)?;
-            transaction.commit()?;
-            Ok(result)
+        let store = self.clone();
+        self.with_database(move |database| {
+            store.commit(database, change).map_err(|why| {
+                let advice = || format!("{why}. Once that is mended, open the fleet again, and it resumes its saved votes");
+                store.unusable.get_or_init(advice).as_str().into()
+            })
         })
         .await
+    }
+
+    fn commit<T>(
+        &self,
+        database: &Database,
+        change: impl FnOnce(&WriteTransaction) -> Fallible<T>,
+    ) -> Fallible<T> {
+        let mut transaction = database.begin_write()?;
+        // Otherwise damage to the last commit would pass for a crash in it, and be undone in silence.
+        transaction.set_two_phase_commit(true);
+        let result = change(&transaction)?;
+        let reported = std::mem::take(&mut *self.outbox.reported.lock());
+        let mut outbox = transaction.open_table(OUTBOX)?;
+        for row in reported {
+            outbox.remove(row)?;
+        }
+        drop(outbox);
+        transaction.commit()?;
+        Ok(result)
     }
 
     async fn with_database<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Database) -> Fallible<T> + Send + 'static,
     ) -> Result<T, StoreError> {
+        self.check_usable()?;
         self.blocking(|store| work(store.database.read().as_ref().ok_or(CLOSED)?))
             .await
     }
@@ -353,18 +411,27 @@ fn open_file(path: &Path) -> Fallible<(Database, RawFd)> {
         sync_folder_of(path)?;
     }
     let file = File::options().read(true).write(true).open(path)?;
+    if file.metadata()?.len() == 0 {
+        return Err(
+            format!("it is empty, so any votes that it held are lost. {START_AFRESH}").into(),
+        );
+    }
     let descriptor = file.as_raw_fd();
     match Database::builder()
         .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
         .create_with_backend(redb::backends::FileBackend::new(file))
     {
         Err(DatabaseError::DatabaseAlreadyOpen) => Err("another fleet has it open".into()),
+        Err(DatabaseError::Storage(StorageError::Corrupted(why))) => {
+            Err(format!("it is damaged, or was copied while in use ({why}). {START_AFRESH}").into())
+        }
         database => Ok((database?, descriptor)),
     }
 }
 
-/// Makes a new store's tables, and checks that an old one is ours.
-fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<()> {
+/// Makes a new store's tables, and checks that an old one is ours. Returns the outbox's next row.
+fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<Row> {
     if transaction.list_tables()?.next().is_none() {
         transaction.open_table(NETWORK)?.insert(FORMAT, network.0)?;
     }
@@ -374,12 +441,22 @@ fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<()> {
         None => return Err("another program, or a later release, has made it".into()),
     }
     transaction.open_table(FLOOR)?;
-    transaction.open_table(WAITING)?;
-    transaction.open_table(VOTES)?;
-    transaction.open_table(UNANSWERED)?;
     transaction.open_table(RECEIPTS)?;
     transaction.open_table(PARCELS)?;
-    Ok(())
+    let votes = transaction.open_table(VOTES)?;
+    let mut outbox = transaction.open_table(OUTBOX)?;
+    let mut next_row = outbox.last()?.map_or(0, |it| it.0.value() + 1);
+    for row in transaction.open_table(UNANSWERED)?.iter()? {
+        let (place, project) = row?;
+        let (hash, key) = votes
+            .get(place.value())?
+            .ok_or("a vote is missing")?
+            .value();
+        outbox.insert(next_row, (place.value().0, key, project.value(), hash))?;
+        next_row += 1;
+    }
+    transaction.delete_table(UNANSWERED)?;
+    Ok(next_row)
 }
 
 fn thin_out(
@@ -389,7 +466,6 @@ fn thin_out(
 ) -> Fallible<u64> {
     raise_floor(transaction, epoch.next())?;
     let mut votes = transaction.open_table(VOTES)?;
-    let mut unanswered = transaction.open_table(UNANSWERED)?;
     let mut receipts = transaction.open_table(RECEIPTS)?;
     let (mut spent, mut remaining) = (Vec::new(), 0);
     for row in votes.range(places_in(epoch))? {
@@ -402,7 +478,6 @@ fn thin_out(
     }
     for at in spent {
         votes.remove(at)?;
-        unanswered.remove(at)?;
         receipts.remove(at)?;
     }
     if remaining == 0 {
@@ -415,7 +490,6 @@ fn thin_out(
 fn forget_before(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
     raise_floor(transaction, epoch)?;
     (transaction.open_table(VOTES)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
-    (transaction.open_table(UNANSWERED)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
     (transaction.open_table(RECEIPTS)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
     (transaction.open_table(PARCELS)?).retain_in(..(epoch.0, [0; 32]), |_, _| false)?;
     Ok(())

@@ -1,30 +1,40 @@
 //! Keeps a fleet's store small, without deleting any evidence.
 //!
 //! A receipt is the only proof against a mesh that has dropped a vote. So it is deleted only once a
-//! verified batch shows that its promise was kept. No vote waits for that check.
+//! verified batch shows that its promise was kept, and the anchor log has that batch, so that no rescue
+//! can replace it. No vote waits for that check.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_types::{Claim, Epoch, FinalBatch};
+use tokio::time::timeout;
 
 use super::Shared;
 use crate::Error;
+use crate::timers::QUICK_LOOK;
 
 impl Shared {
     /// Thins out the oldest closed epoch, whenever more than `most` votes are from that epoch on.
     pub(super) async fn keep_tidying(self: Arc<Self>, most: u64) {
         // So many votes are left before that epoch. The next run checks them again.
         let (mut left, mut next) = (0, Epoch(0));
+        let mut unsettled = Epoch(0);
         loop {
             self.has_delivered.notified().await;
             // A store that fails is reported by the next vote.
             while let Ok(Some(epoch)) = self.store.excess(next, most.saturating_add(left)).await
                 && epoch < self.oldest_open()
             {
+                if epoch >= unsettled {
+                    unsettled = Box::pin(self.oldest_unsettled()).await;
+                }
+                if epoch >= unsettled {
+                    break;
+                }
                 let honoured = match Box::pin(self.honoured(epoch)).await {
                     Ok(honoured) => honoured,
-                    Err(Error::Unread(_, why)) if !why.passes() => BTreeSet::new(),
+                    Err(Error::Unread(_, why)) if why.is_for_good() => BTreeSet::new(),
                     Err(_) => break,
                 };
                 let Ok(remaining) = self.store.thin_out(epoch, honoured).await else {
@@ -32,6 +42,18 @@ impl Shared {
                 };
                 (left, next) = (left + remaining, epoch.next());
             }
+        }
+    }
+
+    /// The oldest epoch whose late window is not known to be in the anchor log. Only older ones may be
+    /// forgotten: a clock that is ahead would have the store forget the present, and refuse it later.
+    pub(super) async fn oldest_unsettled(&self) -> Epoch {
+        let late_window = self.client.genesis().limits().late_window;
+        match timeout(QUICK_LOOK, self.client.anchor().latest_header()).await {
+            Ok(Ok(Some(it))) if self.client.verify_header(&it.batch).await.is_ok() => {
+                it.batch.header.epoch.next().minus(late_window)
+            }
+            _ => Epoch(0),
         }
     }
 

@@ -73,7 +73,8 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         let mut lines = Vec::new();
         while input.recv_many(&mut lines, LINES_AT_ONCE).await > 0 {
             let room = room.acquire_many(lines.len() as u32).await?;
-            _ = started.send((run.vote(std::mem::take(&mut lines)).await?, Some(room)));
+            let votings = run.vote(std::mem::take(&mut lines)).await?;
+            _ = started.send((votings, Some(room)));
         }
         anyhow::Ok(())
     };
@@ -122,9 +123,7 @@ impl FleetRun<'_> {
             votings.push(self.fleet.vote_in(epoch, &votes).await?);
         }
         let words = format!("saved up to line {last}");
-        self.settings
-            .output
-            .show(&json!({ "saved": last }), words)?;
+        self.show(&json!({ "saved": last }), words)?;
         Ok(votings)
     }
 
@@ -199,8 +198,11 @@ impl FleetRun<'_> {
     fn say(&self, subject: (Value, String), field: &str, value: Value, words: &str) -> Result<()> {
         let (mut object, subject) = subject;
         object[field] = value;
-        self.settings
-            .output
-            .show(&object, format!("{subject}: {words}"))
+        self.show(&object, format!("{subject}: {words}"))
+    }
+
+    /// If nothing can be printed, the fleet stops at once, so that the next run reports its votes.
+    fn show(&self, object: &Value, words: String) -> Result<()> {
+        (self.settings.output.show(object, words)).inspect_err(|_| self.fleet.close())
     }
 }
