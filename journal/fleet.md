@@ -24,6 +24,8 @@ looked each key and name up by itself, at 537 ms each while the anchor log was p
 - **Nothing was deleted by default,** [until later](building-on-it.md#a-store-that-stops-growing). Deleting raises a floor below which nothing is signed, so a clock that is set back
   cannot bring a second hash.
 
+[One outbox](fleet-outbox.md) has since changed what is kept, and for how long a vote is sent.
+
 **Measured** once each, with the optimised debug build, on a 32-core machine whose load average was near 200. The devnet
 had 4 validators, 6 s epochs and no delays. An amendment had added 2,000 keys and 500 named projects, and each run of
 the command was given 6,000 lines. Times are from the start of the process. The client was the trial one of

@@ -138,7 +138,7 @@ class Fleet(_BaseFleet):
 
     @property
     def resumed(self) -> "Voting":
-        """The votes that an earlier run left without receipts. They are being sent again."""
+        """The votes whose end an earlier run did not report. They are taken up again."""
         return Voting(self, self._resumed)
 
     def vote(
@@ -148,7 +148,7 @@ class Fleet(_BaseFleet):
         *,
         block_time: BlockTime | None = None,
     ) -> "Voting":
-        """Returns once the votes are on the disk. Each is then sent until its cutoff, if need be."""
+        """Returns once the votes are on the disk. Each is then sent while a batch may list it."""
         return Voting(self, blocking(self._vote(votes, epoch, block_time)))
 
     def receipts(self, epoch: int) -> list[Receipt]:
@@ -179,7 +179,7 @@ class AsyncFleet(_BaseFleet):
 
     @property
     def resumed(self) -> "AsyncVoting":
-        """The votes that an earlier run left without receipts. They are being sent again."""
+        """The votes whose end an earlier run did not report. They are taken up again."""
         return AsyncVoting(self, self._resumed)
 
     async def vote(
@@ -189,7 +189,7 @@ class AsyncFleet(_BaseFleet):
         *,
         block_time: BlockTime | None = None,
     ) -> "AsyncVoting":
-        """Returns once the votes are on the disk. Each is then sent until its cutoff, if need be."""
+        """Returns once the votes are on the disk. Each is then sent while a batch may list it."""
         return AsyncVoting(self, await awaiting(self._vote(votes, epoch, block_time)))
 
     async def receipts(self, epoch: int) -> list[Receipt]:

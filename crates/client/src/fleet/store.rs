@@ -228,6 +228,8 @@ impl Store {
             let mut votes = transaction.open_table(VOTES)?;
             let mut receipts = transaction.open_table(RECEIPTS)?;
             let mut parcels = transaction.open_table(PARCELS)?;
+            // After a rescue, a parcel that is saved already may have new acks.
+            let mut written = BTreeSet::new();
             for (key, new) in new {
                 let claim = *new.claim();
                 let old = receipt(&receipts, &parcels, claim)?;
@@ -244,7 +246,7 @@ impl Store {
                         parcel,
                     } => {
                         let hash = parcel.header.hash();
-                        if parcels.get((claim.epoch.0, hash.0))?.is_none() {
+                        if written.insert((claim.epoch, hash)) {
                             parcels.insert((claim.epoch.0, hash.0), &encode(&parcel)[..])?;
                         }
                         let inclusion: Inclusion = (submission.signature, index, path, hash);

@@ -10,7 +10,7 @@ use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::*;
 
 use crate::history::{batch, entry, serve};
-use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 pub fn honest(network: &Network, asked: &Asked) -> Reply {
     let receipts = network.receipts(&asked.submit.submissions, NOW);
@@ -33,7 +33,7 @@ pub async fn open(
     Fleet::open(&client, &folder.path().join("store"), [submitter_key()]).await
 }
 
-fn vote(project: u32, hash: u8) -> Vote {
+pub fn vote(project: u32, hash: u8) -> Vote {
     Vote {
         key: submitter_key().public(),
         project: project.to_string(),
@@ -41,7 +41,7 @@ fn vote(project: u32, hash: u8) -> Vote {
     }
 }
 
-async fn cast(fleet: &Fleet, epoch: Epoch, vote: Vote) -> Result<Receipt, VoteError> {
+pub async fn cast(fleet: &Fleet, epoch: Epoch, vote: Vote) -> Result<Receipt, VoteError> {
     let mut voting = fleet.vote_in(epoch, &[vote]).await.unwrap();
     voting.next().await.unwrap().receipt
 }
@@ -115,8 +115,8 @@ async fn each_bad_vote_fails_alone() {
 }
 
 #[tokio::test]
-async fn a_vote_outlasts_the_clients_patience_until_its_cutoff() {
-    for (left_ms, gets_receipt) in [(300_000, true), (0, false)] {
+async fn a_vote_outlasts_the_clients_patience_until_its_late_window_ends() {
+    for (age, gets_receipt) in [(0, true), (1, true), (4, true), (5, false)] {
         let is_up = Arc::new(AtomicBool::new(false));
         let answers = is_up.clone();
         let script = move |network: &Network, asked: &Asked| match answers.load(SeqCst) {
@@ -124,7 +124,7 @@ async fn a_vote_outlasts_the_clients_patience_until_its_cutoff() {
             false => Reply::Hang,
         };
         let (mesh, folder) = (
-            Mesh::start(Network::new(4, left_ms), &[], script),
+            Mesh::start(Network::new(4, 300_000).later_by(age), &[], script),
             tempdir().unwrap(),
         );
         let patience = Duration::from_millis(200);
@@ -142,13 +142,42 @@ async fn a_vote_outlasts_the_clients_patience_until_its_cutoff() {
     }
 }
 
+/// A mesh in epoch 105 whose batches list every vote on projects 0 and 1, and whose log ends with `last`.
+pub fn anchored_up_to(last: usize, dead: &[usize]) -> Mesh {
+    let network = Network::new(4, 300_000).later_by(100);
+    let batches =
+        Vec::from_iter((0..105).map(|it| batch(&network, it, both_listed(it)).to_bytes()));
+    Mesh::start(network, dead, move |network, asked| match asked.server {
+        ANCHOR => serve(&batches[..=last], asked),
+        _ if asked.submit.submissions.is_empty() => serve(&batches, asked),
+        _ => {
+            let submissions = &asked.submit.submissions;
+            let receipts = network.receipts(submissions, submissions[0].claim.epoch);
+            Reply::answers(receipts.into_iter().map(Ok))
+        }
+    })
+}
+
+#[tokio::test]
+async fn a_full_store_keeps_the_receipts_whose_batches_are_not_anchored() {
+    let (mesh, folder) = (anchored_up_to(8, &[]), tempdir().unwrap());
+    let fleet = keeping(&mesh, &folder, u64::MAX).await;
+    for epoch in [4, 9] {
+        get_receipt(&fleet, epoch, 0).await;
+    }
+    drop(fleet);
+    let fleet = keeping(&mesh, &folder, 0).await;
+    assert_eq!(left_after(&fleet, &mesh, 4, &[9]).await, [[0]]);
+    // Each vote wakes the tidying, which asks the log again.
+    let is_look = |it: &&Asked| it.server == ANCHOR && it.route.starts_with("batches/latest");
+    while mesh.log().iter().filter(is_look).count() < 10 {
+        get_receipt(&fleet, 9, 0).await;
+    }
+}
+
 #[tokio::test]
 async fn nothing_is_signed_for_a_forgotten_epoch_and_open_epochs_are_not_forgotten() {
-    let network = Network::new(4, 300_000).later_by(100);
-    let (mesh, folder) = (
-        Mesh::start(network, &[0, 1, 2, 3], honest),
-        tempdir().unwrap(),
-    );
+    let (mesh, folder) = (anchored_up_to(104, &[0, 1, 2, 3]), tempdir().unwrap());
     let (now, (fleet, _)) = (NOW.plus(100), open(&mesh, &folder).await.unwrap());
     for epoch in [NOW, now] {
         fleet.vote_in(epoch, &[vote(0, 1)]).await.unwrap();
@@ -225,7 +254,7 @@ async fn left_after(fleet: &Fleet, mesh: &Mesh, gone: u64, epochs: &[u64]) -> Ve
     left
 }
 
-/// A fleet tries a vote only once after its cutoff, which a starved machine may not allow for.
+/// A fleet tries a vote only once after its late window, which a starved machine may not allow for.
 async fn get_receipt(fleet: &Fleet, epoch: u64, project: u32) {
     while let Err(why) = cast(fleet, Epoch(epoch), vote(project, 1)).await {
         assert!(

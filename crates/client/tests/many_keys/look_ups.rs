@@ -31,7 +31,8 @@ fn vote(project: &str, hash: u8) -> Vote {
 }
 
 /// A mesh whose projects from 1000 on are `p0`, `p1` and so on, and whose submitters from 1 on have
-/// `key(0)`, `key(1)` and so on. Its servers, unless `hung`, are busy while the flag is set.
+/// `key(0)`, `key(1)` and so on. Submitter 0's key is replaced by `key(ADDED)`.
+/// Its servers, unless `hung`, are busy while the flag is set.
 fn amended_mesh(hung: &'static [usize]) -> (Mesh, Arc<AtomicBool>) {
     let network = Network::new(4, 300_000);
     let project = |index| Project {
@@ -44,9 +45,16 @@ fn amended_mesh(hung: &'static [usize]) -> (Mesh, Arc<AtomicBool>) {
         key: Some(key(index).public()),
         projects: [].into(),
     };
+    let replacement = Registration {
+        submitter: SubmitterId(0),
+        ..submitter(ADDED)
+    };
     let change = Change::Registry(RegistryChange {
         projects: (0..ADDED).map(project).collect(),
-        submitters: (0..ADDED).map(submitter).collect(),
+        submitters: [replacement]
+            .into_iter()
+            .chain((0..ADDED).map(submitter))
+            .collect(),
     });
     let amendment = network.genesis.draft(change, NOW);
     let membership = Membership::apply(&network.genesis, &amendment).unwrap();
@@ -130,6 +138,36 @@ async fn a_resumed_vote_names_its_project_as_it_was_given() {
         Vec::from_iter(resumed.all().await.into_iter().map(|it| it.vote)),
         votes
     );
+}
+
+#[tokio::test]
+async fn a_key_and_its_replacement_each_resume_their_vote() {
+    let ((mesh, is_busy), folder) = (amended_mesh(&[]), tempdir().unwrap());
+    let (store, keys) = (
+        folder.path().join("store"),
+        [key(ADDED), crate::mesh::submitter_key()],
+    );
+    let votes = keys.each_ref().map(|it| Vote {
+        key: it.public(),
+        ..vote("0", 1)
+    });
+    let (fleet, _) = Fleet::open(&mesh.client, &store, keys.clone())
+        .await
+        .unwrap();
+    fleet
+        .vote_in(NOW.minus(1), &votes)
+        .await
+        .unwrap()
+        .all()
+        .await;
+    is_busy.store(true, SeqCst);
+    fleet.vote_in(NOW, &votes).await.unwrap();
+    drop(fleet);
+
+    is_busy.store(false, SeqCst);
+    let (_fleet, resumed) = Fleet::open(&mesh.client, &store, keys).await.unwrap();
+    let resumed = Vec::from_iter(resumed.all().await.into_iter().map(|it| it.vote));
+    assert!(votes.iter().all(|it| resumed.contains(it)), "{resumed:?}");
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ mod merging;
 #[expect(dead_code, reason = "these tests need only a few kinds of server")]
 #[path = "../hostile/mesh.rs"]
 mod mesh;
+mod outbox;
 mod scores;
 mod slow_links;
 mod witnesses;

@@ -30,3 +30,13 @@ fn a_hash_is_signed_for_the_epoch_of_its_block() {
     desk.refuses(&format!("{sign} {ms}"), "check its unit");
     desk.refuses(&format!("{sign} 21000000"), "before the network began");
 }
+
+/// See journal/bugs/clients/epoch-from-the-clock-makes-conflicts.md.
+#[test]
+#[should_panic(expected = "the clock chose the epoch")]
+fn a_hash_is_not_signed_without_its_blocks_time_or_epoch() {
+    let network = Network::founded();
+    let sign = "submit --sign-only --key 0.key --project 0 --file mesh.json";
+    let signed = network.outsider.command(sign).output().unwrap();
+    assert!(!signed.status.success(), "the clock chose the epoch");
+}

@@ -1,0 +1,170 @@
+//! Every vote that a fleet has saved ends in a true report, whatever befalls it or its store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use tempfile::{TempDir, tempdir};
+use tidemark_client::{Fleet, SignError, Vote};
+use tidemark_types::*;
+
+use crate::fleet::{cast, honest, open, vote};
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
+
+/// A mesh that follows `script` once the flag is set, and hangs until then.
+fn waking(
+    network: Network,
+    script: impl Fn(&Network, &Asked) -> Reply + Send + Sync + 'static,
+) -> (Mesh, Arc<AtomicBool>, TempDir) {
+    let is_up = Arc::new(AtomicBool::new(false));
+    let flag = is_up.clone();
+    let mesh = Mesh::start(network, &[], move |network, asked| {
+        match is_up.load(SeqCst) {
+            true => script(network, asked),
+            false => Reply::Hang,
+        }
+    });
+    (mesh, flag, tempdir().unwrap())
+}
+
+fn healthy() -> (Mesh, TempDir) {
+    (
+        Mesh::start(Network::new(4, 300_000), &[], honest),
+        tempdir().unwrap(),
+    )
+}
+
+async fn resumed(mesh: &Mesh, folder: &TempDir) -> Vec<(Vote, bool)> {
+    let (_fleet, resumed) = open(mesh, folder).await.unwrap();
+    let ended = resumed.all().await.into_iter();
+    ended.map(|it| (it.vote, it.receipt.is_ok())).collect()
+}
+
+#[tokio::test]
+async fn a_vote_that_expired_while_the_fleet_was_down_is_reported_once() {
+    let too_late = |_: &Network, _: &Asked| Reply::answers([Err(RefusalCode::TooLate.into())]);
+    let (mesh, is_up, folder) = waking(Network::new(4, 300_000), too_late);
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    fleet.vote_in(Epoch(0), &[vote(0, 1)]).await.unwrap();
+    drop(fleet);
+    is_up.store(true, SeqCst);
+    assert_eq!(resumed(&mesh, &folder).await, [(vote(0, 1), false)]);
+    assert_eq!(resumed(&mesh, &folder).await, []);
+}
+
+#[tokio::test]
+async fn a_receipt_that_the_caller_had_not_dealt_with_is_reported_by_the_next_run() {
+    let (mesh, folder) = healthy();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let mut voting = fleet.vote_in(NOW, &[vote(0, 1)]).await.unwrap();
+    voting.next().await.unwrap().receipt.unwrap();
+    drop(fleet);
+    assert_eq!(resumed(&mesh, &folder).await, [(vote(0, 1), true)]);
+    assert_eq!(resumed(&mesh, &folder).await, []);
+}
+
+#[tokio::test]
+async fn a_client_holds_to_the_hash_in_its_fleets_store() {
+    let (mesh, folder) = healthy();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    cast(&fleet, NOW, vote(0, 1)).await.unwrap();
+    drop(fleet);
+    let store = folder.path().join("store");
+    let (fleet, _) = Fleet::open(&mesh.client, &store, [submitter_key()])
+        .await
+        .unwrap();
+    cast(&fleet, NOW, vote(0, 2)).await.unwrap_err();
+    let sign = |hash| mesh.submitter().sign(ProjectId(0), NOW, Hash([hash; 32]));
+    assert!(matches!(sign(2), Err(SignError::SecondHash { .. })));
+    sign(1).unwrap();
+}
+
+#[tokio::test]
+async fn a_stored_receipt_that_a_rescue_made_void_is_replaced() {
+    let network = Network::new(4, 300_000);
+    let (rescue, rescued) = network.rescued(network.chain(&[&[]])[0].header().clone());
+    let (eras, is_rescued) = (rescued.genesis.clone(), Arc::new(AtomicBool::new(false)));
+    let flag = is_rescued.clone();
+    let mesh = Mesh::start(network, &[], move |network, asked| {
+        match flag.load(SeqCst) {
+            false => honest(network, asked),
+            true if asked.route.starts_with("handovers") => Reply::json(&[&rescue]),
+            true => honest(&rescued, asked),
+        }
+    });
+    let folder = tempdir().unwrap();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let void = cast(&fleet, NOW, vote(0, 1)).await.unwrap();
+    assert_eq!(void.verify(&eras), Err(Invalid::Replaced));
+    drop(fleet);
+
+    is_rescued.store(true, SeqCst);
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    assert_eq!(fleet.saved(NOW).await.unwrap()[0].receipt, None);
+    let receipt = cast(&fleet, NOW, vote(0, 1)).await.unwrap();
+    receipt.verify(&eras).unwrap();
+    assert_eq!(fleet.saved(NOW).await.unwrap()[0].receipt, Some(receipt));
+}
+
+#[tokio::test]
+async fn a_store_that_is_damaged_or_cut_short_is_refused() {
+    let (mesh, _, folder) = waking(Network::new(4, 300_000), honest);
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    fleet.vote_in(NOW, &[vote(0, 0xab)]).await.unwrap();
+    drop(fleet);
+    let store = folder.path().join("store");
+    let whole = std::fs::read(&store).unwrap();
+    let (mut flipped, mut zeroed) = (whole.clone(), whole.clone());
+    for at in (0..whole.len()).filter(|&at| whole[at..].starts_with(&[0xab; 32])) {
+        flipped[at + 7] ^= 1;
+        zeroed[at - at % 4096..][..4096].fill(0);
+    }
+    for damaged in [flipped, zeroed, Vec::new(), whole[..4096].into()] {
+        std::fs::write(&store, damaged).unwrap();
+        let refusal = open(&mesh, &folder).await.err().unwrap().to_string();
+        assert!(refusal.contains(store.to_str().unwrap()), "{refusal}");
+    }
+}
+
+/// The clock says that it is epoch 105, but the anchor log ends with epoch 8.
+#[tokio::test]
+async fn a_clock_that_is_ahead_of_the_anchor_log_makes_the_store_forget_no_open_epoch() {
+    let (mesh, folder) = (crate::fleet::anchored_up_to(8, &[]), tempdir().unwrap());
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    for epoch in [Epoch(4), Epoch(5)] {
+        cast(&fleet, epoch, vote(0, 1)).await.unwrap();
+    }
+    fleet.forget_before(Epoch(100)).await.unwrap();
+    assert_eq!(fleet.saved(Epoch(4)).await.unwrap().len(), 0);
+    assert_eq!(fleet.saved(Epoch(5)).await.unwrap().len(), 1);
+    cast(&fleet, Epoch(9), vote(0, 1)).await.unwrap();
+}
+
+/// The release of `30db6329` wrote this store, and was killed. Its vote on project 0 has a receipt,
+/// that on project 1 has none, and that on `later` was still to be looked up.
+#[tokio::test]
+async fn a_store_of_the_format_fleet_1_opens_whole() {
+    let saved = std::path::Path::new("tests/many_keys/fleet-1");
+    let (mesh, folder) = healthy();
+    let store = folder.path().join("store");
+    std::fs::copy(saved.join("votes.redb"), &store).unwrap();
+    // These servers are another network's, so they give no usable answer.
+    let url = String::from(mesh.client.anchor().url());
+    let directory = tidemark_client::Directory {
+        genesis: saved.join("genesis.json"),
+        validators: vec![url.clone(); 4],
+        anchor: url,
+    };
+    let client = tidemark_client::Client::open(&directory).unwrap();
+    // Without their key, the votes end at once.
+    let (fleet, resumed) = Fleet::open(&client, &store, []).await.unwrap();
+    let resumed = resumed.all().await;
+    let given = Vec::from_iter(resumed.iter().map(|it| (&*it.vote.project, it.vote.hash)));
+    assert_eq!(given, [("later", Hash([1; 32])), ("1", Hash([1; 32]))]);
+    let votes = fleet.saved(resumed[0].epoch).await.unwrap();
+    let votes = Vec::from_iter(
+        votes
+            .iter()
+            .map(|it| (it.claim.project.0, it.receipt.is_some())),
+    );
+    assert_eq!(votes, [(0, true), (1, false)]);
+}
