@@ -11,10 +11,12 @@ contract LatestSnapshot {
     uint32 private immutable PROJECT;
     uint32 private immutable LEAST_BACKERS;
 
-    /// @notice The hash, or zero if none has been proved.
+    /// @notice The hash, if one has been proved. Submitters can agree on zero too.
     bytes32 public hash;
     /// @notice Its epoch. Nobody is obliged to prove a later one, so check that this is recent enough.
     uint64 public epoch;
+    /// @notice Whether any hash has been proved.
+    bool public isProved;
 
     error NotNewer();
     error NotAgreed(Outcome outcome);
@@ -29,9 +31,9 @@ contract LatestSnapshot {
     /// @param later An epoch whose batch has been posted.
     /// @param proof The proof of the project's result in it.
     function update(uint64 later, bytes calldata proof) external {
-        require(hash == 0 || later > epoch, NotNewer());
+        require(!isProved || later > epoch, NotNewer());
         Result memory result = TIDEMARK.result(later, PROJECT, LEAST_BACKERS, proof);
         require(result.outcome == Outcome.Agreed, NotAgreed(result.outcome));
-        (hash, epoch) = (result.hash, later);
+        (hash, epoch, isProved) = (result.hash, later, true);
     }
 }

@@ -81,6 +81,18 @@ test("the example keeps only a newer hash with enough backers", async () => {
   await reverts(example.send("update", epoch, proofOf(1)), "NotNewer");
 });
 
+test("the example does not go back after a hash of all zeros, even in epoch 0", async () => {
+  // This code answers every call with four words: the outcome `Agreed`, and zeros.
+  const address = `0x${"77".repeat(20)}`;
+  await chain.client.setCode({ address, bytecode: "0x60035f5260805ff3" });
+  const example = await chain.deploy("LatestSnapshot", [address, 1, 1]);
+  await example.send("update", 0, "0x");
+  await reverts(example.send("update", 0, "0x"), "NotNewer");
+  await example.send("update", 3, "0x");
+  await reverts(example.send("update", 2, "0x"), "NotNewer");
+  assert.deepEqual([await example.read("hash"), await example.read("epoch")], [NO_HASH, 3n]);
+});
+
 for (const batch of large) {
   const { count } = batch.attestation.statement.results;
   // With the most projects that a network can have, two pages and their paths are too many bytes.
