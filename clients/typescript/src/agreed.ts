@@ -21,28 +21,34 @@ export interface LastAgreed {
   agreed: (ProvedResult & { hash: string }) | null;
   /**
    * Whether no server can have withheld a later one. It is false if that needs the word of f + 1 validators, and
-   * either the client was given no `validators`, or too few keep such old batches.
+   * either the client was given no `validators`, or too few keep such old batches. It is also false if no server
+   * shows the batch of the last epoch that has ended, which only `maxLagMs` allows.
    */
   confirmed: boolean;
 }
 
 export async function lastAgreed(
   mesh: Mesh,
-  readLatest: () => Promise<ProvedResult>,
+  read: (epoch: number | "latest", options: ReadOptions) => Promise<ProvedResult>,
   { backers = 1, from = 0, ...options }: AgreedOptions,
 ): Promise<LastAgreed> {
   ensureInput(backers === backers >>> 0 && backers > 0, "`backers` must be a whole number from 1.");
   checkEpoch(from);
   const willDo = (it: ProvedResult): it is ProvedResult & { hash: string } =>
     it.hash !== null && it.backers >= backers && it.epoch >= from;
-  const latest = await readLatest();
-  if (willDo(latest)) return { agreed: latest, confirmed: true };
-  if (from >= latest.epoch) return { agreed: null, confirmed: true };
+  // Every server has one chance to answer, before an unconfirmed answer will do.
+  const firstRound = options.wait === false ? options : { ...options, wait: false, patienceMs: QUICK_LOOK_MS };
+  const lastEnded = mesh.network.epochAt() - 1;
+  let latest = await read("latest", options);
+  // `maxLagMs` lets an older batch pass as the latest, but such a batch can confirm nothing.
+  if (latest.epoch < lastEnded) latest = await read(lastEnded, firstRound).catch(() => latest);
+  const isLatest = latest.epoch >= lastEnded;
+  let agreed = (willDo(latest) ? latest : null) as LastAgreed["agreed"];
+  if (isLatest && (agreed || from >= latest.epoch)) return { agreed, confirmed: true };
 
   const [{ network }, { project }] = [mesh, latest];
   const route = `projects/${project}/agreed?backers=${backers}&from=${from}&seen=${latest.epoch}`;
   const [answered, pruned] = [new Set<string>(), new Set<string>()];
-  let agreed = null as LastAgreed["agreed"];
   const areEnough = (urls: Set<string>) => mesh.validators().filter((it) => urls.has(it)).length > faults(mesh.era);
   const isAllThereIs = () => answered.size > 0 && (!mesh.hasValidators || areEnough(pruned));
 
@@ -71,8 +77,6 @@ export async function lastAgreed(
   };
 
   const { eras } = network;
-  // Every server has one chance to answer, before less than the word of f + 1 will do.
-  const firstRound = options.wait === false ? {} : { wait: false, patienceMs: QUICK_LOOK_MS };
   await askUntil(() => areEnough(answered), firstRound).catch((error) => {
     options.signal?.throwIfAborted();
     if (isAllThereIs()) return;
@@ -81,6 +85,6 @@ export async function lastAgreed(
   });
   await mesh.hearNews();
   // A rescue may have replaced what was verified, or a handover the validators who answered.
-  if (eras !== network.eras) return lastAgreed(mesh, readLatest, { backers, from, ...options });
-  return { agreed, confirmed: areEnough(answered) };
+  if (eras !== network.eras) return lastAgreed(mesh, read, { backers, from, ...options });
+  return { agreed, confirmed: isLatest && areEnough(answered) };
 }

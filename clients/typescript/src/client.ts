@@ -72,7 +72,7 @@ export class Client {
   async lastAgreed(project: number | string, options: AgreedOptions = {}): Promise<LastAgreed> {
     ensureInput(typeof options === "object", "Give the number of backers as in `{ backers: 3 }`.");
     const number = await this.project(project, options);
-    const found = await lastAgreed(this.#mesh, () => this.result(number, "latest", options), options);
+    const found = await lastAgreed(this.#mesh, (epoch, options) => this.result(number, epoch, options), options);
     return (await this.project(project, options)) === number ? found : this.lastAgreed(project, options);
   }
 

@@ -10,16 +10,36 @@ export type Format<V> = P.CoderType<V>;
 
 // The library's own type would make each field that may be null optional too.
 const struct = P.struct as <V>(fields: { [Name in keyof V]: Format<V[Name]> }) => Format<V>;
-const u8 = P.U8;
-export const u32: Format<number> = P.U32LE;
-export const u64: Format<number> = P.apply(P.U64LE, P.coders.numberBigint);
-export const hash: Format<string> = P.hex(32);
-const key = hash;
-const signature = P.hex(64);
-const string = P.string(u32);
-const bytes = P.hex(u32);
 
-export const list = <V>(item: Format<V>): Format<V[]> => P.array(u32, item);
+/** Checks a value before the library sees it, which would convert or copy whatever a liar sent, at any cost. */
+const only = <V>(expected: string, isFit: (it: unknown) => boolean, format: Format<V>): Format<V> =>
+  P.wrap({
+    size: format.size,
+    encodeStream: (out, it: V) => {
+      if (!isFit(it)) throw out.err(`expected ${expected}`);
+      format.encodeStream(out, it);
+    },
+    decodeStream: format.decodeStream,
+  });
+const number = (format: Format<number>) => only("a whole number", Number.isSafeInteger, format);
+const isText = (it: unknown, most: number) => typeof it === "string" && it.length <= most;
+const text = <V>(most: number, format: Format<V>) =>
+  only(`text of at most ${most} characters`, (it) => isText(it, most), format);
+const hex = (length: number) => text(2 * length, P.hex(length));
+
+const u8 = number(P.U8);
+export const u32: Format<number> = number(P.U32LE);
+export const u64: Format<number> = number(P.apply(P.U64LE, P.coders.numberBigint));
+export const hash: Format<string> = hex(32);
+const key = hash;
+const signature = hex(64);
+const string = text(1 << 16, P.string(u32));
+const bytes = text(1 << 17, P.hex(u32));
+
+export const list = <V>(item: Format<V>, most = 2 ** 32): Format<V[]> =>
+  only(`a list of at most ${most} items`, (it) => Array.isArray(it) && it.length <= most, P.array(u32, item));
+/** A list that does not grow with the network: of validators, open epochs or the steps of a Merkle path. */
+const few = <V>(item: Format<V>) => list(item, 128);
 
 const nullable = <V>(value: Format<V>): Format<V | null> =>
   P.apply<V | undefined, V | null>(P.optional(P.bool, value), {
@@ -28,7 +48,11 @@ const nullable = <V>(value: Format<V>): Format<V | null> =>
   });
 
 const choice = <Name extends string>(...names: Name[]): Format<Name> =>
-  P.map(u8, Object.fromEntries(names.map((name, index) => [name, index]))) as unknown as Format<Name>;
+  only(
+    names.join(" or "),
+    (it) => names.includes(it as Name),
+    P.map(u8, Object.fromEntries(names.map((name, index) => [name, index]))) as unknown as Format<Name>,
+  );
 
 const BITS = Array.from({ length: 128 }, (_, index) => index);
 const set = P.apply<bigint, number[]>(P.U128LE, {
@@ -51,9 +75,9 @@ export const result: Format<T.ProjectResult> = struct({
 });
 export const entry: Format<T.Entry> = struct({ claim, listing: choice("counted", "late", "conflict") });
 export const commitment: Format<T.Commitment> = struct({ count: u32, root: hash });
-const pages = <V>(item: Format<V>) => list(struct({ index: u32, items: list(item), path: list(hash) }));
+const pages = <V>(item: Format<V>) => few(struct({ index: u32, items: few(item), path: few(hash) }));
 
-const validators = list(struct({ name: string, key }));
+const validators = few(struct({ name: string, key }));
 const projects = list(
   struct({ project: u32, name: nullable(string), access: choice("open", "restricted", "retired") }),
 );
@@ -68,7 +92,7 @@ const limits = struct({
   lead_submissions: u32,
   bar_epochs: u32,
 });
-const severalKeys = struct({ threshold: u32, keys: list(key) });
+const severalKeys = struct({ threshold: u32, keys: few(key) });
 const registrar = P.wrap<T.Registrar | null>({
   encodeStream: (out, it) => {
     out.byte(it == null ? 0 : typeof it === "string" ? 1 : 2);
@@ -94,7 +118,7 @@ export const charter: Format<T.Charter> = struct({
 });
 const council = struct({
   validators,
-  contacts: list(struct({ name: string, peer: string, api: string })),
+  contacts: few(struct({ name: string, peer: string, api: string })),
   coin: bytes,
   limits,
   registrar,
@@ -106,7 +130,11 @@ export const amendment = struct({
   number: u64,
   previous: hash,
   // A registrar may choose any `u64`, and a JavaScript number cannot hold them all.
-  expires: P.apply<bigint, string>(P.U64LE, { encode: String, decode: BigInt }),
+  expires: only(
+    "a whole number",
+    (it) => typeof it === "number" || isText(it, 20),
+    P.apply<bigint, string>(P.U64LE, { encode: String, decode: BigInt }),
+  ),
   change: struct({
     kind: P.magic(u8, 1),
     registry: struct({
@@ -127,17 +155,20 @@ export const header: Format<T.BatchHeader> = struct({
   schedule: struct({
     agreements: u64,
     floor: u64,
-    open: list(struct({ epoch: u64, barred: set, editions: struct({ committee: edition, registry: edition }) })),
-    order: list(u8),
-    handicaps_ms: list(u32),
-    bars: list(struct({ lane: u8, until: u64 })),
+    open: few(struct({ epoch: u64, barred: set, editions: struct({ committee: edition, registry: edition }) })),
+    order: few(u8),
+    handicaps_ms: few(u32),
+    bars: few(struct({ lane: u8, until: u64 })),
   }),
   handover: nullable(council),
 });
-const quorum = { signers: set, signatures: list(signature) };
+const quorum = { signers: set, signatures: few(signature) };
 export const signedHeader: Format<T.SignedHeader> = struct({ header, signatures: struct(quorum) });
 export const rescue: Format<T.Rescue> = struct({ era: u64, previous: hash, last: nullable(header) });
-export const signedRescue: Format<T.SignedRescue> = struct({ rescue, signatures: list(struct({ key, signature })) });
+export const signedRescue: Format<T.SignedRescue> = struct({
+  rescue,
+  signatures: list(struct({ key, signature }), 256),
+});
 
 export const acks = struct({ ...quorum, checkers: set });
 export const parcelHeader: Format<T.ParcelHeader> = struct({
@@ -151,7 +182,7 @@ export const parcelHeader: Format<T.ParcelHeader> = struct({
   closes: P.bool,
 });
 const parcel = struct({ header: parcelHeader, acks });
-export const acked: Format<T.Acked> = struct({ submission, index: u32, path: list(hash), parcel });
+export const acked: Format<T.Acked> = struct({ submission, index: u32, path: few(hash), parcel });
 export const listed: Format<T.Listed> = struct({ claim, proof: pages(entry), batch: signedHeader });
 export const resultProof = struct({ batch: signedHeader, proof: pages(result) });
 export const fateProof: Format<T.FateProof> = struct({
@@ -160,10 +191,10 @@ export const fateProof: Format<T.FateProof> = struct({
   results: pages(result),
 });
 
-const groupKey = P.hex(256);
+const groupKey = hex(256);
 const successor = nullable(struct({ first_epoch: u64, key: groupKey }));
 export const statement = struct({ epoch: u64, batch: hash, results: commitment, successor });
-export const attestation = struct({ statement, key: groupKey, signature: P.hex(128) });
+export const attestation = struct({ statement, key: groupKey, signature: hex(128) });
 
 /**
  * Reads untrusted JSON by encoding it and decoding that. So the value holds exactly what a hash of it covers:

@@ -2,11 +2,18 @@
 
 import { ensure, type Reason, TidemarkError } from "./errors.js";
 import { field } from "./formats.js";
+import { parseJson } from "./json.js";
 
 /** A stream has an empty line every 5 s, so a connection that is silent for this long is dead. */
 const SILENCE_MS = 15_000;
 /** The limit on a reply that does not grow with the network: a proof, a receipt or a page of handovers. */
 export const SMALL_BYTES = 4 << 20;
+/** What one server's unfinished replies may take together. A liar could otherwise fill thousands, and end none. */
+const SHARED_BYTES = 8 * SMALL_BYTES;
+/** So much of a reply is not counted, so that long replies never keep out a short one. */
+const FREE_BYTES = 16 << 10;
+/** What they take, by the server's URL. */
+const unfinished = new Map<string, number>();
 
 /** Why a server has not given what was asked for. */
 export class Problem extends Error {
@@ -35,6 +42,8 @@ export class Exchange {
   readonly #signal: AbortSignal;
   #reader?: ReadableStreamDefaultReader<Uint8Array>;
   #unread = "";
+  #url = "";
+  #share = 0;
 
   constructor(signal?: AbortSignal) {
     this.#signal = AbortSignal.any([this.#closer.signal, ...(signal ? [signal] : [])]);
@@ -42,6 +51,7 @@ export class Exchange {
 
   /** Posts `body` if there is one, and otherwise gets. */
   async send(url: string, route: string, body?: unknown): Promise<Response> {
+    this.#url = url;
     // The body goes as plain text, which spares a browser the round trip in which it asks for permission.
     const post = body === undefined ? {} : { method: "POST", body: JSON.stringify(body) };
     // No redirect is followed. With `redirect: "error"`, Node.js 20 forgets the signal at a garbage collection.
@@ -68,6 +78,7 @@ export class Exchange {
       if (end < 0) continue;
       const line = this.#unread.slice(0, end - piece.length);
       this.#unread = piece.slice(end + 1);
+      this.#count(0);
       return parseJson(line);
     }
     throw new Problem("unreachable", "The stream ended.");
@@ -88,6 +99,17 @@ export class Exchange {
 
   close(): void {
     this.#closer.abort();
+    this.#count(0);
+  }
+
+  /** Sets this reply's share of its server's budget, and gives the total. Only a caller can allow a longer reply. */
+  #count(bytes: number): number {
+    const share = this.#closer.signal.aborted ? 0 : Math.min(bytes, 2 * SMALL_BYTES);
+    const total = (unfinished.get(this.#url) ?? 0) + share - this.#share;
+    this.#share = share;
+    if (total > 0) unfinished.set(this.#url, total);
+    else unfinished.delete(this.#url);
+    return total;
   }
 
   /** Adds the next piece of the body to what is unread, and returns that piece. */
@@ -97,21 +119,15 @@ export class Exchange {
     const piece = this.#decoder.decode(read.value, { stream: true });
     this.#unread += piece;
     ensure(this.#unread.length <= mostBytes, `The reply is longer than ${mostBytes} bytes.`);
+    if (this.#unread.length > FREE_BYTES && this.#count(this.#unread.length) > SHARED_BYTES) {
+      throw new Problem("busy", "Too many of its replies are unfinished.");
+    }
     return piece;
   }
 
   async #unlessSilent<V>(waiting: Promise<V>): Promise<V> {
     const timer = setTimeout(() => this.#closer.abort(new Problem("silent", "It did not answer.")), SILENCE_MS);
     return waiting.finally(() => clearTimeout(timer));
-  }
-}
-
-function parseJson(text: string): unknown {
-  try {
-    // An amendment's `expires` may be too large for a number, which would round it.
-    return JSON.parse(text.replace(/"expires":\s*(\d{16,20})\b/g, '"expires":"$1"'));
-  } catch {
-    throw new TidemarkError("invalid", "The reply is not JSON.");
   }
 }
 

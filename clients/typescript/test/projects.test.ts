@@ -83,3 +83,22 @@ test("projects are listed with the voters that the last amendment left them", as
     { ...project(3, "restricted"), voters: 1 },
   ]);
 });
+
+test.each([
+  ["an older hash", {}],
+  ["that there is none", { from: 1 }],
+])("a log that is behind cannot confirm %s, however much lag is allowed", async (_, options) => {
+  const behind = searching(refusing("recovering"), new History(genesis).add(result(OTHER, 3)));
+  const [anchor, ...validators] = urls(await serveAll(behind, ...Array(4).fill(naming(1))));
+  const client = new Client({ genesis, anchor, validators, maxLagMs: Infinity });
+  const found = await client.lastAgreed(1, { backers: 2, ...options });
+  expect(found).toMatchObject({ agreed: { epoch: 1, hash: HASH }, confirmed: true });
+});
+
+test("in an outage, the last hash that any server shows is given unconfirmed", async () => {
+  const older = () => new History(genesis).add(result(OTHER, 3));
+  const [log, validator] = [naming(0, { told: older() }), naming(1, { told: older().add(result(HASH, 2)) })];
+  const [anchor, ...validators] = urls(await serveAll(log, ...Array(4).fill(validator)));
+  const client = new Client({ genesis, anchor, validators, maxLagMs: Infinity });
+  expect(await client.lastAgreed(1)).toMatchObject({ agreed: { epoch: 1 }, confirmed: false });
+});
