@@ -11,7 +11,7 @@ use tidemark_types::{Epoch, Genesis, decode, encode};
 use tracing::error;
 
 use super::hollow_files::Runs;
-use super::{drop_replaced, volume_epochs};
+use super::volumes::{drop_replaced, volume_epochs};
 
 pub(super) struct Outlines {
     /// Each record's number is its epoch.
