@@ -32,7 +32,7 @@ impl TlsSettings {
     }
 
     /// Reads both files. The PEM parser's errors are not passed on, since they may quote the key.
-    pub(crate) fn read(&self) -> Result<Arc<ServerConfig>> {
+    pub fn read(&self) -> Result<Arc<ServerConfig>> {
         let (chain, key) = (read_pem(&self.certificate)?, read_pem(&self.key)?);
         let (chain_file, key_file) = (self.certificate.display(), self.key.display());
         let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<Vec<_>, _>>();

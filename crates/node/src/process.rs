@@ -16,7 +16,6 @@ use tidemark_types::api::Addresses;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -29,7 +28,8 @@ use crate::outlining::fetch_outlines;
 use crate::queries::Queries;
 use crate::reclaiming::reclaim_entries;
 use crate::timers::API_SHUTDOWN;
-use crate::upgrade::upgrader::{Upgrader, exec, own_file};
+use crate::upgrade::exec::{exec, own_file};
+use crate::upgrade::upgrader::Upgrader;
 use crate::{Handle, api, upkeep};
 
 /// How many runs of old batches may wait for the disk.
@@ -132,7 +132,6 @@ impl Process {
             old_batches,
         };
 
-        let mut clients = Some(clients);
         let outcome = thread::scope(|scope| {
             let (driving, driver_ended) = oneshot::channel();
             let driver = thread::Builder::new().name("driver".into());
@@ -149,23 +148,19 @@ impl Process {
                         None => future::pending().await,
                     }
                 };
+                let mut switched = Ok(());
                 let driver_ended = async {
-                    let ending = tokio::select! {
-                        ending = driver_ended => ending?,
-                        () = switch => Ending::MustRestart,
-                    };
-                    // While the program is being replaced, writing to a client that has gone would
-                    // raise SIGPIPE and end the process. So the API's threads stop first.
-                    if let Some(api) = clients.take_if(|_| matches!(ending, Ending::MustRestart)) {
-                        _ = spawn_blocking(|| api.shutdown_timeout(API_SHUTDOWN)).await;
+                    tokio::select! {
+                        ending = driver_ended => return ending,
+                        outcome = switch => switched = outcome,
                     }
-                    Ok(ending)
+                    Ok(Ending::MustRestart)
                 };
                 tokio::select! {
-                    ending = until_ended(stop, driver_ended) => match ending {
+                    ending = until_ended(stop, driver_ended) => switched.and_then(|()| match ending {
                         Ending::Stopped => Ok(()),
                         Ending::MustRestart => Err(start_afresh()),
-                    },
+                    }),
                     error = upkeep => Err(error.into()),
                     error = attesting => Err(error.into()),
                 }
@@ -182,10 +177,8 @@ impl Process {
         // The clients that were waiting have been refused by now. Let the API send them those
         // replies before it stops.
         drop(serving);
-        if let Some(clients) = clients {
-            clients.block_on(api)?;
-            clients.shutdown_timeout(API_SHUTDOWN);
-        }
+        clients.block_on(api)?;
+        clients.shutdown_timeout(API_SHUTDOWN);
         outcome
     }
 }
@@ -301,9 +294,8 @@ mod tests {
     }
 
     /// The test runs a copy of itself, whose `exec` fails. That leaves it as its other threads are
-    /// just before an `exec` succeeds. See journal/bugs/operating/restart-dies-of-a-broken-pipe.md.
+    /// just before an `exec` succeeds.
     #[test]
-    #[should_panic(expected = "it died of a signal")]
     fn a_process_that_is_starting_afresh_does_not_die_of_a_broken_pipe() {
         use std::io::Write;
         if env::var_os("TIDEMARK_TEST_COPY").is_some() {

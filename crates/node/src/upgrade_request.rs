@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use tidemark_client::{Directory, Server, unix_ms};
+use tidemark_client::unix_ms;
 use tidemark_store::Folder;
 use tidemark_types::Epoch;
 
@@ -12,30 +12,19 @@ use crate::identity::Identity;
 use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::upgrade::programs::{Shelf, this_release};
 use crate::upgrade::rule::{Plan, Stage};
-use crate::{Config, disk};
+use crate::{Config, preflight};
 
 /// Checks that this program can use a validator's settings, keys and data folder. It changes
 /// nothing, so the validator may be running.
 pub fn check(config: &Config) -> Result<()> {
-    checked(config).map(drop)
-}
-
-fn checked(config: &Config) -> Result<Identity> {
-    config
-        .directory
-        .as_deref()
-        .map(Directory::load)
-        .transpose()?;
-    Server::at(&config.anchor)?;
-    let identity = Identity::read(config)?;
-    disk::check(config, &identity.genesis, identity.key.public())?;
-    Ok(identity)
+    preflight::for_restart(config).map(drop)
 }
 
 /// Asks the running validator to switch to this program in an epoch, or else in the next, and waits
 /// until it has agreed. Returns that epoch, and the time of the switch.
 pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)> {
-    let (genesis, shelf, me) = (checked(config)?.genesis, Shelf::of(config), this_release());
+    let genesis = preflight::for_restart(config)?.identity.genesis;
+    let (shelf, me) = (Shelf::of(config), this_release());
     let now = genesis.epoch_at(unix_ms());
     let epoch = epoch.unwrap_or(now.next());
     ensure!(
@@ -90,5 +79,5 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
 /// Withdraws the plan, and returns its epoch if there was one.
 pub fn cancel(config: &Config) -> Result<Option<Epoch>> {
     Identity::read(config)?;
-    Shelf::of(config).change(|programs| Ok(programs.next.take().map(|it| it.epoch)))
+    Shelf::of(config).change(|programs| Ok(programs.next.as_mut().and_then(Plan::withdraw)))
 }

@@ -8,6 +8,7 @@
 //! hands the process to the program that should run. So a crash is no special case, and it does not
 //! matter which of the two is installed. See journal/scheduled-upgrades.md.
 
+pub mod exec;
 pub mod programs;
 pub mod rule;
 pub mod upgrader;

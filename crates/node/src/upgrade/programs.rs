@@ -3,9 +3,10 @@
 //! The copies are in the data folder. The file that names them is beside the key, and has their
 //! hashes. So a data folder from a backup can neither undo an upgrade nor bring a program to run.
 
+use std::env;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidemark_store::failed;
@@ -13,6 +14,7 @@ use tidemark_types::Hash;
 use tidemark_types::files::{read_text, sync_folder_of, write_whole};
 
 use super::rule::{Program, Programs, Release, Stage};
+use crate::owner::refuse_root;
 use crate::{Config, release};
 
 /// The running program, even if its file has been replaced.
@@ -88,26 +90,42 @@ impl Shelf {
         let hash = Hash::of(&bytes);
         let (program, copy) = (Program { release, hash }, self.path(hash));
         if self.copy_of(&program).is_err() {
-            let made = fs::create_dir_all(&self.copies).and_then(|()| sync_folder_of(&self.copies));
-            made.map_err(failed("create", &self.copies))?;
+            fs::create_dir_all(&self.copies).map_err(failed("create", &self.copies))?;
             write_whole(&copy, &bytes)?;
         }
-        let runnable = fs::set_permissions(&copy, Permissions::from_mode(0o755));
-        let synced = runnable.and_then(|()| File::open(&copy)?.sync_all());
+        // An earlier try may have left the copy there, and failed to sync it.
+        let synced = File::open(self.copy_of(&program)?).and_then(|it| it.sync_all());
+        let synced = synced.and_then(|()| sync_folder_of(&copy));
+        let synced = synced.and_then(|()| sync_folder_of(&self.copies));
         synced.map_err(failed("write", &copy))?;
         Ok(program)
     }
 
-    /// The copy of a program, if it is sound.
+    /// The copy of a program, if it is sound and this user may run it.
     pub fn copy_of(&self, program: &Program) -> Result<PathBuf> {
         let copy = self.path(program.hash);
+        copy.ancestors().take(3).try_for_each(refuse_root)?;
         let bytes = fs::read(&copy).with_context(|| format!("cannot read {}", copy.display()))?;
         ensure!(
             Hash::of(&bytes) == program.hash,
             "{} is damaged",
             copy.display()
         );
+        // Some tools drop the modes when they copy a folder.
+        fs::set_permissions(&copy, Permissions::from_mode(0o755))
+            .map_err(failed("set the mode of", &copy))?;
         Ok(copy)
+    }
+
+    /// Whether this process runs one of the copies, and not the installed program.
+    pub fn runs_copy(&self) -> bool {
+        let (own, copies) = (env::current_exe(), self.copies.canonicalize());
+        own.is_ok_and(|own| copies.is_ok_and(|it| own.starts_with(it)))
+    }
+
+    /// The file of the record.
+    pub fn record(&self) -> &Path {
+        &self.record
     }
 
     fn path(&self, hash: Hash) -> PathBuf {

@@ -38,8 +38,8 @@ pub struct Program {
     pub hash: Hash,
 }
 
-/// What is on record. The releases on both sides of an upgrade read and write it, so its JSON must
-/// not change.
+/// What is on record. The releases on both sides of an upgrade read and write it, so its JSON may
+/// gain only what the earlier one can ignore.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Programs {
     /// The one to go back to.
@@ -55,6 +55,9 @@ pub struct Plan {
     pub epoch: Epoch,
     pub switch_ms: u64,
     epoch_ms: u32,
+    /// Whether the operator has cancelled it. A release that does not know this reads only the stage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_withdrawn: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub enum Stage {
 /// What this run has seen of a quorum, which therefore speaks its format.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Contact {
+    /// Whether the run is of a copy, which no operator has installed.
+    is_copy: bool,
     /// When it first had one, and in which epoch.
     first: Option<(u64, Epoch)>,
     /// The epoch since which it has had one without a break. A batch from before that may have been
@@ -101,22 +106,23 @@ pub fn decide(programs: &Programs, me: &Release, now_ms: u64, contact: Contact) 
     let has_made_batch =
         contact.has_taken_part || contact.since.is_some_and(|it| contact.next > it);
     let other = programs.current.as_ref().filter(|it| it.release != *me);
-    if other.is_some() && has_made_batch {
-        return Step::Adopt;
-    }
+    let is_planned = plan.is_some_and(|it| it.program.release == *me);
     let Some((plan, turn)) = plan.zip(turn) else {
         let stage = plan.map(|it| &it.stage);
+        // A release with the same formats needs no agreement, so installing it and restarting is
+        // enough. But one that has a plan, even a failed one, takes over only by a plan.
+        let is_unscheduled = !contact.is_copy && !is_planned && stage != Some(&Stage::Ready);
         return match other {
-            // A release with the same formats needs no agreement, so a restart is enough.
-            Some(it) if it.release.formats == me.formats && stage != Some(&Stage::Ready) => {
-                Step::Adopt
-            }
+            Some(it) if it.release.formats == me.formats && is_unscheduled => Step::Adopt,
             Some(current) => Step::Run(current.clone()),
-            None if plan.is_some_and(|it| it.program.release == *me) => Step::Adopt,
+            None if is_planned => Step::Adopt,
             None if stage == Some(&Stage::Asked) => Step::Check,
             None => Step::Stay,
         };
     };
+    if other.is_some() && is_planned && has_made_batch {
+        return Step::Adopt;
+    }
     if let Some((first_ms, _)) = contact.first.filter(|_| turn > 0) {
         if has_made_batch && contact.next > plan.epoch {
             return Step::GiveUp;
@@ -145,6 +151,23 @@ impl Plan {
             epoch,
             switch_ms: start_ms + u64::from(epoch_ms / 8),
             epoch_ms,
+            is_withdrawn: false,
+        }
+    }
+
+    /// Cancels the plan, and returns its epoch unless it was cancelled already. It stays on record,
+    /// so that a restart does not bring the release in after all.
+    pub fn withdraw(&mut self) -> Option<Epoch> {
+        self.stage = Stage::WentBack;
+        (!std::mem::replace(&mut self.is_withdrawn, true)).then_some(self.epoch)
+    }
+
+    /// Ends a plan that was ready, and turns out not to work.
+    pub fn call_off(&mut self, now_ms: u64, why: String) {
+        if self.turn_at(now_ms).is_some() {
+            self.stage = Stage::WentBack;
+        } else if self.stage == Stage::Ready {
+            self.stage = Stage::Refused(why);
         }
     }
 
@@ -169,7 +192,7 @@ impl Programs {
 
     /// What the status shows of the plan. The reason for a refusal is left out, as it names files.
     pub fn status(&self, me: &Release) -> Option<UpgradeStatus> {
-        let plan = self.next.as_ref()?;
+        let plan = self.next.as_ref().filter(|it| !it.is_withdrawn)?;
         let stage = match plan.stage {
             Stage::Asked => return None,
             Stage::Refused(_) => UpgradeStage::Refused,
@@ -188,6 +211,14 @@ impl Programs {
 }
 
 impl Contact {
+    /// A run that has seen nothing yet.
+    pub fn new(is_copy: bool) -> Self {
+        Self {
+            is_copy,
+            ..Self::default()
+        }
+    }
+
     /// Notes how things stand now, in `epoch`, with the batches before `next` final.
     pub fn note(&mut self, now_ms: u64, has_quorum: bool, epoch: Epoch, next: Epoch) {
         self.first = self.first.or(has_quorum.then_some((now_ms, epoch)));

@@ -1,75 +1,102 @@
 //! The validator's side of an upgrade: it reads the plan, and does what the rule decides.
 
+use std::convert::Infallible;
 use std::env;
-use std::io;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use tidemark_client::{printable, unix_ms};
 use tidemark_store::Folder;
 use tidemark_types::api::{State, Status};
-use tidemark_types::{Committee, Hash};
+use tidemark_types::Committee;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::programs::{OWN_FILE, Shelf, this_release};
-use super::rule::{Contact, Programs, Stage, Step, decide};
-use crate::Config;
+use super::exec::exec;
+use super::programs::{Shelf, this_release};
+use super::rule::{Contact, Plan, Program, Programs, Stage, Step, decide};
+use crate::owner::refuse_root;
 use crate::report::Report;
 use crate::timers::{FILE_POLL, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
-
-/// Replaces this process with the same command, run by this program. It returns only if that fails.
-pub fn exec(program: PathBuf) -> io::Error {
-    same_command(program).exec()
-}
-
-fn same_command(program: PathBuf) -> Command {
-    let mut command = Command::new(program);
-    command.args(env::args_os().skip(1));
-    command
-}
+use crate::{Config, preflight};
 
 /// Carries out the plan in one run of a validator.
 pub struct Upgrader {
     shelf: Shelf,
-    keeps_program: bool,
-    /// The program that should have run at this start, if it could not.
-    unusable: Option<Hash>,
+    config: Config,
 }
 
 impl Upgrader {
-    /// Hands the process to the program that should run. It returns if that is this one, or cannot
-    /// be run.
+    /// Hands the process to the program that should run, and returns if that is this one.
     pub fn start(config: &Config) -> Result<Self> {
-        let shelf = Shelf::of(config);
-        let mut unusable = None;
-        if let Step::Run(program) = decide(
-            &shelf.read()?,
-            &this_release(),
-            unix_ms(),
-            Contact::default(),
-        ) {
-            info!(program = %program.release, "handing over to another program");
-            let (Ok(error) | Err(error)) = shelf.copy_of(&program).map(|it| exec(it).into());
-            warn!(program = %program.release, "going on without the program that should run: {error:#}");
-            unusable = Some(program.hash);
+        let (shelf, config) = (Shelf::of(config), config.clone());
+        let this = Self { shelf, config };
+        let (shelf, me) = (&this.shelf, this_release());
+        let programs = shelf.read()?;
+        let step = decide(&programs, &me, unix_ms(), Contact::new(shelf.runs_copy()));
+        if let Step::Run(program) = step {
+            refuse_root(&this.config.key)?;
+            let Err(error) = this.hand_over(&program, &programs);
+            if !programs.is_current(&me) {
+                let (release, record) = (program.release, shelf.record().display());
+                bail!(
+                    "this validator must run {release}, and cannot ({error:#}): install that \
+                     release, or delete {record} if the other validators run {me}"
+                );
+            }
+            this.call_off(&program, error)?;
         }
-        Ok(Self {
-            shelf,
-            keeps_program: config.keep_program,
-            unusable,
+        Ok(this)
+    }
+
+    fn hand_over(&self, program: &Program, programs: &Programs) -> Result<Infallible> {
+        let (shelf, me) = (&self.shelf, this_release());
+        let copy = shelf.copy_of(program)?;
+        // A data folder from a backup lacks this program's copy, which the other cannot make.
+        let is_lost = |it: &Plan| {
+            it.stage == Stage::Ready
+                && it.program.release == me
+                && shelf.copy_of(&it.program).is_err()
+        };
+        if programs.next.as_ref().is_some_and(is_lost) {
+            shelf.change(|programs| {
+                if let Some(plan) = programs.next.as_mut().filter(|it| is_lost(it)) {
+                    plan.program = shelf.keep(me.clone())?;
+                }
+                Ok(())
+            })?;
+        }
+        // Nor may the current program leave without a copy to come back to.
+        if let Some(current) = programs.current.as_ref().filter(|it| it.release == me)
+            && shelf.copy_of(current).is_err()
+        {
+            shelf.change(|programs| self.take(Step::Adopt, programs))?;
+        }
+        info!(program = %program.release, "handing over to another program");
+        Err(exec(copy).into())
+    }
+
+    /// Records that the switch to this program cannot be made.
+    fn call_off(&self, program: &Program, why: Error) -> Result<Programs> {
+        warn!(program = %program.release, "the upgrade is off: {why:#}");
+        self.shelf.change(|programs| {
+            if let Some(plan) = programs.next.as_mut().filter(|it| it.program == *program) {
+                plan.call_off(unix_ms(), format!("{why:#}"));
+            }
+            Ok(programs.clone())
         })
     }
 
-    /// Follows the plan, and returns when the process must start afresh as another program.
-    pub async fn watch(self, report: &Report, folder: &Folder) {
+    /// Follows the plan, and returns when the process must start afresh as another program, or a
+    /// write has failed.
+    pub async fn watch(self, report: &Report, folder: &Folder) -> Result<()> {
+        let mut contact = Contact::new(self.shelf.runs_copy());
         let (this, me) = (Arc::new(self), this_release());
-        let (mut contact, mut is_first, mut last_error) = (Contact::default(), true, String::new());
+        let (mut is_first, mut was_read) = (true, true);
         loop {
             let status = report.status();
             let has_quorum = report.is_awake() && has_quorum(&status);
@@ -88,49 +115,71 @@ impl Upgrader {
             }
 
             let upgrader = this.clone();
+            let step = spawn_blocking(move || {
+                let programs = upgrader.shelf.read()?;
+                anyhow::Ok(upgrader.step(programs, contact, is_first))
+            });
             let mut pause = FILE_POLL;
-            let step = async {
-                let programs = spawn_blocking(move || upgrader.step(contact, is_first)).await??;
-                if programs.as_ref().is_some_and(|it| it.is_current(&me)) {
-                    folder.raise_label()?;
-                }
-                anyhow::Ok(programs)
-            };
-            match step.await {
-                Ok(None) => return,
-                Ok(Some(programs)) => {
+            match step.await? {
+                Ok(stepped) => {
+                    let Some(programs) = stepped? else {
+                        return Ok(());
+                    };
+                    if programs.is_current(&me) {
+                        folder.raise_label()?;
+                    }
                     report.upgrading(programs.status(&me));
                     if programs.is_due_at(unix_ms() + FILE_POLL.as_millis() as u64) {
                         pause = SWITCH_POLL;
                     }
+                    (is_first, was_read) = (false, true);
                 }
-                Err(error) if format!("{error:#}") == last_error => {}
-                Err(error) => {
-                    last_error = format!("{error:#}");
-                    warn!("cannot keep track of upgrades: {last_error}");
+                // A failed read has changed nothing, so it can be tried again.
+                Err(error) if was_read => {
+                    warn!("cannot keep track of upgrades: {error:#}");
+                    report.upgrading(None);
+                    was_read = false;
                 }
+                Err(_) => {}
             }
-            is_first = false;
             sleep(pause).await;
         }
     }
 
     /// Takes the step that is due. Returns what is then on record, unless another program must run.
-    fn step(&self, contact: Contact, is_first: bool) -> Result<Option<Programs>> {
+    fn step(
+        &self,
+        mut programs: Programs,
+        contact: Contact,
+        is_first: bool,
+    ) -> Result<Option<Programs>> {
         let (shelf, me) = (&self.shelf, this_release());
         let due = |programs: &Programs| match decide(programs, &me, unix_ms(), contact) {
             // The copy may have been lost with the last disk.
             Step::Stay if is_first && programs.is_current(&me) => Step::Adopt,
             // Later on, the operator may have deleted the record on purpose.
-            Step::Stay if is_first && self.keeps_program && programs.current.is_none() => {
+            Step::Stay if is_first && self.config.keep_program && programs.current.is_none() => {
                 Step::Adopt
             }
             step => step,
         };
-        let programs = shelf.read()?;
+        if let Some(plan) = programs
+            .next
+            .as_ref()
+            .filter(|it| is_first && it.stage == Stage::Ready)
+            && plan.program.release != me
+            && let Err(why) = shelf.copy_of(&plan.program)
+        {
+            programs = self.call_off(&plan.program, why)?;
+        }
         match due(&programs) {
-            Step::Run(program) if Some(program.hash) != self.unusable => return Ok(None),
-            Step::Run(_) | Step::Stay => return Ok(Some(programs)),
+            // The check may be months old, and this run goes on with what it read at its start.
+            Step::Run(next) if programs.is_current(&me) => {
+                let why = preflight::for_restart(&self.config).err();
+                return why.map(|why| self.call_off(&next, why)).transpose();
+            }
+            Step::Run(_) => return Ok(None),
+            Step::Stay => return Ok(Some(programs)),
             _ => {}
         }
         // An operator may have changed the plan since it was read.
@@ -177,7 +226,14 @@ impl Upgrader {
 /// Has a program check this validator, with the arguments and in the sandbox that it would get.
 fn run_check(program: PathBuf) -> Result<()> {
     let (done, output) = mpsc::channel();
-    thread::spawn(move || done.send(same_command(program).arg("--check").output()));
+    thread::spawn(move || {
+        done.send(
+            Command::new(program)
+                .args(env::args_os().skip(1))
+                .arg("--check")
+                .output(),
+        )
+    });
     let output = output
         .recv_timeout(LONGEST_UPGRADE_CHECK)
         .context("its check hangs")?;
@@ -193,12 +249,6 @@ fn has_quorum(status: &Status) -> bool {
     let reached = 1 + status.peers.iter().filter(|it| it.reachable).count();
     Committee::new(1 + status.peers.len()).is_some_and(|it| reached >= it.quorum())
         || matches!(status.state, State::Observing | State::Benched)
-}
-
-/// This program's file. One that has been replaced or deleted has only a name under `/proc` left.
-pub fn own_file() -> PathBuf {
-    let file = env::current_exe().ok().filter(|it| it.exists());
-    file.unwrap_or_else(|| OWN_FILE.into())
 }
 
 #[cfg(test)]
@@ -217,7 +267,9 @@ mod tests {
         };
         std::fs::write(&config.key, "").unwrap();
         let upgrader = Upgrader::start(&config).unwrap();
-        upgrader.step(Contact::default(), false).unwrap();
+        upgrader
+            .step(upgrader.shelf.read().unwrap(), Contact::default(), false)
+            .unwrap();
         assert_eq!(upgrader.shelf.read().unwrap().current, None);
     }
 }

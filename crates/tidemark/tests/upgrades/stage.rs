@@ -56,6 +56,19 @@ impl Stage {
         derive(&self.folder, "alien", &NEXT[..2]);
     }
 
+    /// Makes the release `mended`, which differs from `old` only in its version. Returns that of `old`.
+    pub fn make_mended(&self) -> &'static str {
+        let version = tidemark_http::PROGRAM_VERSION;
+        // The compiler may spell a short text out in words of eight bytes.
+        let (old, new) = (&version[..8], format!("9{}", &version[1..8]));
+        derive(&self.folder, "mended", &[(old, &new)]);
+        version
+    }
+
+    pub fn installed(&self) -> PathBuf {
+        self.folder.join("installed")
+    }
+
     /// Replaces the installed program's file, as a package does.
     pub fn install(&self, release: &str) {
         install(&self.folder, &[release, "installed"]);

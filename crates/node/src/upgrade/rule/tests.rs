@@ -160,3 +160,30 @@ fn the_record_keeps_the_form_that_other_releases_read() {
         serde_json::json!({"current": program("1", "a"), "next": next})
     );
 }
+
+/// The operator may cancel with either release, postpone, or schedule a third, at any moment.
+#[test]
+fn a_trial_whose_plan_is_no_longer_ready_goes_back_whatever_it_has_seen() {
+    for me in [new(), program("1.1", "a")] {
+        let asked = |program| Plan::new(program, Epoch(10), 10 * EPOCH, EPOCH as u32);
+        let mut withdrawn = asked(me.clone());
+        assert_eq!(withdrawn.withdraw(), Some(Epoch(10)));
+        assert_eq!(withdrawn.withdraw(), None);
+        let cases = [
+            (Some(withdrawn), false),
+            (Some(asked(me.clone())), false),
+            (Some(asked(program("3", "a"))), true),
+            (None, true),
+        ];
+        for (next, is_copy) in cases {
+            let current = Some(old());
+            let (programs, mut contact) = (Programs { current, next }, Contact::new(is_copy));
+            for now_ms in (SWITCH - EPOCH..SWITCH + 8 * EPOCH).step_by(500) {
+                let epoch = Epoch(now_ms / EPOCH);
+                contact.note(now_ms, now_ms > SWITCH, epoch, epoch);
+                let step = decide(&programs, &me.release, now_ms, contact);
+                assert_eq!(step, Step::Run(old()), "{programs:?} at {now_ms}");
+            }
+        }
+    }
+}
