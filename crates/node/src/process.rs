@@ -101,7 +101,7 @@ impl Process {
     pub fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
         let (Runtimes { network, clients }, handle) = (self.runtimes, &self.handle);
         let (setup, make, folder) = (self.setup, self.make, &self.folder);
-        let threads = setup.workers;
+        let (threads, urls) = (setup.workers, setup.history.founders.clone());
         let (serving, stop_serving) = oneshot::channel::<()>();
         let api = clients.spawn(api::serve(
             self.api_ports,
@@ -144,7 +144,7 @@ impl Process {
                 let upkeep = upkeep::keep_up(handle.clone(), folder.path().into(), fetched);
                 let switch = async {
                     match self.upgrader {
-                        Some(upgrader) => upgrader.watch(&handle.report, folder).await,
+                        Some(upgrader) => upgrader.watch(handle, folder, &urls).await,
                         None => future::pending().await,
                     }
                 };

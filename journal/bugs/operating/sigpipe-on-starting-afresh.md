@@ -9,7 +9,7 @@ when two others were stopped the mesh had no quorum.
 then, and the clients of a validator that has slept have mostly gone.
 
 **Fix.** The API's threads are stopped before the program is replaced. A SIGTERM that comes meanwhile is still heeded.
-[A log whose reader has gone](restart-dies-of-a-broken-pipe.md) can still raise the signal.
+[A log whose reader has gone](restart-dies-of-a-broken-pipe.md) could still raise the signal, and the fix for that has replaced this one.
 
 **Cost.** Starting afresh waits up to 1 s for reads of the disk that are under way.
 

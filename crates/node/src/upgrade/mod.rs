@@ -10,5 +10,6 @@
 
 pub mod exec;
 pub mod programs;
+mod quorum;
 pub mod rule;
 pub mod upgrader;

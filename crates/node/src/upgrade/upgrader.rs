@@ -10,36 +10,36 @@ use std::thread;
 use anyhow::{Context, Error, Result, bail, ensure};
 use tidemark_client::{printable, unix_ms};
 use tidemark_store::Folder;
-use tidemark_types::api::{State, Status};
-use tidemark_types::Committee;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::exec::exec;
 use super::programs::{Shelf, this_release};
+use super::quorum;
 use super::rule::{Contact, Plan, Program, Programs, Stage, Step, decide};
 use crate::owner::refuse_root;
-use crate::report::Report;
 use crate::timers::{FILE_POLL, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
-use crate::{Config, preflight};
+use crate::{Config, Handle};
 
 /// Carries out the plan in one run of a validator.
 pub struct Upgrader {
     shelf: Shelf,
-    config: Config,
+    keeps_program: bool,
 }
 
 impl Upgrader {
     /// Hands the process to the program that should run, and returns if that is this one.
     pub fn start(config: &Config) -> Result<Self> {
-        let (shelf, config) = (Shelf::of(config), config.clone());
-        let this = Self { shelf, config };
+        let this = Self {
+            shelf: Shelf::of(config),
+            keeps_program: config.keep_program,
+        };
         let (shelf, me) = (&this.shelf, this_release());
         let programs = shelf.read()?;
         let step = decide(&programs, &me, unix_ms(), Contact::new(shelf.runs_copy()));
         if let Step::Run(program) = step {
-            refuse_root(&this.config.key)?;
+            refuse_root(&config.key)?;
             let Err(error) = this.hand_over(&program, &programs);
             if !programs.is_current(&me) {
                 let (release, record) = (program.release, shelf.record().display());
@@ -93,13 +93,18 @@ impl Upgrader {
 
     /// Follows the plan, and returns when the process must start afresh as another program, or a
     /// write has failed.
-    pub async fn watch(self, report: &Report, folder: &Folder) -> Result<()> {
+    pub async fn watch(self, handle: &Handle, folder: &Folder, founders: &[String]) -> Result<()> {
+        let report = &handle.report;
         let mut contact = Contact::new(self.shelf.runs_copy());
         let (this, me) = (Arc::new(self), this_release());
-        let (mut is_first, mut was_read) = (true, true);
+        let (mut is_first, mut was_read, mut is_due) = (true, true, false);
         loop {
             let status = report.status();
-            let has_quorum = report.is_awake() && has_quorum(&status);
+            let has_quorum = if quorum::has_seat(&status) {
+                report.is_awake() && quorum::is_linked(&status)
+            } else {
+                is_due && quorum::is_reported(&handle.history.genesis(), founders).await
+            };
             contact.note(unix_ms(), has_quorum, status.epoch, status.next);
             for batch in status
                 .recent
@@ -119,7 +124,6 @@ impl Upgrader {
                 let programs = upgrader.shelf.read()?;
                 anyhow::Ok(upgrader.step(programs, contact, is_first))
             });
-            let mut pause = FILE_POLL;
             match step.await? {
                 Ok(stepped) => {
                     let Some(programs) = stepped? else {
@@ -129,9 +133,7 @@ impl Upgrader {
                         folder.raise_label()?;
                     }
                     report.upgrading(programs.status(&me));
-                    if programs.is_due_at(unix_ms() + FILE_POLL.as_millis() as u64) {
-                        pause = SWITCH_POLL;
-                    }
+                    is_due = programs.is_due_at(unix_ms() + FILE_POLL.as_millis() as u64);
                     (is_first, was_read) = (false, true);
                 }
                 // A failed read has changed nothing, so it can be tried again.
@@ -142,7 +144,8 @@ impl Upgrader {
                 }
                 Err(_) => {}
             }
-            sleep(pause).await;
+            let is_urgent = is_due && quorum::has_seat(&status);
+            sleep(if is_urgent { SWITCH_POLL } else { FILE_POLL }).await;
         }
     }
 
@@ -158,7 +161,7 @@ impl Upgrader {
             // The copy may have been lost with the last disk.
             Step::Stay if is_first && programs.is_current(&me) => Step::Adopt,
             // Later on, the operator may have deleted the record on purpose.
-            Step::Stay if is_first && self.config.keep_program && programs.current.is_none() => {
+            Step::Stay if is_first && self.keeps_program && programs.current.is_none() => {
                 Step::Adopt
             }
             step => step,
@@ -173,9 +176,9 @@ impl Upgrader {
             programs = self.call_off(&plan.program, why)?;
         }
         match due(&programs) {
-            // The check may be months old, and this run goes on with what it read at its start.
+            // The first check may be months old, and the settings may have broken since.
             Step::Run(next) if programs.is_current(&me) => {
-                let why = preflight::for_restart(&self.config).err();
+                let why = shelf.copy_of(&next).and_then(run_check).err();
                 return why.map(|why| self.call_off(&next, why)).transpose();
             }
             Step::Run(_) => return Ok(None),
@@ -241,14 +244,6 @@ fn run_check(program: PathBuf) -> Result<()> {
     let said = printable(String::from_utf8_lossy(&output.stderr).trim());
     ensure!(output.status.success(), "{said} ({})", output.status);
     Ok(())
-}
-
-/// Whether a quorum speaks this program's format. A process with no seat has no peers to ask, and
-/// need only be able to follow the batches.
-fn has_quorum(status: &Status) -> bool {
-    let reached = 1 + status.peers.iter().filter(|it| it.reachable).count();
-    Committee::new(1 + status.peers.len()).is_some_and(|it| reached >= it.quorum())
-        || matches!(status.state, State::Observing | State::Benched)
 }
 
 #[cfg(test)]

@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use tidemark_lab::mesh::Node;
+use tidemark_node::FORMAT;
 use tidemark_types::Hash;
-use tidemark_types::api::UpgradeStage;
+use tidemark_types::api::{State, UpgradeStage};
 
-use crate::stage::Stage;
+use crate::stage::{NEXT_FORMAT, Stage};
 use crate::{is, votes_with_old};
 
 const FIRST: Node = Node::Validator(0);
@@ -160,5 +161,32 @@ async fn root_runs_no_file_of_the_validators_user() {
         }
         assert_validator_refuses(&stage, &[], "not as root");
     }
+    stage.clear_away();
+}
+
+#[tokio::test]
+async fn a_validator_without_a_seat_upgrades_only_if_those_who_vote_do() {
+    let stage = Stage::start("benched", 4, 2_000).await;
+    stage.mesh.kill(&[FIRST]);
+    let settings = stage.mesh.network.config(FIRST);
+    let mut table: toml::Table = fs::read_to_string(&settings).unwrap().parse().unwrap();
+    table.insert("newcomer".into(), true.into());
+    fs::write(&settings, table.to_string()).unwrap();
+    fs::remove_file(settings.with_file_name("coin.share")).unwrap();
+    stage.crash(0);
+    stage.until(0..1, |it| it.state == State::Benched).await;
+
+    stage.schedule(0..1).await;
+    stage.until(0..1, is(UpgradeStage::WentBack)).await;
+    stage.assert_label(0..1, FORMAT);
+
+    stage.schedule(0..4).await;
+    stage.until_upgraded(1..4).await;
+    stage
+        .until(0..1, |it| {
+            let label = fs::read_to_string(stage.data(0).join("LABEL")).unwrap();
+            it.upgrade.is_none() && label.contains(NEXT_FORMAT)
+        })
+        .await;
     stage.clear_away();
 }
