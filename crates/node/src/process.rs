@@ -123,7 +123,7 @@ impl Process {
         network.spawn(fetch_outlines(handle.clone(), self.log.clone()));
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
         let founders = setup.history.founders.clone();
-        let attesting = attest(handle.history.clone(), self.key_folder.clone(), founders);
+        let attesting = attest(handle.clone(), self.key_folder.clone(), founders);
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
         let exits = Exits {
             outbox: self.outbox,

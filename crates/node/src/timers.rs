@@ -152,11 +152,12 @@ pub const ANCHORED_POLL: Duration = Duration::from_millis(100);
 pub const SHORTEST_GATHERING_ROUND: Duration = Duration::from_millis(250);
 /// How long the older epochs are left alone after a look at them that achieved nothing.
 pub const SWEEP_PAUSE: Duration = Duration::from_secs(2);
-/// How long the share of a retired key is kept for the sake of its attestations. Whoever steals a
-/// quorum of such shares can forge batches of their era, so no fault may keep them for ever.
-pub const LONGEST_RETIREMENT: Duration = Duration::from_hours(24);
-/// After this long, the operator is told what the share is being kept for.
-pub const USUAL_RETIREMENT: Duration = Duration::from_mins(10);
+/// How often we look whether the share of a retired key may be erased.
+pub const RETIREMENT_POLL: Duration = Duration::from_secs(1);
+/// How long one member may then take to show what it holds, so that a liar holds up no other for long.
+pub const SUCCESSOR_TURN: Duration = Duration::from_secs(5);
+/// If the share is kept for longer than this, the operator is told why, and again as often.
+pub const USUAL_RETIREMENT: Duration = Duration::from_mins(5);
 
 /// Whether `long` lasts longer than `short` does so many times over.
 const fn outlasts(long: Duration, times: u32, short: Duration) -> bool {
@@ -186,6 +187,6 @@ const _: () = {
     // We offer no faster than a validator takes offers, and an upload survives the check of another.
     assert!(outlasts(OFFER_RETRY, 1, OFFER_GAP));
     assert!(outlasts(UPLOAD_IDLE, 1, LONGEST_OFFER_CHECK));
-    // The operator is told of a share that is being kept, in good time before it is deleted.
-    assert!(outlasts(LONGEST_RETIREMENT, 10, USUAL_RETIREMENT));
+    // The operator hears of a share that is being kept only after many tries.
+    assert!(outlasts(USUAL_RETIREMENT, 10, SUCCESSOR_TURN));
 };

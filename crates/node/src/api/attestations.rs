@@ -7,15 +7,17 @@ use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
 use tidemark_http::{Account, EpochOrLatest, Json, Path, Query, RETRY_MS, Result};
-use tidemark_types::Epoch;
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::attestation::{Attestation, ShortSignature, SignaturePart, Statement};
+use tidemark_types::{Epoch, RefusalCode};
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::state::Api;
 use crate::attesting;
 use crate::attesting::{PAGE, Slot};
 use crate::history::History;
+use crate::timers::{FIRST_STANDING_POLL, LONGEST_STANDING_POLL};
 
 /// A batch's attestation, which is what the contract takes, or the newest that this server has.
 ///
@@ -30,6 +32,10 @@ pub(super) async fn attestation(
     Path(named): Path<EpochOrLatest>,
 ) -> Result<Json> {
     let history = api.validator.history.clone();
+    if let EpochOrLatest::Latest = named {
+        api.reader.find(named).await?;
+        wait_for_the_logs_end(&history).await?;
+    }
     let read = move || {
         let slots = match named {
             EpochOrLatest::Epoch(epoch) => slots(&history, epoch.0, 1),
@@ -37,7 +43,7 @@ pub(super) async fn attestation(
                 let from = history.anchored_before().0.saturating_sub(PAGE);
                 slots(&history, from, PAGE)
             }
-        };
+        }?;
         let mut newest_first = slots.iter().rev();
         let found = newest_first.find_map(|&(it, slot)| assemble(&history, it, slot?.whole()?));
         Ok((found, matches!(slots[..], [(_, Some(Slot::Gap))])))
@@ -57,6 +63,21 @@ pub(super) async fn attestation(
     }
 }
 
+/// Fails if later batches may be anchored, and attested, without our knowing.
+async fn wait_for_the_logs_end(history: &History) -> Result<()> {
+    let known = async {
+        while !history.knows_the_logs_end() {
+            sleep(FIRST_STANDING_POLL).await;
+        }
+    };
+    timeout(LONGEST_STANDING_POLL, known).await.map_err(|_| {
+        let advice = "This server cannot tell how far the anchor log is, so later batches may be \
+                      attested; ask for one by its number, or ask another.";
+        let problem = Problem::new(RefusalCode::Recovering, advice);
+        problem.retry_after(RETRY_MS).into()
+    })
+}
+
 fn assemble(history: &History, epoch: Epoch, signature: ShortSignature) -> Option<Attestation> {
     let eras = history.genesis();
     let statement = Statement::of(&eras, &attesting::header(history, epoch)?.header).ok()?;
@@ -65,9 +86,11 @@ fn assemble(history: &History, epoch: Epoch, signature: ShortSignature) -> Optio
 }
 
 /// Up to a page of slots, which end where the history does.
-fn slots(history: &History, from: u64, count: u64) -> Vec<(Epoch, Option<Slot>)> {
+fn slots(history: &History, from: u64, count: u64) -> Result<Vec<(Epoch, Option<Slot>)>> {
     let end = from.saturating_add(count.min(PAGE)).min(history.next().0);
-    (history.attestations).read(&history.genesis(), from.min(end)..end)
+    let slots = (history.attestations).read(&history.genesis(), from.min(end)..end);
+    let advice = "This server cannot read its attestations; ask another.";
+    slots.ok_or_else(|| Problem::new(RequestCode::Unreadable, advice).into())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -84,7 +107,7 @@ pub(super) struct Epochs {
 /// The list has `null` where it has neither, and ends early if its batches do.
 #[utoipa::path(get, path = "/v1/signature-parts", params(Epochs), responses(
     (status = 200, description = "A part for each epoch.", body = Vec<Option<SignaturePart>>),
-    (status = "default", description = "`malformed` or `busy`.", body = Problem),
+    (status = "default", description = "`malformed`, `unreadable` or `busy`.", body = Problem),
 ))]
 pub(super) async fn signature_parts(
     State(api): State<Arc<Api>>,
@@ -93,7 +116,7 @@ pub(super) async fn signature_parts(
 ) -> Result<Json> {
     let history = api.validator.history.clone();
     let read = move || {
-        let slots = slots(&history, from, count.unwrap_or(PAGE)).into_iter();
+        let slots = slots(&history, from, count.unwrap_or(PAGE))?.into_iter();
         Ok(Json::of(&Vec::from_iter(slots.map(|(_, it)| it?.part()))))
     };
     api.reader.pool.run(&account, read).await

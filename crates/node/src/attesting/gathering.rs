@@ -1,24 +1,23 @@
 //! Asks the validators for their parts of the signatures that we lack, and combines them.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_client::{Server, SignatureParts};
+use tidemark_client::SignatureParts;
 use tidemark_store::Error;
+use tidemark_types::Epoch;
 use tidemark_types::attestation::{SignaturePart, Statement};
-use tidemark_types::{Epoch, Genesis};
 use tokio::time::sleep;
 use tracing::debug;
 
 use super::Slot;
 use super::headers::{attesters, standing_header};
 use super::leisure::at_leisure;
+use super::servers::Servers;
 use super::sweep::Sweep;
 use crate::history::History;
 use crate::timers::SHORTEST_GATHERING_ROUND;
-use crate::urls::urls_of;
 
 /// How often in each epoch we look for signatures that we lack.
 const ROUNDS_AN_EPOCH: u32 = 12;
@@ -28,7 +27,7 @@ pub async fn keep_gathering(
     founders: &[String],
 ) -> Result<Infallible, Error> {
     let epoch = Duration::from_millis(history.genesis().charter().epoch_ms.into());
-    let (mut sweep, mut servers) = (Sweep::default(), BTreeMap::new());
+    let (mut sweep, mut servers) = (Sweep::default(), Servers::new(founders));
     loop {
         let look = move |history: &History| {
             let is_wanted = |_, slot: Option<Slot>| slot.is_some_and(Slot::is_incomplete);
@@ -37,14 +36,9 @@ pub async fn keep_gathering(
         let (pages, mut has_gained);
         ((pages, sweep), has_gained) = (at_leisure(history, look).await, false);
         for epochs in pages {
-            let server = |url: String| {
-                let entry = servers.entry(url);
-                entry.or_insert_with_key(|url| Server::at(url).ok()).clone()
-            };
-            let holders = holders(&history.genesis(), epochs[0], founders);
-            let asked = holders.into_iter().filter_map(server);
-            let parts = SignatureParts::ask(asked, epochs[0], epochs[epochs.len() - 1]).await;
-            has_gained |= at_leisure(history, move |it| combine(it, &epochs, parts)).await?;
+            let asked = servers.since(&history.genesis(), epochs[0]).into_iter();
+            let mut parts = SignatureParts::ask(asked, epochs[0], epochs[epochs.len() - 1]).await;
+            has_gained |= at_leisure(history, move |it| combine(it, &epochs, &mut parts)).await?;
         }
         if has_gained {
             sweep.hurry();
@@ -54,22 +48,15 @@ pub async fn keep_gathering(
     }
 }
 
-/// The URLs of an epoch's committee and of all later ones, which keep its attestations when it has gone.
-fn holders(eras: &Genesis, epoch: Epoch, founders: &[String]) -> BTreeSet<String> {
-    let first = eras.at(epoch).number();
-    let later = eras.eras().iter().filter(|era| era.number() >= first);
-    later.flat_map(|era| urls_of(eras, era, founders)).collect()
-}
-
 /// Stores each signature that can be made from these parts, and returns whether there was any.
 pub fn combine(
     history: &History,
     epochs: &[Epoch],
-    mut parts: SignatureParts,
+    parts: &mut SignatureParts,
 ) -> Result<bool, Error> {
     let (eras, slots) = (history.genesis(), &history.attestations);
     // We may be unable to reach our own URL.
-    let ours = (epochs.iter()).flat_map(|it| slots.read(&eras, it.0..it.next().0));
+    let ours = (epochs.iter()).filter_map(|it| slots.read(&eras, it.0..it.next().0)?.pop());
     let ours = ours.filter_map(|(epoch, slot)| Some((epoch, slot?.part()?)));
     parts.answers.insert("our own disk".into(), ours.collect());
     let complete = |&epoch: &Epoch| {
@@ -79,7 +66,7 @@ pub fn combine(
         Some((epoch, Slot::Signed(SignaturePart::whole(whole))))
     };
     let completed = Vec::from_iter(epochs.iter().filter_map(complete));
-    for url in parts.liars {
+    for url in parts.liars.drain(..) {
         debug!(?url, "a server gave a bad share of an attestation");
     }
     slots.write(&eras, &completed)

@@ -16,7 +16,12 @@ pub fn header(history: &History, epoch: Epoch) -> Option<SignedHeader> {
     known.or_else(|| Some(history.outline(epoch)?.batch))
 }
 
-/// The same, unless a rescue among these eras has replaced it. The archive keeps a replaced batch
+/// Whether that header is here. It reads nothing.
+pub fn has_header(history: &History, epoch: Epoch) -> bool {
+    history.has_outline(epoch) || handover(&history.genesis(), epoch).is_some()
+}
+
+/// An epoch's header, unless a rescue among these eras has replaced it. The archive keeps a replaced batch
 /// until the process has started afresh.
 pub fn standing_header(history: &History, eras: &Genesis, epoch: Epoch) -> Option<SignedHeader> {
     header(history, epoch).filter(|signed| signed.verify(eras).is_ok())

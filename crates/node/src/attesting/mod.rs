@@ -3,36 +3,60 @@
 //!
 //! Two chores share one file of [`Slots`]. [`signing`] stores our share for each anchored batch, and
 //! [`gathering`] asks the validators' APIs for theirs, and stores the whole signature in its place.
-//! The protocol knows of neither, and no request makes either of them do any work.
+//! When a key retires, [`retiring`] keeps our share of it until enough others hold its attestations,
+//! and [`inheriting`] copies them to a new disk. The protocol knows of none of these, and no request
+//! makes them do any work.
 
 mod gathering;
 mod headers;
+mod inheriting;
 mod leisure;
+mod retiring;
+mod rules;
+mod servers;
 mod signing;
+mod successor;
 mod sweep;
 #[cfg(test)]
 mod tests;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use tidemark_store::Error;
+use tidemark_types::Epoch;
 
 pub use self::headers::{attesters, header};
-use crate::history::History;
+use crate::Handle;
 pub use crate::history::slots::{PAGE, Slot, Slots};
 use crate::keys::KeyFolder;
 
-/// Does both chores until the disk fails, and returns that error. `founders` has the URLs of the
+/// Does the chores until the disk fails, and returns that error. `founders` has the URLs of the
 /// genesis's validators, and is empty if the operator has named no directory.
 pub async fn attest(
-    history: Arc<History>,
+    handle: Handle,
     key_folder: Option<Arc<KeyFolder>>,
     founders: Vec<String>,
 ) -> Error {
-    let gathers = !founders.is_empty();
+    let history = &handle.history;
+    let as_a_validator = async {
+        let Some((us, key_folder)) = handle.report.status().key.zip(key_folder.as_ref()) else {
+            // Nobody relies on an observer's copies.
+            history.attestations.note_sought(Epoch(u64::MAX));
+            return Ok(());
+        };
+        let Err(error) = tokio::try_join!(
+            inheriting::inherit(&handle, us, &founders),
+            retiring::keep_retiring(&handle, (us, key_folder), &founders),
+            retiring::keep_reminding(history, key_folder).map(Ok::<Infallible, _>),
+        );
+        Err(error)
+    };
     let Err(error) = tokio::try_join!(
-        signing::keep_signing(&history, key_folder, gathers),
-        gathering::keep_gathering(&history, &founders),
+        signing::keep_signing(history, key_folder.clone()),
+        gathering::keep_gathering(history, &founders),
+        as_a_validator,
     );
     error
 }

@@ -28,7 +28,7 @@ impl Sweep {
         is_wanted: impl Fn(Epoch, Option<Slot>) -> bool,
     ) -> Vec<Vec<Epoch>> {
         let wanted_in = |page| {
-            let slots = history.attestations.read(eras, page).into_iter();
+            let slots = history.attestations.read(eras, page)?.into_iter();
             let wanted = slots.filter(|&(epoch, slot)| is_wanted(epoch, slot));
             Some(Vec::from_iter(wanted.map(|(epoch, _)| epoch))).filter(|it| !it.is_empty())
         };

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::sync::LazyLock;
-use std::time::Instant;
 
 use tempfile::TempDir;
 use tidemark_ceremony::CeremonyCoin;
@@ -16,10 +15,10 @@ use tidemark_types::files::{write_key, write_secret};
 use tidemark_types::*;
 
 use super::gathering::combine;
-use super::signing::{Retirement, Signer, WaitFor};
+use super::signing::Signer;
 use super::sweep::Sweep;
 use super::*;
-use crate::timers::LONGEST_RETIREMENT;
+use crate::history::History;
 use crate::{Config, disk};
 
 /// The validators' keys, and two coins that they share.
@@ -189,7 +188,7 @@ impl Desk {
         let epochs = Vec::from_iter(epochs.map(Epoch));
         let mut parts = SignatureParts::default();
         parts.answers.extend(answers);
-        combine(&self.history, &epochs, parts).unwrap();
+        combine(&self.history, &epochs, &mut parts).unwrap();
     }
 
     /// A letter for each slot: whole, share, unsigned, gap or empty. Each signature is verified.
@@ -205,7 +204,7 @@ impl Desk {
             Some(Slot::Gap) => 'g',
             None => '.',
         };
-        let all = slots.read(&eras, 0..self.history.next().0);
+        let all = slots.read(&eras, 0..self.history.next().0).unwrap();
         all.into_iter().map(letter).collect()
     }
 }
@@ -288,43 +287,64 @@ fn a_retired_coin_signs_nothing_of_the_next_era() {
 }
 
 #[test]
-fn a_share_is_finished_once_its_era_is_signed_and_its_handover_is_whole() {
+fn a_share_is_finished_only_once_every_attestation_of_its_key_is_whole() {
     let desk = Desk::with_a_handover();
-    let finished = |wait| desk.signer(&[0, 1]).finished(wait).unwrap();
+    let finished = |desk: &Desk| desk.signer(&[0, 1]).finished();
     desk.anchor_through(2);
     desk.sign(&[0, 1]);
     desk.anchor_through(5);
-    assert!(finished(WaitFor::AllOurShares).is_empty());
+    assert!(finished(&desk).is_empty());
     desk.sign(&[0, 1]);
-    assert_eq!(finished(WaitFor::AllOurShares), [secret(0, 0)]);
-    assert!(finished(WaitFor::WholeHandovers).is_empty());
+    assert!(finished(&desk).is_empty());
     desk.combine(1..2, (1..5).map(|it| desk.answer(it, 1..2)));
-    assert_eq!(finished(WaitFor::WholeHandovers), [secret(0, 0)]);
+    assert!(finished(&desk).is_empty());
 
-    // With the secret gone, the shares that it made still complete a bare quorum.
+    // Even without the secret, the shares that it made complete a bare quorum.
     let desk = desk.restart();
     desk.sign(&[1]);
     desk.combine(0..4, (1..5).map(|it| desk.answer(it, 0..4)));
     assert_eq!(desk.slots(), "WWWWss");
+    assert_eq!(finished(&desk), [secret(0, 0)]);
 }
 
 #[test]
-fn a_batch_that_nobody_keeps_and_a_handover_that_is_never_whole_delay_an_erasure_only_for_a_time() {
+fn a_batch_that_we_do_not_keep_holds_a_share_back_too() {
     let desk = Desk::with_a_handover_from(1);
-    let (start, mut retirement) = (Instant::now(), Retirement::default());
-    let mut finished = |waits: u32| {
-        let signer = desk.signer(&[0, 1]);
-        let wait = retirement.wait(&signer, true, start + LONGEST_RETIREMENT * waits);
-        signer.finished(wait).unwrap()
-    };
-    // The time counts from the era's end, and the handover is signed however late it is.
-    assert!(finished(0).is_empty());
+    desk.history.keep_from(Epoch(1));
     desk.anchor_through(5);
-    assert!(finished(5).is_empty() && finished(6).is_empty());
     desk.sign(&[0, 1]);
-    assert_eq!(desk.slots(), ".sssss");
-    assert!(finished(5).is_empty());
-    assert_eq!(finished(6), [secret(0, 0)]);
+    desk.combine(1..4, (1..5).map(|it| desk.answer(it, 1..4)));
+    assert_eq!(desk.slots(), ".WWWss");
+    assert!(desk.signer(&[0, 1]).finished().is_empty());
+}
+
+#[test]
+fn a_backlog_is_signed_although_it_was_deleted_first() {
+    let desk = Desk::new();
+    // The skip begins another volume.
+    desk.finalize(0..3, |_| {});
+    desk.finalize(4..6, |_| {});
+    desk.history.keep_from(Epoch(4));
+    desk.history.drop_unwanted().unwrap();
+    assert_eq!(desk.history.bytes(Epoch(0)), None);
+    desk.anchor_through(5);
+    desk.sign(&[0]);
+    assert_eq!(desk.slots(), "sss.ss");
+}
+
+/// A chore may take a slot for empty just before another fills it.
+#[test]
+fn a_signature_is_never_overwritten_with_less() {
+    let desk = Desk::new();
+    desk.finalize(0..2, |_| {});
+    desk.anchor_through(1);
+    desk.sign(&[0]);
+    desk.combine(0..1, (1..5).map(|it| desk.answer(it, 0..1)));
+    let share = Slot::Signed(desk.answer(0, 0..1).1[&Epoch(0)]);
+    let less = [(0, Slot::Unsigned), (0, share), (1, Slot::Unsigned)];
+    let less = less.map(|(epoch, slot)| (Epoch(epoch), slot));
+    let written = (desk.history.attestations).write(&desk.history.genesis(), &less);
+    assert_eq!((written.unwrap(), &*desk.slots()), (false, "Ws"));
 }
 
 #[test]

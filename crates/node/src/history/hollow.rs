@@ -13,6 +13,10 @@ use tidemark_types::{Epoch, FinalBatch};
 use tracing::{info, warn};
 
 use super::History;
+use super::hollow_files::without;
+
+/// How many batches [`History::may_have_entries_of`] reads at most.
+const MOST_READS: usize = 4096;
 
 impl History {
     /// The runs of batches that are kept here, and whose entries were given up, in order.
@@ -26,6 +30,17 @@ impl History {
     /// If this epoch's entries were given up, the first later epoch whose entries were not.
     pub fn given_up_until(&self, epoch: Epoch) -> Option<Epoch> {
         self.hollows.lost.lock().end_of(epoch.0).map(Epoch)
+    }
+
+    /// Whether we may have entries of any of these epochs, which anyone may have named. It blocks.
+    pub fn may_have_entries_of(&self, epochs: Vec<Range<u64>>) -> bool {
+        let mut lacking = self.missing();
+        lacking.push(self.next().0..u64::MAX);
+        lacking.extend(self.hollows.lost.lock().within(0..u64::MAX));
+        let mut held = without(epochs, lacking).into_iter().flatten().map(Epoch);
+        let has_entries =
+            |it| (self.outline(it)).is_none_or(|it| it.batch.header.entries.count > 0);
+        held.by_ref().take(MOST_READS).any(has_entries) || held.next().is_some()
     }
 
     /// Stores the entries of those of these compact batches that were given up, and returns how many

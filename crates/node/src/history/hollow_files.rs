@@ -98,6 +98,16 @@ impl Hollows {
     }
 }
 
+/// The runs of those numbers that are among `some`, and not among `others`, in order.
+pub(super) fn without(some: Vec<Range<u64>>, others: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let mut runs = Runs::default();
+    for (numbers, is_in) in [(some, true), (others, false)] {
+        let numbers = numbers.into_iter().filter(|it| !it.is_empty());
+        numbers.for_each(|it| runs.set(it, is_in));
+    }
+    runs.within(0..u64::MAX)
+}
+
 /// A set of numbers, as the end of each run by its start. No two runs touch.
 #[derive(Default)]
 pub(super) struct Runs(BTreeMap<u64, u64>);

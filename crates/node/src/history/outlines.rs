@@ -11,7 +11,7 @@ use tidemark_types::Epoch;
 use tidemark_types::api::Offer;
 
 use super::History;
-use super::hollow_files::Runs;
+use super::hollow_files::without;
 
 /// How much of the archive [`History::drop_unwanted`] reads at a time.
 const COPIED_BYTES: usize = 32 << 20;
@@ -77,11 +77,4 @@ impl History {
 fn deletable_before(kept_from: u64, lacking: Vec<Range<u64>>, gaps: Vec<Range<u64>>) -> u64 {
     let only_in_the_archive = without(lacking, gaps);
     (only_in_the_archive.first()).map_or(kept_from, |it| it.start.min(kept_from))
-}
-
-fn without(some: Vec<Range<u64>>, others: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    let mut runs = Runs::default();
-    some.into_iter().for_each(|it| runs.set(it, true));
-    others.into_iter().for_each(|it| runs.set(it, false));
-    runs.within(0..u64::MAX)
 }

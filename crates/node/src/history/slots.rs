@@ -1,14 +1,20 @@
 //! The file `attestations`, which has a slot of 64 bytes for each epoch.
 //!
 //! Slots are filled in any order, and are overwritten, so no store that only appends would do. Each
-//! is a [`frame`], and one that is damaged reads as empty, and is then filled again.
+//! is a [`frame`], and one that is damaged reads as empty, and is then filled again. A slot
+//! is overwritten only with something better, and shows it only once that is synced, since others erase
+//! their secrets on the word of what we serve.
 
+use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use tidemark_store::{Error, Folder, failed, frame};
 use tidemark_types::attestation::{ShortSignature, SignaturePart};
 use tidemark_types::files::sync_folder_of;
@@ -16,6 +22,8 @@ use tidemark_types::{Epoch, Genesis, decode, encode};
 use tracing::warn;
 
 const SLOT_BYTES: usize = 64;
+/// The most that is held in memory while the file is written again.
+const PIECE_BYTES: usize = 1 << 20;
 /// The most epochs that are worked on, or asked for, at once.
 pub const PAGE: u64 = tidemark_client::SignatureParts::PAGE;
 
@@ -46,58 +54,119 @@ impl Slot {
     pub fn is_incomplete(self) -> bool {
         self != Self::Gap && self.whole().is_none()
     }
+
+    fn worth(self) -> u8 {
+        u8::from(self != Self::Unsigned) + u8::from(!self.is_incomplete())
+    }
 }
 
 pub struct Slots {
     path: PathBuf,
     file: File,
+    writing: Mutex<()>,
+    /// What was in the slots that are being written.
+    unsynced: Mutex<BTreeMap<Epoch, Option<Slot>>>,
+    /// Since this start, the others have been asked for each attestation that we lack before this epoch.
+    sought_before: AtomicU64,
 }
 
 impl Slots {
+    /// Syncs whatever an earlier run wrote just before it crashed.
     pub fn open(folder: &Folder) -> Result<Self, Error> {
         let (path, mut options) = (folder.path().join("attestations"), File::options());
         let file = options.read(true).write(true).create(true).open(&path);
+        let file = file.map_err(failed("open", &path))?;
+        let synced = file.sync_data().and_then(|()| sync_folder_of(&path));
+        synced.map_err(failed("sync", &path))?;
         Ok(Self {
-            file: file.map_err(failed("open", &path))?,
+            file,
             path,
+            writing: Mutex::default(),
+            unsynced: Mutex::default(),
+            sought_before: AtomicU64::new(0),
         })
     }
 
-    /// Each of these epochs, with its slot unless that is empty. It blocks.
-    pub fn read(&self, eras: &Genesis, epochs: Range<u64>) -> Vec<(Epoch, Option<Slot>)> {
-        let mut bytes = vec![0; SLOT_BYTES * epochs.clone().count()];
-        // What lies past the file's end stays zero, which is no frame.
-        if let Err(error) = self.file.read_at(&mut bytes, offset(Epoch(epochs.start))) {
-            warn!(%error, "cannot read the attestations");
-        }
+    /// Each of these epochs, with its slot unless that is empty. There is no list if the read fails,
+    /// which says nothing of the slots. It blocks.
+    pub fn read(&self, eras: &Genesis, epochs: Range<u64>) -> Option<Vec<(Epoch, Option<Slot>)>> {
+        let length = SLOT_BYTES * epochs.clone().count();
+        let bytes = self.bytes(offset(Epoch(epochs.start)), length);
+        let mut bytes =
+            (bytes.inspect_err(|error| warn!(%error, "cannot read the attestations"))).ok()?;
+        // What lies past the file's end is zero, which is no frame.
+        bytes.resize(length, 0);
+        let unsynced = self.unsynced.lock().clone();
         let parse = |(epoch, bytes)| {
-            let payload = frame::parse(bytes, place(eras, epoch));
-            (epoch, payload.and_then(|it| decode(it).ok()))
+            let stored = || decode(frame::parse(bytes, place(eras, epoch))?).ok();
+            (epoch, unsynced.get(&epoch).copied().unwrap_or_else(stored))
         };
         let slots = epochs.map(Epoch).zip(bytes.chunks(SLOT_BYTES));
-        slots.map(parse).collect()
+        Some(slots.map(parse).collect())
     }
 
-    /// Writes and syncs some slots, and returns whether there were any.
+    /// So many bytes, or fewer if the file ends.
+    fn bytes(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let rest = self.file.metadata()?.len().saturating_sub(offset);
+        let mut bytes = vec![0; rest.min(length as u64) as usize];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    /// Writes and syncs those of these slots that are known to be better than what is there, and returns
+    /// whether there were any.
     pub fn write(&self, eras: &Genesis, slots: &[(Epoch, Slot)]) -> Result<bool, Error> {
-        if slots.is_empty() {
+        let _writing = self.writing.lock();
+        let improvement = |&(epoch, new): &(Epoch, Slot)| {
+            let (_, old) = self.read(eras, epoch.0..epoch.next().0)?.pop()?;
+            (old.map(Slot::worth) < Some(new.worth())).then_some(((epoch, old), (epoch, Some(new))))
+        };
+        let (old, new): (BTreeMap<_, _>, _) = slots.iter().filter_map(improvement).unzip();
+        if old.is_empty() {
             return Ok(false);
         }
-        for &(epoch, slot) in slots {
+        self.unsynced.lock().clone_from(&old);
+        // After a failed sync, the kernel's cache would show the next run slots that no disk has.
+        (self.put(eras, &new)).inspect_err(|_| _ = self.put(eras, &old))?;
+        self.unsynced.lock().clear();
+        Ok(true)
+    }
+
+    fn put(&self, eras: &Genesis, slots: &BTreeMap<Epoch, Option<Slot>>) -> Result<(), Error> {
+        for (&epoch, slot) in slots {
             let mut bytes = Vec::new();
-            frame::write(&mut bytes, place(eras, epoch), &[&encode(&slot)]);
+            match slot {
+                Some(slot) => frame::write(&mut bytes, place(eras, epoch), &[&encode(slot)]),
+                None => bytes.resize(SLOT_BYTES, 0),
+            }
             assert!(bytes.len() <= SLOT_BYTES);
             let written = self.file.write_all_at(&bytes, offset(epoch));
             written.map_err(failed("write", &self.path))?;
         }
-        self.file.sync_data().map_err(failed("sync", &self.path))?;
-        Ok(true)
+        self.file.sync_data().map_err(failed("sync", &self.path))
     }
 
-    /// Syncs the file's name too, and whatever an earlier run wrote just before it crashed.
+    /// Writes the whole file again, and syncs it. A sync alone would pass over the pages that an earlier
+    /// run failed to sync.
     pub fn make_durable(&self) -> Result<(), Error> {
-        let synced = (self.file.sync_all()).and_then(|()| sync_folder_of(&self.path));
-        synced.map_err(failed("sync", &self.path))
+        for offset in (0..).step_by(PIECE_BYTES) {
+            let _writing = self.writing.lock();
+            let bytes = (self.bytes(offset, PIECE_BYTES)).map_err(failed("read", &self.path))?;
+            if bytes.is_empty() {
+                break;
+            }
+            (self.file.write_all_at(&bytes, offset)).map_err(failed("write", &self.path))?;
+            self.file.sync_data().map_err(failed("sync", &self.path))?;
+        }
+        Ok(())
+    }
+
+    pub fn sought_before(&self) -> Epoch {
+        Epoch(self.sought_before.load(SeqCst))
+    }
+
+    pub fn note_sought(&self, before: Epoch) {
+        self.sought_before.store(before.0, SeqCst);
     }
 }
 

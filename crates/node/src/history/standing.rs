@@ -8,14 +8,16 @@
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use tidemark_client::Server;
+use tidemark_types::api::AnchorState;
 use tidemark_types::{Epoch, Hash, decode};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::History;
-use crate::timers::{FIRST_STANDING_POLL, LONGEST_STANDING_POLL};
+use crate::timers::{FIRST_STANDING_POLL, LONGEST_STANDING_POLL, OUT_OF_REACH};
 
 impl History {
     /// Whether no rescue can have replaced this epoch's batch.
@@ -33,6 +35,14 @@ impl History {
     /// The batches before this epoch are known to be in the anchor log.
     pub fn anchored_before(&self) -> Epoch {
         Epoch(self.standing.before.load(SeqCst))
+    }
+
+    /// Whether that is where the log ends, as far as our batches go: all of them are anchored, or the
+    /// log has just said that it has no more.
+    pub fn knows_the_logs_end(&self) -> bool {
+        let level_at = *self.standing.level_at.lock();
+        self.anchored_before() >= self.next()
+            || level_at.is_some_and(|it| it.elapsed() < OUT_OF_REACH)
     }
 
     /// Reads the mark at a start. The batches before a rescue were all anchored.
@@ -76,24 +86,35 @@ impl History {
             }
             sleep(pause).await;
             pause = LONGEST_STANDING_POLL.min(pause * 3 / 2);
-            // A log that is down or hangs is reported by those who offer it batches.
-            if let Ok(Some((epoch, hash))) =
-                timeout(5 * LONGEST_STANDING_POLL, self.ask(&log)).await
-            {
-                let this = self.clone();
-                drop(spawn_blocking(move || this.note_anchored(epoch, hash)).await);
+            let before = self.anchored_before();
+            self.compare_with(&log).await;
+            if self.anchored_before() > before {
                 pause = pause.min(10 * FIRST_STANDING_POLL);
             }
         }
     }
 
-    /// The log's batch for the last epoch that we both have, unless that is known to stand.
-    async fn ask(&self, log: &Server) -> Option<(Epoch, Hash)> {
-        let status = log.anchor_status_in(self.genesis().hash()).await.ok()?;
-        let epoch = Epoch(status.next.min(self.next()).0.checked_sub(1)?);
-        if self.stands(epoch) || !self.has_outline(epoch) {
-            return None;
+    /// Compares the last batch that we both have, unless that is known to stand.
+    async fn compare_with(self: &Arc<Self>, log: &Server) -> Option<()> {
+        let (asked_at, patience) = (Instant::now(), 5 * LONGEST_STANDING_POLL);
+        // A log that is down or hangs is reported by those who offer it batches.
+        let status = timeout(patience, log.anchor_status_in(self.genesis().hash()));
+        let status = status.await.ok()?.ok()?;
+        if let Some(epoch) = status.next.min(self.next()).0.checked_sub(1).map(Epoch)
+            && !self.stands(epoch)
+            && self.has_outline(epoch)
+        {
+            let theirs = timeout(patience, log.header(epoch))
+                .await
+                .ok()?
+                .ok()??
+                .batch;
+            let this = self.clone();
+            drop(spawn_blocking(move || this.note_anchored(epoch, theirs.header.hash())).await);
         }
-        Some((epoch, log.header(epoch).await.ok()??.batch.header.hash()))
+        if status.state == AnchorState::Ready && self.anchored_before() >= status.next {
+            *self.standing.level_at.lock() = Some(asked_at);
+        }
+        Some(())
     }
 }

@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use tidemark_store::{Error, failed};
 use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Hash, encode};
@@ -17,6 +19,8 @@ pub(super) struct Standing {
     /// It has the epoch and the hash of the last batch that was seen in the log.
     pub file: PathBuf,
     is_name_synced: AtomicBool,
+    /// When we last asked the log, and found that it held no batch beyond the mark.
+    pub level_at: Mutex<Option<Instant>>,
 }
 
 impl Standing {
@@ -26,6 +30,7 @@ impl Standing {
             started_in: AtomicU64::new(0),
             file: folder.join("anchored"),
             is_name_synced: AtomicBool::new(false),
+            level_at: Mutex::default(),
         }
     }
 

@@ -270,7 +270,7 @@ async fn change_a_limit(rig: &Rig) {
 }
 
 /// Leaves `directory` out of a validator's settings, as `deploy/validator.toml` does.
-fn drop_directory(rig: &Rig, node: Node) {
+pub fn drop_directory(rig: &Rig, node: Node) {
     let plain = Config {
         directory: None,
         ..rig.config(node)

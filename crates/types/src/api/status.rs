@@ -118,11 +118,11 @@ json! {
         pub complete: bool,
         /// The first epoch that its operator wants kept. By default that is epoch 0.
         pub kept_from: Epoch,
-        /// How many of those batches it has yet to fetch, because it skipped them or found them
-        /// damaged.
+        /// How many of those batches, or of the older headers and results, it has yet to fetch, because
+        /// it skipped them or found them damaged.
         pub missing: u64,
-        /// How many batches it has yet to read back and check, after finding its disk old or
-        /// damaged.
+        /// How many batches it has yet to check: for a retired key's attestation, or after finding
+        /// its disk old or damaged.
         pub unchecked: u64,
     }
 

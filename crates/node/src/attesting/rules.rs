@@ -1,0 +1,103 @@
+//! The two decisions on which a retired key's attestations depend. Once its shares are erased, nobody
+//! can make them again, so they last only by being copied.
+//!
+//! A share is erased only when a quorum of the newest committee serves them, and so f + 1 honest members
+//! do. If one of those loses its disk, f are left. It is `ready` again only when a quorum of the others
+//! has answered it, and any such quorum includes one of those f.
+
+use tidemark_types::{Committee, Epoch};
+
+/// What the newest committee holds of all that we do from before its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Succession {
+    /// Too few hold it. We keep our share, and a leaver must keep running.
+    Unsafe,
+    /// Enough of them hold it.
+    Safe,
+    /// Every member has all that it wants, but too few want our oldest entries.
+    EntriesUnwanted,
+}
+
+/// `holders` has the first epoch that is kept whole by each member that serves our attestations and has
+/// a complete history. `ours` is the first that we keep whole, if that is before the newest key.
+pub fn succession(committee: Committee, holders: &[Epoch], ours: Option<Epoch>) -> Succession {
+    let keeps_ours = |from: &&Epoch| ours.is_none_or(|ours| **from <= ours);
+    if holders.len() < committee.quorum() {
+        Succession::Unsafe
+    } else if holders.iter().filter(keeps_ours).count() > committee.faults() {
+        Succession::Safe
+    } else if holders.len() == committee.size() {
+        Succession::EntriesUnwanted
+    } else {
+        // Those who keep the most take the longest to fetch it.
+        Succession::Unsafe
+    }
+}
+
+/// Whether so many answers without an attestation show that it is not to be had. They are from members
+/// other than us, of which there are `others`, and we know the URLs of `known`.
+///
+/// A validator that knows too few URLs can never be sure, and does not wait.
+pub fn has_asked_enough(committee: Committee, others: usize, known: usize, answers: usize) -> bool {
+    let needed = committee.quorum().min(others);
+    answers >= needed || known < needed
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn committee(size: usize) -> Committee {
+        Committee::new(size).unwrap()
+    }
+
+    /// The first f members say that they hold everything, and give nothing. Each round hears a random
+    /// set. One disk is replaced at a time, as soon as the last one is ready.
+    #[test]
+    fn no_schedule_of_copies_silences_and_new_disks_loses_what_the_leavers_held() {
+        let mut replacements = 0;
+        for seed in 0..2000 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let all = committee([4, 5, 7, 25][seed as usize % 4]);
+            let (size, faults) = (all.size(), all.faults());
+            let (mut holds, mut have_left, mut refilling) = (vec![false; size], false, None);
+            for _ in 0..200 {
+                let heard = Vec::from_iter((0..size).filter(|_| rng.random_bool(0.8)));
+                let honest = rng.random_range(faults..size);
+                if !have_left {
+                    holds[honest] = true;
+                    let holders = heard.iter().filter(|it| **it < faults || holds[**it]);
+                    let holders = Vec::from_iter(holders.map(|_| Epoch(0)));
+                    have_left = succession(all, &holders, Some(Epoch(0))) != Succession::Unsafe;
+                } else if let Some(us) = refilling {
+                    let answers = heard.iter().filter(|it| **it != us).count();
+                    holds[us] = heard.iter().any(|it| holds[*it]);
+                    if holds[us] || has_asked_enough(all, size - 1, size - 1, answers) {
+                        refilling = None;
+                    }
+                } else {
+                    let holders = holds.iter().filter(|it| **it).count();
+                    assert!(holders > faults, "seed {seed}: {holds:?}");
+                    (holds[honest], refilling) = (false, Some(honest));
+                    replacements += 1;
+                }
+            }
+        }
+        assert!(replacements > 2000);
+    }
+
+    #[test]
+    fn a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching() {
+        let judge = |holders: &[u64], ours: Option<u64>| {
+            let holders = Vec::from_iter(holders.iter().copied().map(Epoch));
+            succession(committee(4), &holders, ours.map(Epoch))
+        };
+        assert_eq!(judge(&[0, 9, 9], Some(0)), Succession::Unsafe);
+        assert_eq!(judge(&[0, 0, 9], Some(0)), Succession::Safe);
+        assert_eq!(judge(&[9, 9, 9], None), Succession::Safe);
+        assert_eq!(judge(&[0, 9, 9, 9], Some(0)), Succession::EntriesUnwanted);
+    }
+}

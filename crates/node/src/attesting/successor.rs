@@ -1,0 +1,77 @@
+//! Finds out whether one member of the newest committee holds what we do from before its key.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidemark_client::Server;
+use tidemark_types::attestation::SignaturePart;
+use tidemark_types::{Epoch, PublicKey};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::PAGE;
+use crate::history::History;
+use crate::timers::SUCCESSOR_TURN;
+
+pub struct Successor {
+    key: PublicKey,
+    server: Server,
+    /// It has served each of our attestations before this epoch.
+    served_before: u64,
+}
+
+impl Successor {
+    pub fn new(key: PublicKey, server: Server) -> Self {
+        Self {
+            key,
+            server,
+            served_before: 0,
+        }
+    }
+
+    /// The first epoch that it keeps whole, if it has all that it wants from before `end`, and has served
+    /// each of our attestations. A long history takes many calls.
+    pub async fn holds(&mut self, history: &Arc<History>, end: Epoch) -> Option<Epoch> {
+        let ask = async {
+            // It is asked before and after, since it may lose its disk in between.
+            self.kept_from(history, end).await?;
+            while self.served_before < end.0 {
+                let page = self.served_before..end.0.min(self.served_before + PAGE);
+                self.served_before = self
+                    .serves(history, page.clone())
+                    .await?
+                    .then_some(page.end)?;
+            }
+            // A history counts as complete without the entries that were given up after a rescue.
+            let (wanted, ours) = (self.server.wanted().await.ok()?, history.clone());
+            let wanted =
+                (wanted.into_iter()).map(move |it| it.from.0..it.to.0.saturating_add(1).min(end.0));
+            let lacks_entries = spawn_blocking(move || ours.may_have_entries_of(wanted.collect()));
+            (!lacks_entries.await.ok()?).then_some(())?;
+            self.kept_from(history, end).await
+        };
+        timeout(SUCCESSOR_TURN, ask).await.ok()?
+    }
+
+    /// The first epoch that it keeps whole, if its history is complete.
+    async fn kept_from(&mut self, history: &History, end: Epoch) -> Option<Epoch> {
+        let status = self.server.status().await.ok()?;
+        // Several URLs may lead to one server.
+        let is_member = status.key == Some(self.key) && status.genesis == history.genesis().hash();
+        if is_member && status.history.complete && status.next >= end {
+            return Some(status.history.kept_from);
+        }
+        self.served_before = 0;
+        None
+    }
+
+    /// A statement has only one signature, so it is enough to compare theirs with ours.
+    async fn serves(&self, history: &Arc<History>, page: Range<u64>) -> Option<bool> {
+        let theirs = self.server.signature_parts(page.clone()).await.ok()?;
+        let history = history.clone();
+        let ours = spawn_blocking(move || history.attestations.read(&history.genesis(), page));
+        let ours = ours.await.ok()??.into_iter().enumerate();
+        let mut wholes = ours.filter_map(|(place, (_, slot))| Some((place, slot?.whole()?)));
+        Some(wholes.all(|(place, it)| theirs.get(place) == Some(&Some(SignaturePart::whole(it)))))
+    }
+}
