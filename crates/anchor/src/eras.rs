@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use tidemark_http::Handovers;
 use tidemark_store::{Archive, Error, Folder, Result};
-use tidemark_types::files::read_text;
+use tidemark_types::files::read_json_text;
 use tidemark_types::{Genesis, Handover, SignedHeader, Teller};
 
 use crate::spares::{HOW_TO_MEND, Spares};
@@ -113,7 +113,7 @@ impl Eras {
 pub fn read_saved(genesis: &Genesis, files: &[PathBuf]) -> anyhow::Result<Option<Genesis>> {
     let mut eras = genesis.clone();
     for path in files {
-        let listed: Vec<Handover> = serde_json::from_str(&read_text(path)?)
+        let listed: Vec<Handover> = serde_json::from_str(&read_json_text(path)?)
             .with_context(|| format!("cannot read the handovers in {}", path.display()))?;
         ensure!(
             eras.believe(&listed, Teller::Log).len() == listed.len(),

@@ -18,7 +18,7 @@ use std::{fs, io};
 use anyhow::{anyhow, bail, ensure};
 use rustix::fs::{Access, access};
 use tidemark_store::{Result, failed};
-use tidemark_types::files::{FileError, folder_of, read_text, sync_folder_of, write_whole};
+use tidemark_types::files::{FileError, folder_of, read_json_text, sync_folder_of, write_whole};
 use tidemark_types::{Genesis, Handover, Teller};
 
 use crate::Config;
@@ -138,7 +138,7 @@ fn numbered(eras: &Genesis) -> BTreeMap<u64, &Handover> {
 }
 
 fn read(file: &Path) -> Option<Vec<Handover>> {
-    serde_json::from_str(&read_text(file).ok()?).ok()
+    serde_json::from_str(&read_json_text(file).ok()?).ok()
 }
 
 fn list(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {

@@ -53,7 +53,7 @@ impl Directory {
     /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the
     /// genesis. By name, it may leave out the founders that have left.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let json = files::read_text(path)?;
+        let json = files::read_json_text(path)?;
         let MeshFile {
             genesis,
             validators,

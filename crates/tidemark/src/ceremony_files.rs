@@ -13,8 +13,8 @@ use tidemark_ceremony::proposed::Outcome;
 use tidemark_ceremony::{Card, CeremonySecret, LetterBody, Operator, Roster};
 use tidemark_client::printable;
 use tidemark_types::files::{
-    FileError, erase_secret, folder_of, is_written, make_durable, make_folder, read_key,
-    read_secret, read_text, write_secret, write_whole,
+    FileError, erase_secret, folder_of, is_written, make_durable, make_folder, read_json_text,
+    read_key, read_secret, write_secret, write_whole,
 };
 use tidemark_types::{Hash, Member, SecretKey};
 
@@ -67,7 +67,7 @@ impl PublicFiles<'_> {
 /// Reads a file that should hold `what`, such as "a card".
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     // The parser's error may quote what another operator wrote.
-    serde_json::from_str(&read_text(path)?).map_err(|why| {
+    serde_json::from_str(&read_json_text(path)?).map_err(|why| {
         anyhow!(
             "{} is not {what}: {}",
             path.display(),

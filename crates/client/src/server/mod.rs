@@ -100,7 +100,7 @@ impl Server {
         }
         let submissions = (format!("{url}/v1/submissions").parse().ok())
             .filter(|uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https")))
-            .filter(|uri| uri.query().is_none())
+            .filter(|uri| uri.query().is_none() && !url.contains('#') && has_a_sound_port(uri))
             .ok_or_else(|| Error::Url(url.clone()))?;
         let authorization = given.authorization().map(|text| {
             let mut header = HeaderValue::try_from(text).expect("base64 makes a header");
@@ -132,10 +132,32 @@ impl Server {
         &self.0.given
     }
 
+    /// Its host, port and path, which are the same however its URL is spelt.
+    pub fn place(&self) -> (String, u16, String) {
+        let uri = &self.0.submissions;
+        let usual = if uri.scheme_str() == Some("https") {
+            443
+        } else {
+            80
+        };
+        let host = uri.host().unwrap_or_default().trim_end_matches('.');
+        (
+            host.to_lowercase(),
+            uri.port_u16().unwrap_or(usual),
+            uri.path().into(),
+        )
+    }
+
     /// Whether one is a clone of the other.
     pub(crate) fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
+}
+
+/// `Uri` takes a port that is no 16-bit number for none, and so for the scheme's own.
+fn has_a_sound_port(uri: &Uri) -> bool {
+    let address = uri.authority().map_or("", |it| it.as_str());
+    uri.port().is_some() || Some(address.trim_end_matches(':')) == uri.host()
 }
 
 pub(crate) fn if_final<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {

@@ -211,7 +211,7 @@ fn find(folders: &[PathBuf], name: &str) -> Result<PathBuf> {
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&files::read_text(path)?)
+    serde_json::from_str(&files::read_json_text(path)?)
         .with_context(|| format!("can't read {}", path.display()))
 }
 

@@ -6,6 +6,7 @@ use std::num::NonZeroU16;
 use anyhow::{Result, ensure};
 use tidemark_client::{Server, printable};
 use tidemark_types::files::without_secrets;
+use tidemark_types::{Committee, Contact, GenesisError};
 
 /// Accepts a `HOST:PORT` that another validator could call.
 pub fn peer(text: &str) -> Result<String> {
@@ -35,19 +36,90 @@ pub fn peer(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
+/// The server at a URL that holds no password.
+pub fn public_server(text: &str) -> Result<Server> {
+    let server = Server::at(text)?;
+    ensure!(
+        server.given_url().authorization().is_none(),
+        "this URL will be published: give {} without its user and password",
+        printable(&server.given_url().to_string())
+    );
+    Ok(server)
+}
+
 /// Accepts a server's base URL that is fit to be published.
 pub fn url(text: &str) -> Result<String> {
-    let url = Server::at(text)?.given_url().clone();
+    let (host, port, _) = public_server(text)?.place();
     ensure!(
-        url.authorization().is_none(),
-        "this URL will be published: give {} without its user and password",
-        printable(&url.to_string())
+        text.bytes().all(|it| it.is_ascii_graphic()) && peer(&format!("{host}:{port}")).is_ok(),
+        "{} is not a URL that others can call",
+        without_secrets(text).escape_default()
     );
     Ok(text.into())
 }
 
+/// Checks the contacts that are not among the `old`, and that they share no address with another.
+pub fn contacts(all: &[Contact], old: &[Contact]) -> Result<()> {
+    ensure!(
+        all.len() <= *Committee::SIZES.end(),
+        GenesisError::Size(all.len())
+    );
+    let place = |it: &Contact| Server::at(&it.api).ok().map(|it| it.place());
+    for new in all.iter().filter(|it| !old.contains(it)) {
+        peer(&new.peer)?;
+        url(&new.api)?;
+        for other in all.iter().filter(|it| it.name != new.name) {
+            ensure!(
+                !new.peer.eq_ignore_ascii_case(&other.peer) && place(new) != place(other),
+                "{} and {} have the same address",
+                printable(&new.name),
+                printable(&other.name)
+            );
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_url_that_nobody_could_call_is_refused() {
+        for good in [
+            "https://ash.example.org/mesh/",
+            "http://[::1]:7401",
+            "http://[::1]",
+        ] {
+            super::url(good).unwrap();
+        }
+        for bad in [
+            "a:74011",
+            "a:x",
+            "a:0",
+            "0.0.0.0:1",
+            "[::]",
+            "a/#peers",
+            "a/\u{85}",
+        ] {
+            assert!(super::url(&format!("http://{bad}")).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn two_validators_cannot_be_given_one_address() {
+        let contact = |[name, peer, api]: [&str; 3]| super::Contact {
+            name: name.into(),
+            peer: peer.into(),
+            api: api.into(),
+        };
+        let with = |peer, api| [["ash", "a:1", "https://a"], ["elm", peer, api]].map(contact);
+        super::contacts(&with("a:2", "https://a/elm"), &[]).unwrap();
+        for both in [with("A:1", "https://e"), with("e:1", "https://A:443/")] {
+            assert!(super::contacts(&both, &[]).is_err());
+            // A network that has made this slip can still be amended.
+            super::contacts(&both, &both).unwrap();
+        }
+    }
+
     #[test]
     fn an_address_that_nobody_could_call_is_refused() {
         for good in [

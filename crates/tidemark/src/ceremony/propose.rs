@@ -152,20 +152,14 @@ pub fn read_enrolments(files: &[PathBuf]) -> Result<Vec<Enrolment>> {
 pub fn checked(proposal: Proposal) -> Result<Board> {
     let check = || {
         address::url(&proposal.anchor)?;
-        for Enrolment { contact, .. } in &proposal.enrolments {
-            check_contact(contact)?;
-        }
+        let enrolled = proposal.enrolments.iter().map(|it| it.contact.clone());
+        address::contacts(&Vec::from_iter(enrolled), &[])?;
         if let Some(succession) = &proposal.succession {
             check_addresses(succession, &proposal.charter)?;
         }
         anyhow::Ok(Board::new(proposal)?)
     };
     check().context("the proposal cannot be used")
-}
-
-fn check_contact(contact: &Contact) -> Result<()> {
-    address::peer(&contact.peer)?;
-    address::url(&contact.api).map(drop)
 }
 
 /// Other text in the place of a name or an address could pass for another term of the proposal.
@@ -177,16 +171,14 @@ fn check_addresses(succession: &Succession, charter: &Charter) -> Result<()> {
         peers,
         ..
     } = succession;
-    let mut moved = next
-        .contacts
-        .iter()
-        .filter(|it| !present.contacts.contains(it));
-    moved.try_for_each(check_contact)?;
+    address::contacts(&next.contacts, &present.contacts)?;
     ensure!(
         urls.len() == charter.validators.len(),
         "it must have one URL for each founder"
     );
-    urls.iter().try_for_each(|it| address::url(it).map(drop))?;
+    // That of a founder who has left may lead nowhere.
+    urls.iter()
+        .try_for_each(|it| address::public_server(it).map(drop))?;
     for (name, peer) in peers {
         ensure!(
             next.member(name).is_some(),
