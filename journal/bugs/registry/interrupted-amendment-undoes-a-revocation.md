@@ -17,3 +17,5 @@ empty amendment prevents that.
 
 **Test.** `the_amendment_of_an_interrupted_run_cannot_undo_what_a_later_run_reported`, in
 `crates/tidemark/tests/operators/wrong_answers.rs`.
+
+**Later.** The note proved [unsafe](sign-leaves-note-stale.md), and is gone.

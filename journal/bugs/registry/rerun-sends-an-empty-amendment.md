@@ -14,3 +14,5 @@ over.
 **Cost.** An older note counts as none, which costs one empty amendment.
 
 **Test.** `registry_apply_can_be_run_again_after_it_was_interrupted`, in `crates/tidemark/tests/operators/wrong_answers.rs`.
+
+**Later.** The note proved [unsafe](sign-leaves-note-stale.md), so a rerun sends an empty amendment again.

@@ -76,7 +76,7 @@ impl DraftCommand {
             signatures: Vec::new(),
         };
         create_json(&self.file, &unsigned)?;
-        let report = AmendmentReport::of(&client, &unsigned)?;
+        let report = AmendmentReport::of(&client, &unsigned).await?;
         let advice = format!(
             "Each operator now runs: tidemark amend sign {}",
             self.file.display()
@@ -116,6 +116,7 @@ impl ChangeArgs {
         let amendment = present.draft(Change::Committee(next.clone()), expires);
         present.apply(&amendment)?;
         check_newcomers(&councils(known), &next)?;
+        address::contacts(&next.contacts, &present.council().contacts)?;
         Ok((next, amendment))
     }
 

@@ -14,6 +14,7 @@ use tidemark_types::{Era, SignedAmendment};
 
 use self::draft::DraftCommand;
 use self::propose::ProposeCommand;
+use crate::ceremony::address;
 use crate::ceremony_files::{PrivateFiles, PublicFiles, read_json, write_json_whole};
 use crate::config::ValidatorFlags;
 use crate::mesh::MeshArgs;
@@ -117,7 +118,7 @@ impl Amend {
 impl Copies {
     async fn show(self) -> Result<ExitCode> {
         let (client, signed) = (self.mesh.client().await?, self.merged()?);
-        let mut report = AmendmentReport::of(&client, &signed)?;
+        let mut report = AmendmentReport::of(&client, &signed).await?;
         report.bench = Some(Bench::of(&client, &signed).await?);
         self.output.show(&report, &report)?;
         Ok(if report.obstacle.is_none() {
@@ -136,7 +137,8 @@ impl Copies {
             applied.first_epoch
         } else {
             let present = &known.newest().membership;
-            present.judge(&signed, client.current_epoch())?;
+            client.check_expiry(&signed.amendment).await?;
+            present.judge(&signed, signed.amendment.expires)?;
             ensure!(
                 allow_benching || !client.urls_are_hearsay(),
                 "one validator named the others, and could hide that some are not ready: give \
@@ -178,6 +180,7 @@ impl Sign {
         let (present, next) = (&known.newest().membership, council_of(&signed)?);
         let future = present.apply(&signed.amendment)?;
         check_newcomers(&councils(&known), next)?;
+        address::contacts(&next.contacts, &present.council().contacts).context("not signed")?;
         if future.validator_with(&key.public()).is_some() {
             ready::keep_share(&config, (present.council(), next), self.ceremony.as_deref())?;
             ready::check(&client, &config, &key, &future)
@@ -197,7 +200,7 @@ impl Sign {
             .extend(signed.amendment.clone().sign(present, [&key]).signatures);
         // The file may be the only copy of the draft, and of the others' signatures.
         write_json_whole(&self.file.canonicalize()?, &signed)?;
-        let report = AmendmentReport::of(&client, &signed)?;
+        let report = AmendmentReport::of(&client, &signed).await?;
         let text = format!(
             "{report}\nYour signature is now in {}.",
             self.file.display()

@@ -127,12 +127,9 @@ impl Apply {
         }
         let changes = changes?;
         if changes.is_empty() {
-            // The amendment of an interrupted run may still be applied, and undo what is said here.
-            // An empty one with the same number prevents that. The note speaks only for our own key.
-            if let Some(key) = key
-                && (membership.registrar()?.keys().len() > 1
-                    || self.last_signed(client) != Some(membership.editions().registry.number))
-            {
+            // An amendment that was signed earlier, here or with a copy of the key, may still be applied
+            // and undo what is said here. An empty one with the same number prevents that.
+            if let Some(key) = key {
                 let expires = client.current_epoch().plus(self.lifetime);
                 let empty = membership.draft(Change::Registry(Default::default()), expires);
                 self.send(client, &empty.sign(&membership, [key])).await?;
@@ -165,15 +162,6 @@ impl Apply {
 
     async fn send(&self, client: &Client, signed: &SignedAmendment) -> Result<Epoch> {
         let (number, hash) = (signed.amendment.number, signed.amendment.hash());
-        let highest = number.max(self.last_signed(client).unwrap_or(0));
-        let line = format!("{} {highest}\n", client.genesis().hash());
-        // The note may be missing, as beside a key that is mounted read-only, but never out of date.
-        if let Some(note) = self.note()
-            && let Err(error) = write_whole(&note, line.as_bytes())
-            && note.exists()
-        {
-            return Err(error).context("nothing was sent: delete the note beside the key, or move the key to a folder that you can write in");
-        }
         if let Some(folder) = &self.save {
             make_folder(folder).with_context(|| format!("cannot create {}", folder.display()))?;
             let file = folder.join(format!("registry-{number}-{hash}.json"));
@@ -184,20 +172,6 @@ impl Apply {
             }
         }
         Ok(client.amend(signed).await?)
-    }
-
-    /// The file beside the key that names a network, and the highest number of any amendment that the
-    /// key has signed for it.
-    fn note(&self) -> Option<PathBuf> {
-        let key = self.key.as_ref()?.canonicalize().ok()?;
-        key.is_file()
-            .then(|| key.with_added_extension("last-signed"))
-    }
-
-    fn last_signed(&self, client: &Client) -> Option<u64> {
-        let text = std::fs::read_to_string(self.note()?).ok()?;
-        let number = text.strip_prefix(&client.genesis().hash().to_string())?;
-        number.trim().parse().ok()
     }
 }
 

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use tidemark_client::unix_ms;
+use tidemark_client::{Client, unix_ms};
 use tidemark_types::{
-    AmendmentError, Change, Epoch, Hash, Membership, PublicKey, Registrar, SecretKey,
+    AmendmentError, Change, Edition, Epoch, Hash, Membership, PublicKey, Registrar, SecretKey,
     SignedAmendment,
 };
 
@@ -23,6 +23,8 @@ use crate::ceremony_files::read_json;
 #[derive(Serialize)]
 pub struct Draft {
     registrar: Registrar,
+    /// Those of its amendments that are in the registry's chain.
+    applied: Vec<Edition>,
     /// Those that no batch has applied yet.
     pub amendments: Vec<Part>,
 }
@@ -43,24 +45,38 @@ pub struct Part {
 
 impl Draft {
     /// Reads a draft's file, and checks it against the present membership.
-    pub fn open(file: &Path, present: &Membership, now: Epoch) -> Result<Self> {
+    pub async fn open(file: &Path, present: &Membership, client: &Client) -> Result<Self> {
         let amendments = read_json(file, "a draft from `tidemark registry draft`")?;
-        Self::new(amendments, present, now)
+        Self::new(amendments, present, client)
+            .await
             .with_context(|| format!("cannot use {}", file.display()))
     }
 
-    pub fn new(all: Vec<SignedAmendment>, present: &Membership, now: Epoch) -> Result<Self> {
+    pub async fn new(
+        all: Vec<SignedAmendment>,
+        present: &Membership,
+        client: &Client,
+    ) -> Result<Self> {
         ensure!(!all.is_empty(), "it has no amendments");
         // An interrupted `submit` may have had the first few applied.
-        let last = present.editions().registry.hash;
-        let applied = all.iter().position(|it| it.amendment.hash() == last);
-        let (mut before, mut amendments) = (present.clone(), Vec::new());
-        for signed in all.into_iter().skip(applied.map_or(0, |it| it + 1)) {
+        let chain = client.applied_in(present).await?;
+        let (mut before, mut applied, mut amendments) = (present.clone(), Vec::new(), Vec::new());
+        for signed in all {
             let amendment = &signed.amendment;
+            let (number, hash) = (amendment.number, amendment.hash());
+            if chain.contains(&hash) {
+                ensure!(
+                    amendments.is_empty(),
+                    "its amendments do not follow each other"
+                );
+                applied.push(Edition { number, hash });
+                continue;
+            }
             let Change::Registry(change) = &amendment.change else {
                 bail!("it changes the committee: see `tidemark amend`");
             };
-            let after = match before.judge(&signed, now) {
+            client.check_expiry(amendment).await?;
+            let after = match before.judge(&signed, amendment.expires) {
                 Err(AmendmentError::TooFewSignatures { .. }) => before.judge_contents(amendment)?,
                 verdict => verdict?,
             };
@@ -78,6 +94,7 @@ impl Draft {
         }
         Ok(Self {
             registrar: present.registrar()?.clone(),
+            applied,
             amendments,
         })
     }
@@ -143,8 +160,11 @@ impl Draft {
 
 impl fmt::Display for Draft {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Edition { number, hash } in &self.applied {
+            writeln!(f, "Amendment {number}, {hash}, has been applied already.")?;
+        }
         if self.amendments.is_empty() {
-            return f.write_str("It has been applied already.");
+            return f.write_str("The file holds no other.");
         }
         for part in &self.amendments {
             writeln!(f, "Amendment {} {}:", part.number, part.summary)?;

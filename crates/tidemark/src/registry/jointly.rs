@@ -92,7 +92,7 @@ impl DraftCommand {
             membership = membership.apply(&amendment)?;
             amendments.push(amendment.sign(&present, []));
         }
-        let draft = Draft::new(amendments, &present, client.current_epoch())?;
+        let draft = Draft::new(amendments, &present, &client).await?;
         create_json(&self.file, &draft.contents())?;
         show(&self.output, &draft, &advice)
     }
@@ -102,7 +102,7 @@ impl Sign {
     pub async fn run(self) -> Result<()> {
         let (key, client) = (read_key(&self.key)?, self.mesh.light_client().await?);
         let present = client.current_membership().await?;
-        let mut draft = Draft::open(&self.file, &present, client.current_epoch())?;
+        let mut draft = Draft::open(&self.file, &present, &client).await?;
         draft.sign(&present, &key).context("not signed")?;
         // The file may be the only copy of the others' signatures.
         write_json_whole(&self.file.canonicalize()?, &draft.contents())?;
@@ -136,10 +136,10 @@ impl Copies {
     }
 
     async fn merged(&self, client: &Client) -> Result<Draft> {
-        let (present, now) = (client.current_membership().await?, client.current_epoch());
-        let mut draft = Draft::open(&self.files[0], &present, now)?;
+        let present = client.current_membership().await?;
+        let mut draft = Draft::open(&self.files[0], &present, client).await?;
         for file in &self.files[1..] {
-            let merged = draft.merge(Draft::open(file, &present, now)?);
+            let merged = draft.merge(Draft::open(file, &present, client).await?);
             merged.with_context(|| format!("cannot use {}", file.display()))?;
         }
         Ok(draft)

@@ -54,7 +54,9 @@ impl<'a> Approver<'a> {
         }
         // Otherwise no server has told us of the council that it amends, and we ask again.
         if known.newest().number() >= proposed.follows.number {
+            let expiry = self.client.check_expiry(&draft).await;
             self.check()
+                .and_then(|()| Ok(expiry?))
                 .context("the proposal does not fit the network")?;
         }
         Ok(None)
@@ -70,11 +72,6 @@ impl<'a> Approver<'a> {
             *present.council() == proposed.present,
             "it misstates the present council"
         );
-        ensure!(
-            self.client.current_epoch() <= proposed.expires,
-            "it expired with epoch {}",
-            proposed.expires
-        );
         check_newcomers(&councils(&known), &proposed.next)
     }
 
@@ -88,6 +85,10 @@ impl<'a> Approver<'a> {
             .context("the proposal cannot be checked against the network")?;
         let (client, known) = (&self.client, self.client.eras());
         let present = &known.newest().membership;
+        ensure!(
+            client.current_epoch() <= signed.amendment.expires,
+            "its time is up, but it may still be applied: waiting for an anchored batch to tell"
+        );
         if !signed.is_signed_by(&key.public()) {
             let future = present.apply(&signed.amendment)?;
             if future.validator_with(&key.public()).is_some() {

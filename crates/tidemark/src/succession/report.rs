@@ -42,7 +42,7 @@ pub struct AmendmentReport {
 }
 
 impl AmendmentReport {
-    pub fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
+    pub async fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
         let (known, next) = (client.eras(), council_of(signed)?);
         let present = &known.newest().membership;
         let silent = |council: &Council| -> Vec<_> {
@@ -54,7 +54,10 @@ impl AmendmentReport {
         };
         let (newcomers, readiness_needed) = present.unready(signed);
         let not_agreed = silent(present.council());
-        let obstacle = present.judge(signed, client.current_epoch()).err();
+        let expiry = client.check_expiry(&signed.amendment).await;
+        let obstacle = expiry
+            .and(present.judge(signed, signed.amendment.expires))
+            .err();
         Ok(Self {
             hash: signed.amendment.hash(),
             number: signed.amendment.number,
