@@ -112,8 +112,8 @@ fn a_proposal_is_called_expired_only_once_an_anchored_batch_shows_it() {
     });
 }
 
-#[tokio::test]
-async fn a_server_that_is_listed_twice_vouches_for_the_registry_only_once() {
+#[test]
+fn a_server_that_is_listed_twice_vouches_for_the_registry_only_once() {
     let network = Network::founded();
     let (desk, mut processes) = (&network.outsider, network.start());
     eventually("the log has a batch", || {
@@ -134,7 +134,6 @@ async fn a_server_that_is_listed_twice_vouches_for_the_registry_only_once() {
         mesh.replace(&network.ports.api(3).to_string(), &format!("{liar}/")),
     );
     let client = Client::open(&Directory::load(&desk.folder.join("twice.json")).unwrap()).unwrap();
-    let answer = client.project("near").await;
-    server.shutdown_background();
+    let answer = server.block_on(client.project("near"));
     assert!(answer.is_err(), "{answer:?}");
 }
