@@ -59,6 +59,8 @@ pub const LOOKUP_RETRY: Duration = Duration::from_secs(1);
 pub const REDIAL: Duration = Duration::from_millis(250);
 /// How long a handshake may take.
 pub const HANDSHAKE: Duration = Duration::from_secs(15);
+/// How often we look at how much a call has sent, until it becomes a link.
+pub const CALL_CHECK: Duration = Duration::from_millis(100);
 /// The timeout of a brief call. It is enough for a handshake's one round trip between any two
 /// places on Earth.
 pub const BRIEF_CALL: Duration = Duration::from_millis(500);

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use quinn::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
 
 use super::crew::{Crew, Task};
+use super::packets::SinglePackets;
 
 /// Converts a real duration to QUIC's clock.
 pub fn to_quic(real: Duration) -> Duration {
@@ -69,7 +70,8 @@ impl Runtime for HalfSpeed {
     }
 
     fn wrap_udp_socket(&self, socket: UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        TokioRuntime.wrap_udp_socket(socket)
+        let socket = TokioRuntime.wrap_udp_socket(socket)?;
+        Ok(Arc::new(SinglePackets::new(socket)))
     }
 }
 

@@ -111,6 +111,7 @@ impl Introductions {
         let mut news = Vec::new();
         reader.take(MOST_NEWS as u64).read_to_end(&mut news).await?;
         let known = tls::key_of(&connection).and_then(|key| self.line_of(key));
+        connection.close(0u8.into(), b"");
         drop((writer, connection));
 
         let (own, shared) = match &known {

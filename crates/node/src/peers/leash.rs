@@ -8,7 +8,8 @@ use std::cell::Cell;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use quinn::{Connecting, Connection, ConnectionError};
+use futures_util::future::{BoxFuture, FutureExt};
+use quinn::{Connection, ConnectionError};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -37,16 +38,22 @@ impl Deref for Leashed {
 }
 
 /// Makes or answers a call with `start`, and returns its handshake. Dropping that frees it too.
-pub fn leashed<E>(
-    start: impl FnOnce() -> Result<Connecting, E>,
-) -> Result<impl Future<Output = Result<Leashed, ConnectionError>> + 'static, E> {
+pub fn leashed<H, E>(
+    start: impl FnOnce() -> Result<H, E>,
+) -> Result<BoxFuture<'static, Result<Leashed, ConnectionError>>, E>
+where
+    H: Future<Output = Result<Connection, ConnectionError>> + Send + 'static,
+{
     let (leash, dropped) = oneshot::channel();
     NEXT.set(Some(dropped));
     let handshake = start();
     NEXT.take();
-    handshake.map(|handshake| async {
-        let (connection, _leash) = (handshake.await?, Arc::new(leash));
-        Ok(Leashed { connection, _leash })
+    handshake.map(|handshake| {
+        async {
+            let (connection, _leash) = (handshake.await?, Arc::new(leash));
+            Ok(Leashed { connection, _leash })
+        }
+        .boxed()
     })
 }
 

@@ -35,8 +35,10 @@ const SOCKET_BUFFER: usize = 4 << 20;
 /// The largest packet that is tried on a path. Most paths take only 1,452 bytes, but those within a
 /// cloud or between data centres often take jumbo frames. The library hands the kernel ten packets at
 /// once, and loses them all if together they pass 64 KiB. See journal/packets.md.
-const LARGEST_PACKET: u16 = 6500;
+pub(super) const LARGEST_PACKET: u16 = 6500;
 const _: () = assert!(10 * LARGEST_PACKET as u32 <= 65_507);
+/// The length of our connection IDs.
+pub(super) const ID_BYTES: usize = 8;
 /// How many incoming calls may wait for [`listen`](super::listen) to look at them. `WAITING_BYTES`
 /// is how much each may buffer.
 const WAITING_CALLS: usize = 1024;
@@ -73,7 +75,7 @@ pub(super) fn endpoint_with(socket: UdpSocket, crew: Option<Crew>) -> io::Result
     // The library's default connection IDs have only 24 random bits. Among a flood of callers, a
     // new call could be given the ID of an open connection, and would then never be heard.
     let mut config = EndpointConfig::default();
-    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(8)));
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(ID_BYTES)));
     config
         .max_udp_payload_size(LARGEST_PACKET)
         .expect("QUIC allows it");
