@@ -57,6 +57,8 @@ pub(crate) const ERA_DISBELIEF: Duration = Duration::from_secs(20);
 pub(crate) const MEBIBYTE_TIME: Duration = Duration::from_secs(10);
 /// How far ahead of our clock a block's time may be. More is a mistake of units, and no clock's error.
 pub(crate) const MOST_AHEAD: Duration = Duration::from_hours(24);
+/// How long one connection may be read before other tasks get to run.
+pub(crate) const READING_TURN: Duration = Duration::from_millis(2);
 
 const _: () = {
     // Whatever f liars do, an honest validator has given its receipt by then.

@@ -9,6 +9,7 @@ use tidemark_types::{Epoch, Invalid, ProjectResult, SignedHeader};
 use tokio::task::unconstrained;
 
 use super::pace::Pace;
+use super::unfinished::Unfinished;
 use super::{
     LATEST_HEADER, MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, if_final, parse, usual_time,
 };
@@ -42,7 +43,7 @@ impl Server {
             let mut pace = self.pace_of_long_reply(TIMEOUT);
             let mut body = self.in_time(self.exchange(request.clone())).await??;
             let (mut json, mut room) = (Vec::new(), Room::usual(MAX_REPLY_BYTES));
-            let known = self.0.known.as_deref();
+            let (known, mut share) = (self.0.known.as_deref(), self.0.unfinished.share());
             loop {
                 pace.deadline = pace.deadline.max(room.deadline);
                 let Some(piece) = self.keeping(&pace, self.piece_of(&mut body)).await?? else {
@@ -53,13 +54,21 @@ impl Server {
                 }
                 json.extend_from_slice(&piece);
                 pace.reached(json.len());
-                if let Some(fits) = unconstrained(room.fit(&json, epoch, known)).now_or_never() {
+                if share.grow_to(json.capacity())
+                    && let Some(fits) = unconstrained(room.fit(&json, epoch, known)).now_or_never()
+                {
                     fits?;
                     continue;
                 }
                 // Other replies have the room, and this one would hold them up while it waits.
                 drop(body);
-                room.fit(&std::mem::take(&mut json), epoch, known).await?;
+                if share.found_no_room {
+                    json = Vec::new();
+                    self.keeping(&pace, share.wait_for_turn()).await?;
+                } else {
+                    share = self.0.unfinished.share();
+                    room.fit(&std::mem::take(&mut json), epoch, known).await?;
+                }
                 pace = self.pace_of_long_reply(TIMEOUT);
                 body = self.in_time(self.exchange(request.clone())).await??;
             }
@@ -120,7 +129,14 @@ impl Server {
             self.in_time(self.exchange(request)).await??,
             batch.most_bytes(),
         );
-        self.read_at(&mut pace(usual_time(limit)), body, limit)
-            .await
+        // An honest reply is about as long as its limit, so a liar gains nothing by filling it.
+        let apart = Unfinished::default();
+        self.read_at(
+            &mut pace(usual_time(limit)),
+            body,
+            limit,
+            &mut apart.share(),
+        )
+        .await
     }
 }

@@ -13,6 +13,7 @@ use tidemark_types::api::{BINARY, ERA_HEADER, Problem};
 use tokio::time::timeout_at;
 
 use super::pace::Pace;
+use super::unfinished::Share;
 use super::{MAX_REPLY_BYTES, Server, if_final, parse};
 use crate::connection::{Body, Connection, in_plain_words};
 use crate::timers::TIMEOUT;
@@ -87,8 +88,18 @@ impl Server {
         limit: usize,
     ) -> Result<Bytes, Error> {
         let reply = async {
-            let body = self.keeping(&pace, self.exchange(request)).await??;
-            self.read_at(&mut pace, body, limit).await
+            let mut share = self.0.unfinished.share();
+            loop {
+                let body = self
+                    .keeping(&pace, self.exchange(request.clone()))
+                    .await??;
+                match self.read_at(&mut pace, body, limit, &mut share).await {
+                    Err(_) if share.found_no_room => {
+                        self.keeping(&pace, share.wait_for_turn()).await?
+                    }
+                    reply => return reply,
+                }
+            }
         };
         self.renew_if_useless(reply.await)
     }
@@ -132,7 +143,7 @@ impl Server {
 
     /// The body of a successful response, or else its problem as an error. If the response names an
     /// unknown era, the handovers are fetched first.
-    pub(super) async fn body_of(&self, response: Response<Body>) -> Result<Body, Error> {
+    pub(super) async fn body_of(&self, mut response: Response<Body>) -> Result<Body, Error> {
         let named = response
             .headers()
             .get(ERA_HEADER)
@@ -140,6 +151,7 @@ impl Server {
         if let Some((era, known)) = named.zip(self.0.known.as_ref())
             && known.newest() < era
         {
+            response = response.map(Body::unattended);
             // The error can be ignored: anything that needs the new era will then fail
             // verification.
             let _ = Box::pin(self.in_time(self.learn_up_to(era, known))).await;
@@ -184,8 +196,8 @@ impl Server {
 
     /// Reads a reply with no time limit of its own.
     pub(super) async fn read_all(&self, mut body: Body, limit: usize) -> Result<Bytes, Error> {
-        let mut bytes = Vec::new();
-        while self.read_more(&mut body, &mut bytes, limit).await? {}
+        let (mut bytes, share) = (Vec::new(), &mut self.0.unfinished.share());
+        while self.read_more(&mut body, &mut bytes, limit, share).await? {}
         Ok(bytes.into())
     }
 
@@ -194,10 +206,11 @@ impl Server {
         pace: &mut Pace,
         mut body: Body,
         limit: usize,
+        share: &mut Share<'_>,
     ) -> Result<Bytes, Error> {
         let mut bytes = Vec::new();
         while self
-            .keeping(pace, self.read_more(&mut body, &mut bytes, limit))
+            .keeping(pace, self.read_more(&mut body, &mut bytes, limit, share))
             .await??
         {
             pace.reached(bytes.len());
@@ -212,6 +225,7 @@ impl Server {
         body: &mut Body,
         bytes: &mut Vec<u8>,
         limit: usize,
+        share: &mut Share<'_>,
     ) -> Result<bool, Error> {
         let Some(piece) = self.piece_of(body).await? else {
             return Ok(false);
@@ -220,6 +234,9 @@ impl Server {
             return Err(self.unreachable("length limit exceeded"));
         }
         bytes.extend_from_slice(&piece);
+        if !share.grow_to(bytes.capacity()) {
+            return Err(self.unreachable("too many of its replies are unfinished"));
+        }
         Ok(true)
     }
 

@@ -13,6 +13,7 @@ mod pace;
 mod routes;
 mod start;
 mod stream;
+mod unfinished;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -55,6 +56,7 @@ struct ServerInner {
     submissions: Uri,
     connections: Vec<Connection>,
     turn: AtomicUsize,
+    unfinished: unfinished::Unfinished,
     unconfirmed: bool,
     /// The eras that the owning client knows. `None` for a server that is used without a client.
     known: Option<Arc<KnownEras>>,
@@ -116,6 +118,7 @@ impl Server {
             submissions,
             connections,
             turn,
+            unfinished: Default::default(),
             unconfirmed: false,
             known,
             learning,

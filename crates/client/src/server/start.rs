@@ -86,6 +86,7 @@ impl Server {
         }
         let mut pace = Pace::while_it_flows(TIMEOUT);
         let body = self.in_time(self.body_of(response)).await??;
-        self.read_at(&mut pace, body, limit).await
+        self.read_at(&mut pace, body, limit, &mut self.0.unfinished.share())
+            .await
     }
 }

@@ -15,7 +15,7 @@ impl Server {
     pub async fn stream(&self, from: Epoch) -> Result<BatchStream, Error> {
         let route = format!("stream?from={from}");
         let open = async { self.body_of(self.get_apart(&route).await?).await };
-        let body = self.in_time(open).await??;
+        let body = self.in_time(open).await??.unattended();
         Ok(BatchStream {
             server: self.clone(),
             body,

@@ -99,6 +99,11 @@ impl CompactReply {
         if self.outcomes.len() != sent.len() {
             return Err(Invalid::Coverage);
         }
+        // Each receipt's holder will hash its parcel, so padding there would cost hundreds of times over.
+        let mut acks = self.parcels.iter().map(|it| &it.acks);
+        if acks.any(|it| it.signatures.len() > it.signers.len()) {
+            return Err(Invalid::Quorum);
+        }
         let mut last_path = Vec::new();
         let restore = |(outcome, sent): (_, &Submission)| {
             Ok(match outcome {
