@@ -225,12 +225,16 @@ mod tests {
 
     #[tokio::test]
     async fn long_replies_pass_whole_through_a_narrow_socket_and_little_is_gathered() {
-        let reply = Vec::from_iter((0..50_000).map(|it| (it % 251) as u8)).leak();
-        let it = waiting(reply, 1000).await;
-        it.go.send_replace(());
-        let replies = join_all(it.replies.into_iter().map(read)).await;
-        assert!(replies.iter().all(|it| *it == *reply));
-        assert_eq!(it.writes.lock().iter().max(), Some(&(32 << 10)));
+        // The longer replies pass a frame at a time.
+        for (length, longest_write) in [(4000, 32 << 10..=32 << 10), (50_000, 16 << 10..=32 << 10)]
+        {
+            let reply = Vec::from_iter((0..length).map(|it| (it % 251) as u8)).leak();
+            let it = waiting(reply, 1000).await;
+            it.go.send_replace(());
+            let replies = join_all(it.replies.into_iter().map(read)).await;
+            assert!(replies.iter().all(|it| *it == *reply));
+            assert!(longest_write.contains(it.writes.lock().iter().max().unwrap()));
+        }
     }
 
     #[tokio::test]

@@ -14,6 +14,9 @@ use crate::clients::{Charge, OpenConnection};
 
 /// The most that is gathered for one write.
 const MOST_BYTES: usize = 32 << 10;
+/// A longer write than this is not gathered. Otherwise each of a batch's readers would hold a copy of
+/// a part of it, whenever its link is slower than the server.
+const LONGEST_GATHERED: usize = 4 << 10;
 
 /// A socket that ignores flushes, since HTTP/2 flushes after each reply. Its clones share it.
 pub(crate) struct Corked<S>(Arc<Mutex<State<S>>>);
@@ -56,8 +59,8 @@ impl<S: AsyncWrite + Unpin> State<S> {
                 Poll::Ready(0) => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 Poll::Ready(sent) => drop(self.unsent.drain(..sent)),
                 Poll::Pending => {
-                    let charge = || self.client.charge(MOST_BYTES);
-                    self.charge.get_or_insert_with(charge);
+                    let charge = self.charge.get_or_insert_with(|| self.client.charge(0));
+                    charge.raise_to(self.unsent.capacity());
                     return Poll::Pending;
                 }
             }
@@ -65,6 +68,22 @@ impl<S: AsyncWrite + Unpin> State<S> {
         // A connection with nothing to send holds no buffer.
         (self.unsent, self.charge) = (Vec::new(), None);
         Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    /// Sends what has been gathered, and in the same write some of `more`. Returns how much of that.
+    fn poll_send_with(
+        &mut self,
+        context: &mut Context<'_>,
+        more: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            let slices = [&[IoSlice::new(&self.unsent)], more].concat();
+            let sent = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, &slices))?;
+            let gathered = self.unsent.drain(..sent.min(self.unsent.len())).len();
+            if sent == 0 || sent > gathered {
+                return Poll::Ready(Ok(sent - gathered));
+            }
+        }
     }
 }
 
@@ -93,11 +112,14 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Corked<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let mut state = self.0.lock();
+        let offered: usize = slices.iter().map(|it| it.len()).sum();
+        if offered > LONGEST_GATHERED {
+            return state.poll_send_with(context, slices);
+        }
         if state.unsent.len() == MOST_BYTES {
             ready!(state.poll_send(context))?;
         }
         let (before, unsent) = (state.unsent.len(), &mut state.unsent);
-        let offered: usize = slices.iter().map(|it| it.len()).sum();
         let after = (before + offered).min(MOST_BYTES);
         unsent.reserve_exact(after.next_power_of_two() - before);
         for slice in slices {

@@ -44,17 +44,18 @@ pub(crate) struct Exchange {
 impl Exchange {
     /// Charges for a request as soon as its headers are read, since many requests may be read
     /// before the first one's task runs.
-    pub fn open(client: Arc<OpenConnection>, request: &Request<Incoming>) -> Self {
+    pub fn open(client: Arc<OpenConnection>, request: &mut Request<Incoming>) -> Self {
         client.update_footprint(Footprint::request_began);
-        let (headers, uri) = (request.headers(), request.uri());
+        // The target is copied, since it would keep alive the whole frames that it came in.
+        let target = request.uri().to_string();
+        *request.uri_mut() = target.parse().unwrap_or_default();
+        let headers = request.headers();
         let fields = headers
             .iter()
             .map(|(name, value)| name.as_str().len() + value.len());
         let head = headers.capacity().max(headers.len()) * HEADER_BYTES
             + fields.sum::<usize>()
-            + uri
-                .path_and_query()
-                .map_or(0, |target| target.as_str().len());
+            + target.len();
         Self {
             charge: client.charge(OVERHEAD_BYTES + head),
             client,
@@ -75,7 +76,10 @@ impl Exchange {
         let reading = Box::pin(self.read(*request, limits, backlog));
         let mut response = match reading.await {
             Ok(request) => site.answer(*request).await,
-            Err(problem) => Error(problem).into_response(),
+            Err(problem) => {
+                self.client.update_footprint(Footprint::request_cut_off);
+                Error(problem).into_response()
+            }
         };
         instruct_proxies(&mut response);
         if is_open_to_pages {

@@ -6,7 +6,7 @@
 //! - buffers grow to fit the largest frame;
 //! - a few bytes of compressed headers expand into many;
 //! - cached headers keep alive the buffers that they arrived in;
-//! - tables keep room for the most requests that were ever open at once.
+//! - tables keep room for the most requests that were ever open at once, and for those that we cut off.
 //!
 //! So a connection is charged the most that its received bytes could have cost. Each new and genuine
 //! submission *excuses* as many bytes as an honest submitter sends for one, so submitters are charged
@@ -14,6 +14,8 @@
 
 use hyper::Version;
 use tokio::time::Instant;
+
+use crate::limits::MAX_STREAMS;
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
 pub(crate) const OVERHEAD_BYTES: usize = 2048;
@@ -64,6 +66,7 @@ pub(crate) struct Footprint {
     pub found_no_place: bool,
     open_requests: usize,
     most_requests: usize,
+    cut_off_requests: usize,
     progress: Option<Instant>,
     /// When the connection last earned a receipt, or else when it was opened.
     useful: Instant,
@@ -80,6 +83,7 @@ impl Footprint {
             found_no_place: false,
             open_requests: 0,
             most_requests: 0,
+            cut_off_requests: 0,
             progress: None,
             useful: connected,
         }
@@ -122,6 +126,12 @@ impl Footprint {
         self.found_no_place = false;
         self.most_requests = self.most_requests.max(self.open_requests);
         self.made_progress();
+    }
+
+    /// Records that a request is answered before its body has ended. The library remembers such a
+    /// stream, so that it can ignore the rest.
+    pub fn request_cut_off(&mut self) {
+        self.cut_off_requests = (self.cut_off_requests + 1).min(MAX_STREAMS as usize);
     }
 
     pub fn request_ended(&mut self) {
@@ -195,7 +205,7 @@ impl Footprint {
 
     fn growth(&self) -> usize {
         let sent = self.unexcused.max(0) as usize;
-        let slots = self.most_requests.saturating_sub(BASE_SLOTS);
+        let slots = self.most_requests.saturating_sub(BASE_SLOTS) + self.cut_off_requests;
         // A buffer that grows to fit a body may double.
         let unfolding = if self.follows_in_http1 { 2 } else { UNFOLDING };
         let stretch = sent.saturating_sub(self.bodies) * unfolding + 2 * self.bodies;

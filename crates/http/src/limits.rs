@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::timers::USUAL_IDLE;
 
+/// Requests at once on an HTTP/2 connection. Many submitters may share one.
+pub(crate) const MAX_STREAMS: u32 = 4096;
+
 /// The limits on the resources that clients may use.
 #[derive(Clone, Copy, Debug)]
 pub struct ServerLimits {

@@ -14,7 +14,7 @@ use rustls::ServerConfig;
 use rustls::server::Acceptor;
 use tidemark_types::BusyReason;
 use tidemark_types::api::{Problem, RequestCode};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, join};
 use tokio::sync::watch;
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, yield_now};
@@ -27,7 +27,8 @@ use crate::conversation::{Conversation, NewRequests};
 use crate::corked::Corked;
 use crate::exchange::Exchange;
 use crate::footprint::{Footprint, TLS_UNSENT_BYTES};
-use crate::limits::ServerLimits;
+use crate::frames::CountedFrames;
+use crate::limits::{MAX_STREAMS, ServerLimits};
 use crate::ports::{Newcomer, Ports};
 use crate::timers::PARTING;
 use crate::turns::{Backlog, Paced, Turns, has_hung_up};
@@ -38,8 +39,6 @@ const MAX_HEAD_BYTES: u32 = 16 * 1024;
 /// The limit on headers in HTTP/2. It is lower, because there one compressed byte can stand for a
 /// whole header, and cost a hundred bytes of memory.
 const MAX_HTTP2_HEAD_BYTES: u32 = 8 * 1024;
-/// Requests at once on an HTTP/2 connection. Many submitters may share one.
-const MAX_STREAMS: u32 = 4096;
 /// How many requests may be cancelled before the server has started them. One more closes the
 /// connection, with all that share it. A turn, or a record of TLS, has room for fewer.
 const MAX_EARLY_CANCELLATIONS: usize = 1024;
@@ -220,7 +219,7 @@ impl ConnectionServer {
                 .extensions_mut()
                 .insert(account.for_request(backlog.begin_request()));
             let is_withheld = withheld.contains(&request.uri().path());
-            let exchange = Exchange::open(client.clone(), &request);
+            let exchange = Exchange::open(client.clone(), &mut request);
             let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
             async move {
                 let site = if is_withheld {
@@ -240,6 +239,7 @@ impl ConnectionServer {
         let (socket, requests) = (Corked::new(socket, client.clone()), NewRequests::default());
         let mut conversation = Conversation::new(socket.clone(), requests.clone());
         let http = http(requests);
+        let socket = join(CountedFrames::new(socket.clone(), backlog.clone()), socket);
         let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;

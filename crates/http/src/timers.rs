@@ -11,6 +11,10 @@ pub const PARTING: Duration = Duration::from_secs(1);
 pub const STALE_AFTER: Duration = Duration::from_secs(1);
 /// The longest pause in an oversized body that we read only to discard it.
 pub const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
+/// How often a client may change its HTTP/2 settings, in the long run.
+pub const SETTINGS_GAP: Duration = Duration::from_secs(1);
+/// How often we look at how much a client has sent, while it takes none of its replies.
+pub const BLOCKED_CHECK: Duration = Duration::from_millis(250);
 
 /// How long a client that is refused as `busy` is told to wait, if nothing better is known.
 pub const RETRY_MS: u64 = 1000;

@@ -20,11 +20,15 @@ use tokio::time::Instant;
 use crate::ServerLimits;
 use crate::clients::OpenConnection;
 use crate::ports::Newcomer;
+use crate::shallow::Shallow;
 use crate::timers::STALE_AFTER;
 
-/// The cost is in starting requests, and not in their bytes. So a connection queues only once it has
+/// The cost is in starting requests, and not in their bytes. So a connection queues once it has
 /// started this many. With shorter turns, an overloaded mesh counts less: see journal/unread-overload.md.
 const REQUESTS_A_TURN: usize = 32;
+/// It also queues once its [frames](crate::frames) have been this much work, which is several times what
+/// those of so many requests are.
+const WORK_A_TURN: usize = 32 << 10;
 
 /// The state that is shared between a connection's socket and its requests.
 #[derive(Default)]
@@ -33,6 +37,8 @@ pub(crate) struct Backlog {
     since: Mutex<Option<Instant>>,
     /// How many requests have begun since the connection last queued.
     asked: AtomicUsize,
+    /// How much work its frames have been since then.
+    work: AtomicUsize,
 }
 
 impl Backlog {
@@ -43,6 +49,10 @@ impl Backlog {
         self.since
             .lock()
             .filter(|since| since.elapsed() > STALE_AFTER)
+    }
+
+    pub fn add_work(&self, work: usize) {
+        self.work.fetch_add(work, Ordering::Relaxed);
     }
 
     /// Whether the server has put off reading what may be waiting in the socket.
@@ -101,10 +111,10 @@ impl Turns {
         let asked = usize::from(is_backlogged) * REQUESTS_A_TURN;
         backlog.asked.store(asked, Ordering::Relaxed);
         Paced {
-            socket,
+            socket: Shallow::new(socket, client.clone()),
             client,
             backlog,
-            write_blocked: false,
+            has_taken_more: false,
             line: self.line.clone(),
             turn_bytes: self.bytes,
             left: if is_backlogged { 0 } else { self.bytes },
@@ -124,12 +134,12 @@ pub(crate) fn has_hung_up(socket: &TcpStream) -> bool {
 
 /// A socket that is read in turns.
 pub(crate) struct Paced {
-    socket: TcpStream,
+    socket: Shallow,
     client: Arc<OpenConnection>,
     backlog: Arc<Backlog>,
-    /// Whether the client has stopped reading its responses. The server then stops reading its
-    /// requests, since each would add another response to those that are waiting.
-    write_blocked: bool,
+    /// While responses wait for a client, its requests are not read, since each would add another.
+    /// But one on a slow link is read once each time that it has taken more.
+    has_taken_more: bool,
     line: mpsc::Sender<oneshot::Sender<()>>,
     turn_bytes: usize,
     /// How many bytes may still be read in this turn.
@@ -150,17 +160,17 @@ impl AsyncRead for Paced {
             socket,
             client,
             backlog,
-            write_blocked,
+            has_taken_more,
             line,
             turn_bytes,
             left,
             call,
             paused,
         } = self.get_mut();
-        if backlog.is_unread() && has_hung_up(socket) {
+        if backlog.is_unread() && has_hung_up(&socket.stream) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        if *write_blocked {
+        if socket.is_blocked() && !*has_taken_more {
             return Poll::Pending;
         }
         if !client.may_be_read() {
@@ -172,7 +182,9 @@ impl AsyncRead for Paced {
         }
         if *left == 0 {
             let asked = backlog.asked.load(Ordering::Relaxed);
-            if call.is_none() && asked >= REQUESTS_A_TURN {
+            let has_worked = backlog.work.load(Ordering::Relaxed) >= WORK_A_TURN;
+            if call.is_none() && (asked >= REQUESTS_A_TURN || has_worked) {
+                backlog.work.store(0, Ordering::Relaxed);
                 backlog.asked.store(0, Ordering::Relaxed);
                 let (send, called) = oneshot::channel();
                 line.try_send(send)
@@ -190,7 +202,8 @@ impl AsyncRead for Paced {
         }
         let room = buffer.remaining().min(*left);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
-        let outcome = Pin::new(socket).poll_read(context, &mut part);
+        let outcome = Pin::new(&mut socket.stream).poll_read(context, &mut part);
+        *has_taken_more = false;
         let read = part.filled().len();
         buffer.advance(read);
         // A short read has emptied the socket, and a connection that keeps up needs no turn.
@@ -207,25 +220,13 @@ impl AsyncRead for Paced {
     }
 }
 
-impl Paced {
-    fn note_write<T>(&mut self, context: &Context<'_>, outcome: Poll<T>) -> Poll<T> {
-        if std::mem::replace(&mut self.write_blocked, outcome.is_pending()) && outcome.is_ready() {
-            // A read may have been put off while the write was blocked, and nothing else would wake
-            // it.
-            context.waker().wake_by_ref();
-        }
-        outcome
-    }
-}
-
 impl AsyncWrite for Paced {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let outcome = Pin::new(&mut self.socket).poll_write(context, bytes);
-        self.note_write(context, outcome)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -233,20 +234,27 @@ impl AsyncWrite for Paced {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let outcome = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        self.note_write(context, outcome)
+        let was_blocked = self.socket.is_blocked();
+        let outcome = self.socket.poll_write(context, slices);
+        if was_blocked && outcome.is_ready() {
+            self.has_taken_more = true;
+            // A read may have been put off while the write was blocked, and nothing else would wake
+            // it.
+            context.waker().wake_by_ref();
+        }
+        outcome
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        self.socket.poll_shutdown(context)
     }
 }
 
@@ -255,21 +263,22 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::frames::CountedFrames;
     use crate::{Account, Ports, listen};
 
-    #[tokio::test]
-    async fn a_connection_queues_no_sooner_because_its_requests_are_large() {
+    /// How often a connection that has sent these bytes queues while `read` reads them.
+    async fn times_queued(sent: &[u8], read: impl AsyncFnOnce(Paced, Arc<Backlog>)) -> usize {
         let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap();
         let mut fleet = TcpStream::connect(address).await.unwrap();
-        fleet.write_all(&[0; 4000]).await.unwrap();
+        fleet.write_all(sent).await.unwrap();
         let newcomer = Ports::from(listener).accept().await.unwrap();
         let ((line, mut queued), backlog) = (mpsc::channel(1), Arc::<Backlog>::default());
         let (turns, client) = (
             Turns { line, bytes: 10 },
             Account::stranger(address.ip()).client,
         );
-        let mut socket = turns.pace(newcomer, client, backlog.clone(), false).await;
+        let socket = turns.pace(newcomer, client, backlog.clone(), false).await;
 
         let mut times_queued = 0;
         let call = async {
@@ -278,13 +287,41 @@ mod tests {
                 next.send(()).unwrap();
             }
         };
-        let read = async {
+        tokio::select! { () = call => {}, () = read(socket, backlog) => {} }
+        times_queued
+    }
+
+    #[tokio::test]
+    async fn a_connection_queues_no_sooner_because_its_requests_are_large() {
+        let read = async |mut socket: Paced, backlog: Arc<Backlog>| {
             for _ in 0..2 * REQUESTS_A_TURN {
                 socket.read_exact(&mut [0; 50]).await.unwrap();
                 backlog.begin_request();
             }
         };
-        tokio::select! { () = call => {}, () = read => {} }
-        assert_eq!(times_queued, 2);
+        assert_eq!(times_queued(&[0; 4000], read).await, 2);
+    }
+
+    #[tokio::test]
+    async fn frames_that_begin_no_request_queue_too_unless_they_are_a_body_in_large_pieces() {
+        let (data, continuation) = (0, 9);
+        for (kind, length, count, times) in [
+            (data, 1, 1100, 3),
+            (continuation, 12_000, 3, 2),
+            (data, 12_000, 3, 1),
+        ] {
+            let [high, low] = u16::to_be_bytes(length);
+            let frame = [
+                vec![0, high, low, kind, 0, 0, 0, 0, 1],
+                vec![4; length.into()],
+            ]
+            .concat();
+            let sent = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &*frame.repeat(count)].concat();
+            let read = async |socket, backlog| {
+                let mut socket = CountedFrames::new(socket, backlog);
+                socket.read_exact(&mut sent.clone()).await.unwrap();
+            };
+            assert_eq!(times_queued(&sent, read).await, times);
+        }
     }
 }

@@ -1,0 +1,109 @@
+//! Counts the work that a client's HTTP/2 frames cause, apart from its requests.
+//!
+//! The library handles most frames without telling us, and some are costly. So their heads are read
+//! here as they pass.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::time::Instant;
+
+use crate::timers::SETTINGS_GAP;
+use crate::turns::Backlog;
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const HEAD_BYTES: usize = 9;
+const DATA: u8 = 0;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
+/// Each of those last two makes the library visit every request on the connection. A client may send
+/// this many at once, and then one for each [`SETTINGS_GAP`]. One that tunes its window sends about ten.
+const MOST_SETTINGS: u32 = 32;
+/// Any frame is as much work as decoding this many bytes of headers.
+const FRAME_WORK: usize = 64;
+
+/// The reading half of a connection, whose frames are counted.
+pub(crate) struct CountedFrames<R> {
+    reader: R,
+    backlog: Arc<Backlog>,
+    next: Expected,
+    /// When the client will again be allowed [`MOST_SETTINGS`] at once.
+    rested_at: Instant,
+}
+
+enum Expected {
+    Preface(&'static [u8]),
+    /// A frame's head, and how much of it has come.
+    Head([u8; HEAD_BYTES], usize),
+    Payload(usize),
+    Http1,
+}
+
+impl<R> CountedFrames<R> {
+    pub fn new(reader: R, backlog: Arc<Backlog>) -> Self {
+        Self {
+            reader,
+            backlog,
+            next: Expected::Preface(PREFACE),
+            rested_at: Instant::now(),
+        }
+    }
+
+    fn follow(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while let Some((&byte, rest)) = bytes.split_first() {
+            (self.next, bytes) = match self.next {
+                Expected::Http1 => break,
+                Expected::Preface([]) | Expected::Payload(0) => {
+                    (Expected::Head([0; HEAD_BYTES], 0), bytes)
+                }
+                Expected::Preface([first, more @ ..]) if *first == byte => {
+                    (Expected::Preface(more), rest)
+                }
+                Expected::Preface(_) => (Expected::Http1, rest),
+                Expected::Payload(left) => {
+                    let here = left.min(bytes.len());
+                    (Expected::Payload(left - here), &bytes[here..])
+                }
+                Expected::Head([a, b, c, kind, ..], filled) if filled + 1 == HEAD_BYTES => {
+                    let length = u32::from_be_bytes([0, a, b, c]) as usize;
+                    self.count(kind, length)?;
+                    (Expected::Payload(length), rest)
+                }
+                Expected::Head(mut head, filled) => {
+                    head[filled] = byte;
+                    (Expected::Head(head, filled + 1), rest)
+                }
+            };
+        }
+        Ok(())
+    }
+
+    fn count(&mut self, kind: u8, length: usize) -> io::Result<()> {
+        // A body is only copied.
+        let decoded = if kind == DATA { 0 } else { length };
+        self.backlog.add_work(FRAME_WORK + decoded);
+        if matches!(kind, SETTINGS | GOAWAY) {
+            let now = Instant::now();
+            self.rested_at = self.rested_at.max(now) + SETTINGS_GAP;
+            if self.rested_at > now + MOST_SETTINGS * SETTINGS_GAP {
+                return Err(io::Error::other("it changes its settings too often"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for CountedFrames<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.reader).poll_read(context, buffer))?;
+        Poll::Ready(self.follow(&buffer.filled()[before..]))
+    }
+}
