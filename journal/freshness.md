@@ -59,5 +59,5 @@ In two runs the validator named a latest batch for up to 1.3 s after the cut, an
 
 ## What remains
 
-An answer can be 3 s old at a validator. An observer adds its own 3 s to that. One whose clock is more than 1.5 s slow, and that is cut off, can deny
-a batch for as much longer, up to an epoch. A validator goes by the mesh's clock if that is ahead of its own.
+That left answers up to 3 s old at a validator, and 6 s at an observer. [Denials now follow a stricter rule](bugs/freshness/final-batch-is-denied.md),
+and this one decides only whether a server is ready.

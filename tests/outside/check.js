@@ -570,11 +570,16 @@ class Audit {
   }
 
   /**
-   * A server that we have harmed does not deny what is anchored, nor say that it is ready, before it has caught up.
-   * It may say `recovering`, or nothing. One that is merely slow is only counted.
+   * No validator or observer denies a batch that anyone had shown before we asked. It may say `recovering`, or nothing.
+   * Nor does a server that we have harmed say that it is ready before it has caught up. One that is merely slow to is only counted.
    */
   staleness() {
     const stale = (kind, { source, sent, at }, epoch, text) => {
+      const shown = source === 'anchor' ? this.anchoredAt(epoch) : this.finalAt(epoch);
+      if (kind === 'stale_answer' && shown < sent) {
+        this.blame(source, kind, `${source} in ${this.when(at)}: ${text} batch ${epoch}, shown ${sent - shown} ms before we asked`, at);
+        return;
+      }
       const age = sent - this.anchoredAt(epoch);
       if (!(age > STALE_MS)) return;
       const inTouch = (state) => !Number.isInteger(source) || state.eras.some((era) => this.quorate(state, era, { of: source }));
@@ -597,14 +602,14 @@ class Audit {
 
   /**
    * A validator without a quorum cannot know where the chain ends. protocol.md lets it rely on its last confirmation
-   * until the next cutoff, and then for 3 s at most.
+   * until the next batch is due.
    */
   denials() {
     const { net } = this;
     const probes = this.all('probe').filter(({ what, said }) => said === 'not_final' || (what === 'latest' && Number.isInteger(said)));
     for (const { source, sent, at, said, fate } of [...probes, ...this.all('fate').filter((event) => event.fate === 'pending')]) {
       const alone = (state) => state.eras.every((era) => this.members(era).includes(source) && !this.quorate(state, era, { of: source }));
-      const blind = this.spans(`alone ${source}`, alone).map(({ from, to }) => ({ from: net.time(net.epochAt(from) + 1) + STALE_MS, to }));
+      const blind = this.spans(`alone ${source}`, alone).map(({ from, to }) => ({ from: net.time(net.epochAt(from) + 1), to }));
       const answer = fate ?? (Number.isInteger(said) ? `that ${said} is the latest` : said);
       if (within(blind, sent, at)) this.blame(source, 'denied_without_quorum', `${source} said ${answer} in ${this.when(at)}`, at);
     }
@@ -714,8 +719,8 @@ class Audit {
   }
 
   /**
-   * A last agreed hash is proved, and meets what was asked. No later one is passed over in a batch that was `seen`, that had been
-   * anchored for a while, or, if the command calls its answer confirmed, that anyone had shown before it began.
+   * A last agreed hash is proved, and meets what was asked. No later one is passed over in a batch that was `seen`, or that anyone
+   * had shown before we asked. The log answers only for its own batches, and the command only if it calls its answer confirmed.
    */
   lastAgreed() {
     for (const { source, sent, at, project, backers, from, seen = -1, confirmed, code, answer } of this.all('agreed')) {
@@ -730,7 +735,7 @@ class Audit {
         if (!isTrue || !suits(proven, epoch)) this.blame(source, 'wrong_agreed', `${evidence}: ${JSON.stringify(answer.result)}`, at);
       }
       const known = source === 'command' ? this.#final.findLastIndex((time) => confirmed && time < sent)
-        : Math.max(seen, this.#anchored.findLastIndex((time) => time < sent - STALE_MS));
+        : Math.max(seen, (source === 'anchor' ? this.#anchored : this.#final).findLastIndex((time) => time < sent));
       const truth = this.batches.findLastIndex((whole, when) => when <= known && suits(resultIn(whole, project), when));
       if (truth > epoch) this.blame(source, confirmed ? 'false_confirmation' : 'wrong_agreed', `${evidence}, but epoch ${truth} has one`, at);
       if (seen >= 0 && at < this.net.time(seen + 1) - CLOCK_MS) this.blame(source, 'wrong_agreed', `${evidence}, although it cannot have that batch`, at);

@@ -6,11 +6,14 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Epoch, Genesis, Paged, ProjectId, Schedule, SignedAmendment};
+use tidemark_types::{Epoch, Genesis, Paged, ProjectId, RefusalCode, Schedule, SignedAmendment};
 use tokio::sync::watch;
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
@@ -52,7 +55,13 @@ pub trait BatchSource: Send + Sync + 'static {
     /// peers have. It must then not claim that a batch does not exist yet.
     fn vouch(&self) -> Result<()>;
 
-    /// The same, but it passes if the service only hears a few seconds, or one batch, late. That will do for the
+    /// Fails unless the service now has every batch that was final when this was called. Only then may
+    /// it call one the latest, or say that the next does not exist. Finding out may take a moment.
+    fn confirm(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { self.vouch() })
+    }
+
+    /// Like [`vouch`](Self::vouch), but it passes if the service only hears a few seconds, or one batch, late. That will do for the
     /// membership, since an amendment is applied epochs before it is in force.
     fn vouch_roughly(&self) -> Result<()> {
         self.vouch()
@@ -147,13 +156,20 @@ impl BatchReader {
     }
 
     /// Fails, saying when to ask again, unless this epoch's batch is here.
-    pub fn require(&self, epoch: Epoch) -> Result<()> {
-        let is_here = || epoch < *self.next().borrow();
-        if !is_here() {
-            self.source.vouch()?;
+    pub async fn require(&self, epoch: Epoch) -> Result<()> {
+        let mut next = self.next();
+        let arrives = async { next.wait_for(|&next| epoch < next).await.is_ok() };
+        tokio::select! {
+            biased;
+            true = arrives => {}
+            confirmed = async { self.source.confirm().await } => confirmed?,
         }
-        // Look again, since the server may have vouched only because it has just caught up.
-        if is_here() {
+        self.require_once_confirmed(epoch)
+    }
+
+    /// This looks again, since the server may have been confirmed only because it has just caught up.
+    fn require_once_confirmed(&self, epoch: Epoch) -> Result<()> {
+        if epoch < *self.next().borrow() {
             return self.source.require_kept(epoch);
         }
         let now = SystemTime::now()
@@ -179,13 +195,19 @@ impl BatchReader {
     /// The same for a reader that may have asked for unconfirmed batches too.
     pub async fn find_for(&self, named: EpochOrLatest, doubt: Doubt) -> Result<Epoch> {
         let epoch = match named {
-            EpochOrLatest::Epoch(epoch) => epoch,
-            EpochOrLatest::Latest => self
-                .source
-                .vouch()
-                .map(|()| self.next().borrow().minus(1))?,
+            // Such a reader polls several servers, and would get the batch from each that had kept it waiting.
+            EpochOrLatest::Epoch(epoch) if doubt.unconfirmed == Some(true) => {
+                let found = unconstrained(self.require(epoch)).now_or_never();
+                let found = found.ok_or(RefusalCode::Recovering.retry_after(POLL_MS))?;
+                found.map(|()| epoch)?
+            }
+            EpochOrLatest::Epoch(epoch) => self.require(epoch).await.map(|()| epoch)?,
+            EpochOrLatest::Latest => {
+                self.source.confirm().await?;
+                let last = self.next().borrow().minus(1);
+                self.require_once_confirmed(last).map(|()| last)?
+            }
         };
-        self.require(epoch)?;
         if doubt.unconfirmed != Some(true) {
             self.wait_until_it_stands(epoch).await?;
         }
@@ -232,7 +254,7 @@ impl BatchReader {
         epoch: Epoch,
         results: bool,
     ) -> Result<Json> {
-        self.require(epoch)?;
+        self.require(epoch).await?;
         let this = self.clone();
         let write = move || this.write(epoch, results);
         if epoch.next() == *self.next().borrow() {
@@ -260,7 +282,8 @@ pub struct Doubt {
     // on only in a reader that checks for rescues itself, as validators and `rescue sign` do. It
     // gets batches from a server that is cut off from the rest. The gain was not measured. See
     // journal/bugs/freshness/sleepers-serve-replaced-batches.md.
-    /// Give the batch even if this server cannot tell whether a rescue has replaced it.
+    /// Give the batch even if this server cannot tell whether a rescue has replaced it. If it lacks a
+    /// numbered batch, do not wait to find out whether that is final.
     unconfirmed: Option<bool>,
 }
 

@@ -44,6 +44,8 @@ pub const FURTHEST_UPGRADE: Duration = Duration::from_hours(90 * 24);
 
 /// How long the protocol may take to judge an amendment and write it down.
 pub const AMENDMENT_PATIENCE: Duration = Duration::from_secs(3);
+/// The longest that a read waits to learn that no batch follows our last.
+pub const LONGEST_CONFIRMATION: Duration = Duration::from_secs(4);
 /// The longest that a request for outcomes waits for their batch.
 pub const OUTCOME_WAIT: Duration = Duration::from_secs(30);
 /// How long we wait for the API's threads to end, since some may be reading the disk.

@@ -61,6 +61,13 @@ pub enum Query {
         /// The steady time now, which the answer [brings back](Asked).
         at: u64,
     },
+    /// Whether a batch is final anywhere.
+    IsFinal {
+        /// The batch's epoch.
+        epoch: Epoch,
+        /// As for news.
+        at: u64,
+    },
     /// Its batches from this epoch on, until the answer [is full](crate::Serve::is_full).
     Batches(Epoch),
     /// Amendments that a final header names.
@@ -73,12 +80,13 @@ impl Query {
     pub fn repeats(self, other: Self) -> bool {
         match (self, other) {
             (Self::News { after, .. }, Self::News { after: same, .. }) => after == same,
+            (Self::IsFinal { epoch, .. }, Self::IsFinal { epoch: same, .. }) => epoch == same,
             _ => self == other,
         }
     }
 }
 
-/// The [`Query::News`] that some news answers.
+/// The query that some news, or a denial, answers.
 #[derive(Clone, Debug)]
 pub struct Asked {
     /// Who was asked.

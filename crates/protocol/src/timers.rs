@@ -65,8 +65,11 @@ pub(crate) const DRIFT_MS: u64 = 100;
 /// A wall clock that is further than this from the mesh's is reported as wrong.
 pub(crate) const WRONG_CLOCK_MS: u64 = 1000;
 
-/// How far our clock may be behind the mesh's.
-pub(crate) const CLOCK_SLACK_MS: u64 = 1500;
+/// How far one honest clock may be behind another: the 2 s that we promise to bear, and some drift.
+pub(crate) const CLOCK_SLACK_MS: u64 = 2000 + DRIFT_MS;
+
+/// For how long after a cutoff a process that has heard nothing since still counts as following the mesh.
+pub(crate) const USUAL_LAG_MS: u64 = 1500;
 
 /// How long a process that has just started waits for the anchor log before it takes part without
 /// it. It never waits longer than half an epoch.

@@ -78,10 +78,13 @@ impl Server {
 
     /// An epoch's batch without its results, or none if it is not final here.
     pub async fn header(&self, epoch: Epoch) -> Result<Option<BatchReply>, Error> {
-        if_final(
-            self.get_within(&format!("batches/{epoch}?results=false"), MAX_HEADERS_BYTES)
-                .await,
-        )
+        if_final(self.header_or_denial(epoch).await)
+    }
+
+    /// The same, but `not_final` is an error, whose retry time shows the server's clock.
+    pub async fn header_or_denial(&self, epoch: Epoch) -> Result<BatchReply, Error> {
+        self.get_within(&format!("batches/{epoch}?results=false"), MAX_HEADERS_BYTES)
+            .await
     }
 
     /// The latest batch without its results, if there is one.

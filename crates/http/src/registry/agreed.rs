@@ -130,7 +130,7 @@ async fn agreed(
     let (backers, epochs) = (backers.map_or(1, NonZeroU32::get), from..next);
     let archive = reader.clone();
     let read = move |epoch| {
-        archive.require(epoch)?;
+        archive.source.require_kept(epoch)?;
         let Offer { batch, results } = archive.source.outline(epoch)?;
         Ok((results, batch.header.entries.count))
     };

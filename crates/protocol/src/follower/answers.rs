@@ -14,9 +14,10 @@ const MOST_ENDS: usize = 8;
 /// The answers to the questions that we have asked since our last pause.
 #[derive(Default)]
 pub(super) struct Answers {
-    /// By era and validator: the epochs from which it said that nothing was final or signed, each
-    /// with the steady time of the last question that it answered so.
-    ends: BTreeMap<(u64, ValidatorId), BTreeMap<Epoch, u64>>,
+    /// When we asked, for each answer. A server's may have been a few seconds old already.
+    pub ends: Ends<u64>,
+    /// The answers that were true when they were given.
+    pub denials: Ends<Word>,
     /// All who have answered, whatever they said.
     from: BTreeSet<Source>,
     stepped_at: Option<Now>,
@@ -30,7 +31,7 @@ impl Answers {
         let last = self.stepped_at.unwrap_or(now);
         let by_steady_ms = now.steady_ms.saturating_sub(last.steady_ms);
         if by_steady_ms.max(now.unix_ms.saturating_sub(last.unix_ms)) > pause_ms {
-            self.ends.clear();
+            (self.ends, self.denials) = Default::default();
             self.from.clear();
             self.woke_at = now.steady_ms.max(last.steady_ms + 1);
         }
@@ -41,28 +42,54 @@ impl Answers {
         self.from.contains(source)
     }
 
-    /// Notes that a source has answered, unless its question is from before our last pause.
-    pub fn admit(&mut self, source: &Source, asked_at: u64) -> bool {
-        if asked_at >= self.woke_at {
-            self.from.insert(source.clone());
-        }
+    pub fn is_since_pause(&self, asked_at: u64) -> bool {
         asked_at >= self.woke_at
     }
 
-    pub fn note_end(&mut self, validator: (u64, ValidatorId), end: Epoch, asked_at: u64) {
-        let ends = self.ends.entry(validator).or_default();
-        let at = ends.entry(end).or_default();
-        *at = asked_at.max(*at);
+    /// Notes that a source has answered, unless its question is from before our last pause.
+    pub fn admit(&mut self, source: &Source, asked_at: u64) -> bool {
+        if self.is_since_pause(asked_at) {
+            self.from.insert(source.clone());
+        }
+        self.is_since_pause(asked_at)
+    }
+}
+
+/// When a validator said where the chain ends.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Word {
+    /// The steady time of our question.
+    pub asked_at: u64,
+    /// Its own wall clock as it answered.
+    pub clock_ms: u64,
+}
+
+/// By era and validator: the epochs from which it said that nothing was final or signed, each with the
+/// last time that it said so.
+#[derive(Default)]
+pub(super) struct Ends<T>(BTreeMap<(u64, ValidatorId), BTreeMap<Epoch, T>>);
+
+impl<T: Copy + Ord> Ends<T> {
+    pub fn note(&mut self, validator: (u64, ValidatorId), end: Epoch, time: T) {
+        let ends = self.0.entry(validator).or_default();
+        let last = ends.entry(end).or_insert(time);
+        *last = time.max(*last);
         if ends.len() > MOST_ENDS {
             ends.pop_first();
         }
     }
 
-    /// The last time since which so many of an era's validators have put the end here or sooner.
-    pub fn agreed_at(&self, era: u64, end: Epoch, count: usize) -> Option<u64> {
-        let of_era = self.ends.iter().filter(|((of, _), _)| *of == era);
-        let times = of_era.filter_map(|(_, ends)| ends.range(..=end).map(|(_, at)| *at).max());
-        let mut times = Vec::from_iter(times);
+    /// The last steady time for which so many of an era's validators have put the end here or sooner.
+    pub fn agreed_at(
+        &self,
+        era: u64,
+        end: Epoch,
+        count: usize,
+        steady: impl Fn(T) -> u64,
+    ) -> Option<u64> {
+        let of_era = self.0.iter().filter(|((of, _), _)| *of == era);
+        let last = |ends: &BTreeMap<_, T>| ends.range(..=end).map(|(_, it)| steady(*it)).max();
+        let mut times = Vec::from_iter(of_era.filter_map(|(_, ends)| last(ends)));
         times.sort_unstable();
         times.into_iter().nth_back(count - 1)
     }

@@ -1,8 +1,9 @@
 //! What a process may tell readers without proof.
 //!
-//! Signatures prove that a batch is final. Nothing proves that the next one is *not*, and so "not
-//! final", "pending" and "the latest" all rest on one value: when a quorum last confirmed our end of
-//! the chain. A process says those things only for [`Freshness::LASTS_MS`] after that.
+//! Signatures prove that a batch is final. Nothing proves that the next one is *not*, so that is said
+//! only by the strict rule of [`denials`](super::denials). Whether a process is ready, and follows the
+//! mesh, is judged more loosely, so that it does not change at every cutoff: its end of the chain must
+//! have been *confirmed* in the last [`Freshness::LASTS_MS`].
 //!
 //! - **A validator** of the committee that makes the next batch is confirmed when a quorum, which may
 //!   include itself, says that it has not signed that batch. Any quorum of signers would share an
@@ -17,14 +18,17 @@
 use tidemark_types::{Epoch, ValidatorId};
 
 use super::Follower;
+use super::answers::Word;
 use crate::query::Source;
-use crate::timers::{CLOCK_SLACK_MS, FRESH_MS};
+use crate::timers::{FRESH_MS, USUAL_LAG_MS};
 use crate::{Heartbeat, MachineStatus, Now, Phase};
 
 /// How well a process knows the end of the chain. By default, not at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Freshness {
-    /// The last time, by its wall clock, at which it knows that no later batch was final.
+    /// No later batch than its last is final anywhere before this time.
+    pub not_final_before: Option<Now>,
+    /// When its end of the chain was last confirmed, by its wall clock.
     pub confirmed_ms: Option<u64>,
     /// Whether it follows the mesh, though perhaps a few seconds or one batch late. That will do for
     /// the membership, since an amendment is applied epochs before it is in force.
@@ -38,8 +42,15 @@ impl Freshness {
     /// For how long a confirmation is good.
     pub const LASTS_MS: u64 = FRESH_MS;
 
-    /// Whether, at this time by its wall clock, the process may say that no batch follows its last.
-    pub fn may_deny(&self, unix_ms: u64) -> bool {
+    /// Whether a read that arrived at this time may be told that no batch follows our last. The wall
+    /// clock can jump and the steady one can stand still, so both must allow it.
+    pub fn may_deny(&self, arrival: Now) -> bool {
+        (self.not_final_before)
+            .is_some_and(|it| arrival.steady_ms < it.steady_ms && arrival.unix_ms < it.unix_ms)
+    }
+
+    /// Whether, at this time by its wall clock, its last confirmation is still good.
+    pub fn is_confirmed(&self, unix_ms: u64) -> bool {
         is_good(self.confirmed_ms, unix_ms)
     }
 }
@@ -62,52 +73,68 @@ impl Follower {
         {
             return;
         }
-        if !beat.has_signed {
-            self.answers.note_end(from, beat.next_epoch, asked_at);
+        let end = if !beat.has_signed {
+            beat.next_epoch
         } else if beat.next_epoch <= self.ledger.next_epoch() {
             // It has signed one batch, or the gaps before the first open epoch. A mesh that works off
             // a backlog has nearly always signed, and is confirmed only in this way.
-            let end = beat.next_epoch.next().max(self.ledger.first_open());
-            self.answers.note_end(from, end, asked_at);
-        }
+            beat.next_epoch.next().max(self.ledger.first_open())
+        } else {
+            return;
+        };
+        let clock_ms = beat.ping.unix_ms;
+        self.answers.ends.note(from, end, asked_at);
+        (self.answers.denials).note(from, end, Word { asked_at, clock_ms });
     }
 
     /// Notes a server's news, and the end of the chain if the server vouches for that.
     pub(super) fn note_news(&mut self, now: Now, from: &Source, end: Option<Epoch>, asked_at: u64) {
         let is_admitted = self.answers.admit(from, asked_at);
-        // A header names the validators only of the epochs that it leaves open. After those, their
-        // URLs may be in anyone's hands.
-        let next = self.ledger.next_epoch();
-        let shown = self.shown.as_ref().filter(|it| it.header.epoch >= next);
-        let schedule = shown.map_or(self.ledger.schedule(), |it| &it.header.schedule);
-        let present = self.genesis.epoch_at(now.unix_ms).max(next);
-        let era = self.genesis.at(present);
+        let era = self.genesis.at(self.present(now));
         let place = |key: Option<_>| era.membership.validator_with(&key?);
         // Members that took each other's word could keep each other confirmed for ever.
         if is_admitted
-            && present <= schedule.newest().epoch
+            && self.knows_who_is_in_office(now)
             && place(self.key).is_none()
             && let Some((validator, end)) = place(self.sources.key(from)).zip(end)
         {
-            self.answers
-                .note_end((era.number(), validator), end, asked_at);
+            (self.answers.ends).note((era.number(), validator), end, asked_at);
         }
     }
 
-    /// When our end of the chain was last confirmed, by our wall clock. The mesh's clock is known to
-    /// be `ahead_ms` ahead of that.
-    fn confirmed_ms(&self, now: Now, ahead_ms: u64) -> Option<u64> {
+    fn present(&self, now: Now) -> Epoch {
+        (self.genesis.epoch_at(now.unix_ms)).max(self.ledger.next_epoch())
+    }
+
+    /// A header names the validators only of the epochs that it leaves open. After those, their URLs
+    /// may be in anyone's hands.
+    pub(super) fn knows_who_is_in_office(&self, now: Now) -> bool {
         let next = self.ledger.next_epoch();
-        let era = self.genesis.at(next);
+        let shown = self.shown.as_ref().filter(|it| it.header.epoch >= next);
+        let schedule = shown.map_or(self.ledger.schedule(), |it| &it.header.schedule);
+        self.present(now) <= schedule.newest().epoch
+    }
+
+    /// The era that makes our next batch, and how many of its validators must say that there is none yet.
+    pub(super) fn confirmers(&self) -> (u64, usize) {
+        let era = self.genesis.at(self.ledger.next_epoch());
         let committee = era.membership.committee();
         let count = match self.key.and_then(|it| era.membership.validator_with(&it)) {
             Some(_) => committee.quorum(),
             None => committee.faults() + 1,
         };
-        let asked_at = self.answers.agreed_at(era.number(), next, count)?;
+        (era.number(), count)
+    }
+
+    /// When our end of the chain was last confirmed, by our wall clock. The mesh's clock is known to
+    /// be `ahead_ms` ahead of that.
+    fn confirmed_ms(&self, now: Now, ahead_ms: u64) -> Option<u64> {
+        let (next, (era, count)) = (self.ledger.next_epoch(), self.confirmers());
+        let asked_at = self.answers.ends.agreed_at(era, next, count, |at| at)?;
         let asked_ms = (now.unix_ms).saturating_sub(now.steady_ms.saturating_sub(asked_at));
 
-        let due_ms = (self.genesis.cutoff_ms(next)).saturating_sub(ahead_ms + CLOCK_SLACK_MS);
+        let early_ms = ahead_ms + FRESH_MS - USUAL_LAG_MS;
+        let due_ms = self.genesis.cutoff_ms(next).saturating_sub(early_ms);
         let carried_ms = asked_ms.saturating_add(self.genesis.charter().epoch_ms.into());
         let by_clock_ms = carried_ms.min(due_ms).min(now.unix_ms);
         // Servers that may all be one cannot vouch for each other, so only our clock can.
@@ -169,6 +196,7 @@ impl Follower {
             is_in_touch && self.is_near_the_end() && (is_in_time || !self.lacks_a_batch(now));
         let is_told = || (self.sources).is_informed(now.steady_ms, &self.genesis, has_answered);
         Freshness {
+            not_final_before: self.not_final_before(now).filter(|_| is_current),
             confirmed_ms: confirmed_ms.filter(|_| is_current),
             is_current,
             is_informed: !self.horizon.is_disputed && (hears_quorum || is_told()),

@@ -22,6 +22,11 @@ pub enum ShellInput {
     News(Option<Asked>, News),
     /// The answer of a server that may be behind, with the last header that it has.
     DoubtfulNews(Asked, News),
+    /// A server's answer to [`Query::IsFinal`](crate::Query::IsFinal): this epoch has no batch, and ends in
+    /// so many milliseconds by its clock. If it has one, the answer is news from no server in particular.
+    NotFinal(Asked, Epoch, u64),
+    /// A read waits until the process [may deny](crate::Freshness::may_deny) its next batch.
+    ReadWaiting,
     /// A server's compact batches from this epoch on. There are none if it lacks that one, or failed.
     Batches(Server, Epoch, Vec<Vec<u8>>),
     /// A server lacks the first of these epochs, and says that the second is the next that it has.
@@ -113,6 +118,10 @@ impl<M: Machine> Seats<M> {
             ShellInput::DoubtfulNews(asked, news) => {
                 self.follower.on_doubtful_news(now, asked, &news)
             }
+            ShellInput::NotFinal(asked, epoch, due_in_ms) => {
+                self.follower.on_denial(now, asked, epoch, due_in_ms)
+            }
+            ShellInput::ReadWaiting => self.follower.on_read_waiting(now),
             ShellInput::Batches(from, first, run) => {
                 self.follower.on_batches(Source::Server(from), first, run)
             }

@@ -66,7 +66,10 @@ impl<M: Machine> Seats<M> {
         if self.must_restart {
             freshness = Freshness::default();
         } else if seat.as_ref().map_or(has_forgotten, |_| lacks_scarce_batch) {
-            (freshness.confirmed_ms, freshness.is_current) = (None, false);
+            freshness = Freshness {
+                is_informed: freshness.is_informed,
+                ..Freshness::default()
+            };
         }
         ProcessStatus {
             seat,

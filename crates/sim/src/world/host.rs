@@ -63,6 +63,8 @@ pub(super) struct SimProcess {
     pub status_due: u64,
     /// From the last status that it published. Its API goes by this until the next.
     pub freshness: Freshness,
+    /// The final batch that it lacks, and when a read of that arrived.
+    pub read: Option<(Epoch, Now)>,
     pub inbox: SimInbox,
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.

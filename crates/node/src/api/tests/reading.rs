@@ -127,6 +127,7 @@ async fn a_validator_that_hears_late_denies_no_batch_but_still_gives_the_registr
     let api = Fixture::start();
     api.archive(api.batch(&[], &[]));
     let mut process = api.process(Phase::Serving, true, Vec::new());
+    process.freshness.not_final_before = Some(api.handle.report.now());
     process.freshness.confirmed_ms = Some(tidemark_client::unix_ms() - Freshness::LASTS_MS);
     api.handle.report.stands(api.genesis(), &process);
     for route in ["/v1/batches/latest", "/v1/batches/1"] {
