@@ -155,7 +155,8 @@ impl Follower {
                     // servers. After that, only the timer starts new attempts.
                     let replace = race.failures < servers.len();
                     if !replace && race.reading.is_empty() {
-                        return Err(error);
+                        // It is only what the last server said.
+                        return Err(error.unproved());
                     }
                     usize::from(replace)
                 }

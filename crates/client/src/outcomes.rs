@@ -105,7 +105,7 @@ impl Client {
         if until_cutoff() > EARLIEST {
             sleep(until_cutoff().saturating_sub(EARLIEST)).await;
         }
-        let mut others = self.keepers();
+        let (roster, mut others) = (self.roster(), self.keepers());
         others.reverse();
         others.retain(|other| other.url() != first.url());
 
@@ -125,8 +125,9 @@ impl Client {
                 Ok(None) => {
                     // Every validator failed, perhaps because the committee has changed. Ask the
                     // anchor log, so that the next call uses the new one.
-                    self.has_moved_on_from(self.roster().era.number()).await;
-                    return Err(self.commonest(errors).unwrap_or(Invalid::Quorum.into()));
+                    self.has_moved_on_from(roster.era.number()).await;
+                    let error = self.commonest(errors).unwrap_or(Invalid::Quorum.into());
+                    return Err(Box::pin(self.unless_doubted(error, &roster)).await);
                 }
                 Err(_) => hedge = LONGEST_WAIT.min(2 * hedge),
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_types::api::{BatchReply, RequestCode};
+use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, ProjectId, ProjectResult};
 use tokio::time::{sleep, timeout};
 
@@ -49,13 +49,8 @@ impl Client {
         project: ProjectId,
     ) -> Result<ProjectResult, Error> {
         let read = || async {
-            match self.result(epoch, project).await {
-                // The anchor log keeps every result, and may come back.
-                Err(Error::Problem(it)) if it.is(RequestCode::NotKept) => {
-                    Err(Error::Unproved(Box::new(it.into())))
-                }
-                reply => Ok(reply?.ok_or(Error::NotFinal(epoch))?.result),
-            }
+            let reply = self.result(epoch, project).await?;
+            Ok(reply.ok_or(Error::NotFinal(epoch))?.result)
         };
         self.keep_trying(read).await
     }

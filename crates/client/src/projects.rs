@@ -3,6 +3,8 @@
 //! A proof shows that a hash was agreed, but not that no later one was. So unless it is in the latest
 //! batch, f + 1 validators are asked, of whom one is honest, and the newest proved answer wins.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use parking_lot::Mutex;
 use tidemark_types::api::{ListedProject, RequestCode, ResultReply};
 use tidemark_types::{Epoch, Invalid, ProjectId};
@@ -58,7 +60,7 @@ impl Client {
                 confirmed: true,
             })
         };
-        let now = self.current_epoch();
+        let now = self.furthest_epoch();
         let Some(first) = self.result_at(None, project).await? else {
             return certain(None);
         };
@@ -68,7 +70,7 @@ impl Client {
         }
 
         let route = &format!("projects/{project}/agreed?backers={backers}&from={from}&seen={seen}");
-        let proved = &Mutex::new(Vec::new());
+        let (proved, pruners) = (&Mutex::new(Vec::new()), &AtomicUsize::new(0));
         // Each good answer counts as that server's word that it has nothing later.
         let ask = |server: Server| async move {
             match server.get_json::<ResultReply>(route).await {
@@ -78,12 +80,17 @@ impl Client {
                 }
                 Ok(_) => return Err(Invalid::Coverage.into()),
                 Err(Error::Problem(it)) if it.is(RequestCode::NotAgreed) => {}
-                Err(error) => return Err(error),
+                Err(error) => {
+                    let has_pruned = error.is_not_kept() && !server.is(self.anchor());
+                    pruners.fetch_add(has_pruned.into(), Relaxed);
+                    return Err(error);
+                }
             }
             Ok(None::<()>)
         };
         let roster = self.roster();
-        let log_and_enough = 1 + roster.committee().faults() + 1;
+        let faults = roster.committee().faults();
+        let log_and_enough = 1 + faults + 1;
         let confirmed = match self
             .first_answer_of(log_and_enough, self.all_servers(), ask)
             .await
@@ -91,7 +98,7 @@ impl Client {
             Ok(_) if self.urls_are_hearsay => false,
             Ok(_) if self.can_believe(&roster).await => true,
             Ok(_) => return Err(Error::NotInOffice),
-            Err(Error::Unconfirmed(why)) if why.is_for_good() => false,
+            Err(Error::Unconfirmed(_)) if pruners.load(Relaxed) > faults => false,
             Err(Error::Unconfirmed(why)) => return Err(*why),
             Err(error) => return Err(error),
         };

@@ -29,6 +29,10 @@ pub(crate) const LONGEST_DOWNLOAD: Duration = Duration::from_mins(10);
 pub(crate) const START_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a read waits before it doubles the number of servers that it is asking.
 pub(crate) const HEDGE: Duration = Duration::from_millis(500);
+/// How long a validator takes, around a cutoff, to confirm that its batch is the latest.
+pub(crate) const CONFIRMATION: Duration = Duration::from_secs(1);
+/// How far our clock may be behind a validator's.
+pub(crate) const CLOCK_SKEW: Duration = Duration::from_secs(2);
 /// How long a server has for a short answer that the client can do without.
 pub(crate) const QUICK_LOOK: Duration = Duration::from_secs(2);
 /// The pause before asking again for something that is not there yet.

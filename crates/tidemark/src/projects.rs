@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use tidemark_client::LastAgreed;
+use tidemark_client::{Error, LastAgreed};
 use tidemark_types::api::ListedProject;
 use tidemark_types::{Access, Epoch};
 
@@ -45,7 +45,7 @@ impl ProjectsCommand {
 
 /// Show a project's last agreed hash and its epoch, after checking its proof.
 ///
-/// Exits with 1 if there is none, and with 3 if too few validators can confirm that there is no later one.
+/// Exits with 1 if there is none, and with 3 if it cannot tell, or if too few validators can confirm that there is no later one.
 #[derive(clap::Args)]
 pub struct AgreedCommand {
     /// The project's name or number.
@@ -70,15 +70,27 @@ impl AgreedCommand {
             from,
             ..
         } = &self;
-        let client = self.mesh.light_client().await?;
-        let number = client.existing_project(project).await?;
-        let LastAgreed { agreed, confirmed } =
-            client.last_agreed(number, backers.get(), *from).await?;
+        let search = async {
+            let client = self.mesh.light_client().await?;
+            let number = client.existing_project(project).await?;
+            anyhow::Ok((
+                client.last_agreed(number, backers.get(), *from).await?,
+                client,
+            ))
+        };
+        let (LastAgreed { agreed, confirmed }, client) = match search.await {
+            Err(error) if error.downcast_ref().is_some_and(may_pass) => {
+                eprintln!("Cannot tell: {error:#}");
+                return Ok(PENDING.into());
+            }
+            found => found?,
+        };
         match &agreed {
             Some(it) => {
                 let (epoch, result) = (it.batch.header.epoch, batch::result(&it.result));
                 self.output.show(it, format!("Epoch {epoch}, {result}"))?;
             }
+            None if !confirmed => eprintln!("No server that answers shows such a hash."),
             None => eprintln!(
                 "Project {project} has no hash with {backers} or more backers from epoch {from} on."
             ),
@@ -92,5 +104,15 @@ impl AgreedCommand {
             return Ok(PENDING.into());
         }
         Ok(agreed.map_or(ExitCode::FAILURE, |_| ExitCode::SUCCESS))
+    }
+}
+
+/// Whether the servers are the trouble, and may do better later. If not, what was asked is wrong.
+fn may_pass(error: &Error) -> bool {
+    use Error::{AmbiguousUrl, File, Genesis, NotTheLog, OtherNetwork, Url, ValidatorCount};
+    match error {
+        File { .. } | Genesis(_) | ValidatorCount { .. } => false,
+        Url(_) | AmbiguousUrl(_) | OtherNetwork(_) | NotTheLog(_) => false,
+        error => !error.is_for_good(),
     }
 }

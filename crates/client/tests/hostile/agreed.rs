@@ -151,3 +151,13 @@ async fn a_hash_in_the_latest_batch_needs_nobodys_word() {
     });
     assert_eq!(last(&mesh.client, 1, 0).await.unwrap(), (Some(4), true));
 }
+
+/// By our clock the epoch has a second left. By the validators' it is over, and the log has yet to get its batch.
+#[tokio::test]
+async fn a_slow_clock_does_not_make_the_batch_before_the_latest() {
+    let mesh = Mesh::start(Network::new(4, 1_000), &[], |network, asked| {
+        let batches = NOW.0 as usize + usize::from(asked.server != ANCHOR);
+        crate::reading::honest(network, &vec![&[][..]; batches], asked)
+    });
+    assert_eq!(mesh.client.latest().await.unwrap().unwrap().epoch, NOW);
+}
