@@ -142,6 +142,7 @@ pub struct Registry {
     founders: Founders,
     /// Every key that was registered later, so that a key that has leaked cannot be registered again.
     keys: OrdMap<PublicKey, SubmitterId>,
+    former_keys: OrdMap<SubmitterId, Arc<[PublicKey]>>,
 }
 
 impl Registry {
@@ -231,6 +232,12 @@ impl Registry {
             }
             self.keys.insert(key, number);
         }
+        let old = self.submitter(number).and_then(|it| it.key);
+        if let Some(old) = old.filter(|it| Some(*it) != new.key) {
+            let earlier = self.former_keys(number).iter().copied();
+            let keys = [old].into_iter().chain(earlier).take(Self::FORMER_KEYS);
+            self.former_keys.insert(number, keys.collect());
+        }
         self.submitters.put(number.0 as usize, new);
         Ok(())
     }
@@ -311,6 +318,14 @@ impl Registry {
     /// How many submitters there are, those without a key included.
     pub fn submitter_count(&self) -> u32 {
         self.submitters.len() as u32
+    }
+
+    /// How many of a submitter's former keys are remembered. A forgery may be checked against each.
+    const FORMER_KEYS: usize = 8;
+
+    /// The last few keys that a submitter had before its present one, newest first.
+    pub fn former_keys(&self, submitter: SubmitterId) -> &[PublicKey] {
+        self.former_keys.get(&submitter).map_or(&[], |it| it)
     }
 
     /// Every key that a submitter has, or once had.

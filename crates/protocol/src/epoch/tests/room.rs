@@ -64,8 +64,13 @@ impl Scene {
 
     fn offer_request(&mut self, request: Request) -> Option<BusyReason> {
         self.cx.out.replies.clear();
-        self.desk
-            .admit(&mut self.cx, &self.epochs, request, None, true);
+        self.desk.admit(
+            &mut self.cx,
+            (&self.epochs, &self.ledger),
+            request,
+            None,
+            true,
+        );
         self.cx.out.replies.pop()?.answers[0].as_ref().err()?.busy
     }
 

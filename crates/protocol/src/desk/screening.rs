@@ -1,0 +1,77 @@
+//! The checks of a claim that need no signature.
+//!
+//! They use the registry of the epoch that is most likely to carry the claim. But a claim that a batch
+//! lists, or a parcel holds, was judged by an earlier one. Its client may have lost the reply, so such
+//! a *repeat* is let in whatever has changed since. It can then get the receipt, but no new parcel.
+
+use std::collections::BTreeMap;
+
+use tidemark_types::{Claim, Epoch, PublicKey, Refusal, RefusalCode, Registry};
+
+use super::Desk;
+use crate::context::Context;
+use crate::epoch::OpenEpoch;
+use crate::event::Mark;
+use crate::ledger::Ledger;
+
+/// The terms on which a claim is let in. The fields are those of its [`Waiter`](super::Waiter).
+pub(super) struct Pass<'a> {
+    pub key: PublicKey,
+    pub former_keys: &'a [PublicKey],
+    pub unless_repeat: Option<Refusal>,
+}
+
+impl Desk {
+    pub(super) fn screen<'a>(
+        &self,
+        cx: &mut Context,
+        (epochs, ledger): (&'a BTreeMap<Epoch, OpenEpoch>, &Ledger),
+        claim: &Claim,
+    ) -> Result<Pass<'a>, Refusal> {
+        let now = cx.genesis.epoch_at(cx.unix_ms);
+        let likely = epochs.range(claim.epoch.max(now)..).next();
+        let likely = likely.or(epochs.last_key_value());
+        let (_, open) = likely.ok_or(RefusalCode::Recovering.retry_after(cx.tuning.silence_ms))?;
+        let registry = &open.lanes.registry;
+        let judged = self.judge(cx, registry, claim);
+        let former_keys = registry.former_keys(claim.submitter);
+        let is_repeat = || ledger.lists(claim) || epochs.values().any(|it| it.lanes.carries(claim));
+        if judged.is_ok() && former_keys.is_empty() || !is_repeat() {
+            return judged.map(|key| Pass {
+                key,
+                former_keys: &[],
+                unless_repeat: None,
+            });
+        }
+        let present = registry.submitter(claim.submitter).and_then(|it| it.key);
+        let (key, former_keys) = match (present.as_ref(), former_keys) {
+            (Some(key), rest) | (None, [key, rest @ ..]) => (*key, rest),
+            (None, []) => (judged?, former_keys),
+        };
+        Ok(Pass {
+            key,
+            former_keys,
+            unless_repeat: judged.err(),
+        })
+    }
+
+    /// The key that should have signed a new claim, or the reason to refuse it.
+    fn judge(
+        &self,
+        cx: &mut Context,
+        registry: &Registry,
+        claim: &Claim,
+    ) -> Result<PublicKey, Refusal> {
+        let (key, now) = (*registry.signer(claim)?, cx.genesis.epoch_at(cx.unix_ms));
+        let until = |cx: &Context, epoch| cx.genesis.start_ms(epoch).saturating_sub(cx.unix_ms);
+        let early_ms = until(cx, claim.epoch);
+        if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
+            return Err(RefusalCode::TooEarly.retry_after(early_ms));
+        }
+        if let Some(paid) = self.debts.refused_until(claim.submitter, now, &cx.limits()) {
+            cx.mark(Mark::InDebt);
+            return Err(RefusalCode::OverQuota.retry_after(until(cx, paid)));
+        }
+        Ok(key)
+    }
+}
