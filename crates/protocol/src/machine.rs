@@ -495,6 +495,8 @@ pub struct MachineStatus {
     /// Whether it may lack more than the newest batch: others are further ahead, or it has yet to hear
     /// a quorum afresh after a pause or a cut.
     pub behind: bool,
+    /// Whether its lane is closed in every open epoch, so that it must refuse new submissions.
+    pub is_shut: bool,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
     /// Whether it has signed a batch for that epoch, which may therefore be final elsewhere.

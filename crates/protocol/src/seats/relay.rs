@@ -74,7 +74,7 @@ impl Relay {
     }
 }
 
-fn is_handed_over(answer: &SubmissionAnswer) -> bool {
+pub(super) fn is_handed_over(answer: &SubmissionAnswer) -> bool {
     matches!(
         answer,
         Err(Refusal {

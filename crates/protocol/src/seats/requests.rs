@@ -5,7 +5,7 @@ use std::mem;
 use tidemark_types::{Era, Refusal, RefusalCode};
 
 use super::Seats;
-use super::relay::Relayed;
+use super::relay::{Relayed, is_handed_over};
 use crate::{Input, Machine, Now, Output, Reply, Request};
 
 impl<M: Machine> Seats<M> {
@@ -59,17 +59,30 @@ impl<M: Machine> Seats<M> {
         }
     }
 
+    fn is_member_after(&self, era: u64) -> bool {
+        let eras = self.genesis().eras().iter().rev();
+        (eras.take_while(|it| it.number() > era)).any(|it| self.setup.place_in(it).is_some())
+    }
+
     fn not_yet(&self) -> Refusal {
         RefusalCode::Recovering.retry_after(2 * self.setup.tuning.heartbeat_ms)
     }
 
     /// Leaves the complete replies in `output`. If the old seat refused part of a request because
     /// its era is ending, that part goes to the new seat. It returns whether that happened.
-    pub(super) fn relay_replies(&mut self, now: Now, output: &mut Output) -> bool {
+    pub(super) fn relay_replies(&mut self, now: Now, era: u64, output: &mut Output) -> bool {
         let mut relayed = false;
         for reply in mem::take(&mut output.replies) {
             match self.relay.on_reply(reply) {
-                Relayed::ToClient(reply) => output.replies.push(reply),
+                Relayed::ToClient(mut reply) => {
+                    // The next seat was taken only while the request waited, so no copy was kept for it.
+                    for answer in reply.answers.iter_mut().filter(|it| is_handed_over(it)) {
+                        if self.is_member_after(era) {
+                            *answer = Err(self.not_yet());
+                        }
+                    }
+                    output.replies.push(reply)
+                }
                 Relayed::ToNewSeat(request) => {
                     let newest = self.eras().last().expect("a seat has just replied");
                     self.give(now, newest, Input::Submit(request));

@@ -50,12 +50,15 @@ impl<M: Machine> Seats<M> {
         let at_work = self.seats.iter().filter(|(era, _)| !self.is_over(**era));
         let mut statuses = at_work.map(|(era, seat)| (*era, seat.status(now)));
         let mut seat = statuses.next().filter(|(era, _)| self.has_begun(now, *era));
-        // An operator may take down another validator once this one says that it votes. So it must
-        // not say so while its next seat has yet to sit out.
-        if let Some((_, status)) = &mut seat
-            && statuses.any(|(_, next)| next.phase == Phase::Recovering)
-        {
-            status.phase = Phase::Recovering;
+        if let Some((_, status)) = &mut seat {
+            for (_, next) in statuses {
+                // An operator may take down another validator once this one says that it votes. So it
+                // must not say so while its next seat has yet to sit out.
+                if next.phase == Phase::Recovering {
+                    status.phase = Phase::Recovering;
+                }
+                status.is_shut &= next.is_shut || !next.quorum || next.phase != Phase::Serving;
+            }
         }
         let agreements = self.follower.ledger().schedule().agreements;
         let has_forgotten =

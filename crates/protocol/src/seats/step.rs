@@ -53,7 +53,7 @@ impl<M: Machine> Seats<M> {
             self.follower.append(writes.batches);
             self.complete_heartbeats(now, era, output);
             self.muted.extend(&output.muted);
-            is_restless |= self.relay_replies(now, output);
+            is_restless |= self.relay_replies(now, era, output);
             self.orphans.take_reply(now, &mut output.replies);
             is_restless |= self.follow(now) && self.seats.len() > 1;
             steps.push((era, step));

@@ -2,8 +2,8 @@
 
 use std::mem;
 
-use tidemark_protocol::Message;
-use tidemark_types::{Hash, RefusalCode, SecretKey};
+use tidemark_protocol::{Input, Message};
+use tidemark_types::{Hash, RefusalCode, SecretKey, ValidatorId};
 
 use crate::world::World;
 
@@ -30,4 +30,52 @@ fn a_vote_that_the_mesh_has_gets_its_receipt_again_after_its_key_is_replaced() {
         (world.submitter, world.vote) = (old_key, Hash([2; 32]));
         assert_eq!(answer(&mut world), Err(RefusalCode::BadSignature));
     }
+}
+
+/// Agreement has stalled, so every open epoch has ended. It resumes while a vote waits for its beat.
+#[test]
+fn a_validator_that_stays_never_says_handed_over() {
+    let mut codes = Vec::new();
+    for wait_ms in (0..2000).step_by(200) {
+        let mut world = World::with_slow_beats();
+        world.run_for(2);
+        world.run_for_ms(1000);
+        world.change_a_limit(&[0, 1, 2, 3]);
+        world.tamper = Box::new(|_, _, it| !matches!(it, Message::Ballot(..)));
+        world.run_for(5);
+        world.run_for_ms(wait_ms);
+        world.submit(0).unwrap_err();
+        world.submit(0).unwrap_err();
+        world.tamper = Box::new(|_, _, _| true);
+        for host in &mut world.hosts[..4] {
+            (host.inbox).extend((0..4).map(|it| (0, Input::Connected(ValidatorId(it)))));
+        }
+        codes.extend(world.submit(0).err().map(|it| it.code));
+    }
+    assert!(!codes.contains(&RefusalCode::HandedOver), "{codes:?}");
+    assert!(codes.contains(&RefusalCode::Recovering), "{codes:?}");
+}
+
+/// One validator is down and two cannot hear each other, so the fourth has a quorum that can make no batch.
+#[test]
+fn a_validator_says_that_its_lane_is_shut_once_every_open_epoch_has_ended() {
+    let mut world = World::new();
+    world.run_for(2);
+    world.stop(&[3]);
+    world.tamper = Box::new(|from, to, _| from + to != 3);
+    assert!(!world.seat(0).is_shut);
+    world.run_for(6);
+    assert!(world.submit(0).is_err());
+    assert!(world.seat(0).quorum && world.seat(0).is_shut);
+}
+
+#[test]
+fn but_never_in_a_sound_mesh_even_at_a_handover() {
+    let mut world = World::new();
+    world.run_for(2);
+    world.change_a_limit(&[0, 1, 2, 3]);
+    world.run_until(|it| {
+        assert!(!it.seat(0).is_shut);
+        it.log.genesis.at(it.log.next().minus(2)).number() == 1
+    });
 }

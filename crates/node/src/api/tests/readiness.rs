@@ -63,3 +63,12 @@ async fn and_of_a_whole_run_of_gaps_since_those_are_signed_at_once() {
     let told = crate::anchoring::progress(&api.handle, (0, Epoch(0)), now_ms);
     assert_eq!(told.next, Epoch(50));
 }
+
+#[tokio::test]
+async fn a_validator_whose_lane_is_shut_is_not_ready() {
+    let api = Fixture::start();
+    let mut process = api.process(Phase::Serving, true, Vec::new());
+    process.seat.as_mut().unwrap().1.is_shut = true;
+    api.handle.report.stands(api.genesis(), &process);
+    assert_eq!(api.request("/readyz").await.status(), 503);
+}
