@@ -1,4 +1,4 @@
-"""Plays the scripts of the open bugs. Each must fail, and in the way that bugs.toml states."""
+"""Plays the bugs' scripts. An open bug's must fail as bugs.toml states, and a fixed one's pass."""
 
 import argparse
 import os
@@ -26,12 +26,17 @@ class Bug:
     """A row of bugs.toml, which explains the fields."""
 
     script: Path
-    what: str
-    fails: str
-    seconds: int
+    fixed: bool = False
+    what: str = ""
+    fails: str = ""
+    seconds: int = 60
     root: bool = False
     syncs: bool = False
     by_name: str | None = None
+
+    def __post_init__(self) -> None:
+        if not (self.fixed or (self.what and self.fails)):
+            sys.exit(f"FAILED {self.script.name}: an open bug's row needs `what` and `fails`")
 
     def surprise(self, status: int, last_line: str, control: bool) -> str | None:
         """What is wrong with this end of its script, if anything."""
@@ -39,8 +44,10 @@ class Bug:
             return "the script could not judge"
         if control:
             return None if status == GONE else "it fails without its trigger"
+        if self.fixed:
+            return None if status == GONE else "the bug is back"
         if status == GONE:
-            return "the bug did not show. If it is fixed, delete its script and its row"
+            return "the bug did not show. If it is fixed, see tests/known/README.md"
         return None if re.search(self.fails, last_line) else "it failed in another way"
 
 
@@ -69,7 +76,7 @@ def play(bug: Bug, port: int, logs: Path, control: bool) -> bool:
     if surprise := bug.surprise(status, last_line, control):
         report = f"FAILED {name}: {surprise}: {last_line[:300]!a}. See {log}"
     else:
-        verdict = "ok" if control else "xfail"
+        verdict = "ok" if control or bug.fixed else "xfail"
         report = f"{verdict:6} {name} ({time.monotonic() - begun:.0f} s): {last_line[:200]!a}"
     print(f"{report}\n", end="", flush=True)
     return not surprise
@@ -78,7 +85,7 @@ def play(bug: Bug, port: int, logs: Path, control: bool) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="tests/known/run", description=__doc__)
     parser.add_argument("names", nargs="*", help="by default, all that are not marked by_name")
-    parser.add_argument("--list", action="store_true", help="only say what the bugs are")
+    parser.add_argument("--list", action="store_true", help="only say what the open bugs are")
     parser.add_argument("--control", action="store_true", help="leave the triggers out")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--logs", type=Path, required=True, help="the folder for their output")
@@ -88,7 +95,9 @@ def main() -> None:
     if unknown := arguments.names - bugs.keys():
         parser.error(f"no such bug: {', '.join(sorted(unknown))}")
     if arguments.list:
-        print(*(f"{name}: {bugs[name].what}" for name in arguments.names or bugs), sep="\n")
+        for name in arguments.names or bugs:
+            if not bugs[name].fixed:
+                print(f"{name}: {bugs[name].what}")
         return
 
     names = arguments.names or [name for name, bug in bugs.items() if not bug.by_name]
