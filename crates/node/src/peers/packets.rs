@@ -17,8 +17,13 @@ use quinn::udp::{BATCH_SIZE, RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, UdpPoller};
 use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, ProtectedHeader};
 
-use super::quic::{ID_BYTES, LARGEST_PACKET};
-
+/// The largest packet that is tried on a path. Most paths take only 1,452 bytes, but those within a
+/// cloud or between data centres often take jumbo frames. The library hands the kernel ten packets at
+/// once, and loses them all if together they pass 64 KiB. See journal/packets.md.
+pub(super) const LARGEST_PACKET: u16 = 6500;
+const _: () = assert!(10 * LARGEST_PACKET as u32 <= 65_507);
+/// The length of our connection IDs.
+pub(super) const ID_BYTES: usize = 8;
 /// The most that the kernel gives in one read.
 const READ_BYTES: usize = 64 << 10;
 /// A datagram needs at most one packet for each of QUIC's four kinds of key.

@@ -21,6 +21,7 @@ use super::congestion;
 use super::crew::Crew;
 use super::half_speed::{HalfSpeed, to_quic};
 use super::leash::{Leashed, leashed};
+use super::packets::{ID_BYTES, LARGEST_PACKET};
 use super::tls::{self, Tls};
 use crate::timers::{ACK_AFTER, CONNECTION_IDLE, FIRST_ROUND_TRIP};
 
@@ -32,13 +33,6 @@ const FIRST_WINDOW: u32 = 32 << 10;
 /// The size that we request for the socket's buffers. Many kernels grant only a twentieth of it,
 /// which also works.
 const SOCKET_BUFFER: usize = 4 << 20;
-/// The largest packet that is tried on a path. Most paths take only 1,452 bytes, but those within a
-/// cloud or between data centres often take jumbo frames. The library hands the kernel ten packets at
-/// once, and loses them all if together they pass 64 KiB. See journal/packets.md.
-pub(super) const LARGEST_PACKET: u16 = 6500;
-const _: () = assert!(10 * LARGEST_PACKET as u32 <= 65_507);
-/// The length of our connection IDs.
-pub(super) const ID_BYTES: usize = 8;
 /// How many incoming calls may wait for [`listen`](super::listen) to look at them. `WAITING_BYTES`
 /// is how much each may buffer.
 const WAITING_CALLS: usize = 1024;
