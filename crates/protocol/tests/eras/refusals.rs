@@ -3,7 +3,7 @@
 use std::mem;
 
 use tidemark_protocol::{Input, Message};
-use tidemark_types::{Hash, RefusalCode, SecretKey, ValidatorId};
+use tidemark_types::{Hash, RefusalCode, SecretKey};
 
 use crate::world::World;
 
@@ -32,28 +32,22 @@ fn a_vote_that_the_mesh_has_gets_its_receipt_again_after_its_key_is_replaced() {
     }
 }
 
-/// Agreement has stalled, so every open epoch has ended. It resumes while a vote waits for its beat.
+/// The vote comes before the next seat exists, and a busy worker checks it only once the old era has ended.
 #[test]
 fn a_validator_that_stays_never_says_handed_over() {
-    let mut codes = Vec::new();
-    for wait_ms in (0..2000).step_by(200) {
-        let mut world = World::with_slow_beats();
-        world.run_for(2);
-        world.run_for_ms(1000);
-        world.change_a_limit(&[0, 1, 2, 3]);
-        world.tamper = Box::new(|_, _, it| !matches!(it, Message::Ballot(..)));
-        world.run_for(5);
-        world.run_for_ms(wait_ms);
-        world.submit(0).unwrap_err();
-        world.submit(0).unwrap_err();
-        world.tamper = Box::new(|_, _, _| true);
-        for host in &mut world.hosts[..4] {
-            (host.inbox).extend((0..4).map(|it| (0, Input::Connected(ValidatorId(it)))));
-        }
-        codes.extend(world.submit(0).err().map(|it| it.code));
-    }
-    assert!(!codes.contains(&RefusalCode::HandedOver), "{codes:?}");
-    assert!(codes.contains(&RefusalCode::Recovering), "{codes:?}");
+    let mut world = World::new();
+    world.run_for(2);
+    world.run_for_ms(1000);
+    world.send(0, world.epoch());
+    let is_done = |(_, input): &(u64, Input)| matches!(input, Input::Done(_));
+    world.run_until(|it| it.hosts[0].inbox.iter().any(is_done));
+    let held = Vec::from_iter(world.hosts[0].inbox.extract_if(.., |it| is_done(it)));
+    world.change_a_limit(&[0, 1, 2, 3]);
+    world.run_until(|it| it.log.genesis.at(it.epoch()).number() == 1);
+    world.run_for_ms(180);
+    world.hosts[0].inbox.extend(held);
+    let refusal = world.await_answer().unwrap_err();
+    assert_eq!(refusal.code, RefusalCode::Recovering);
 }
 
 /// One validator is down and two cannot hear each other, so the fourth has a quorum that can make no batch.
