@@ -48,6 +48,7 @@ mod report;
 mod rescue;
 mod run;
 mod salvage;
+mod signals;
 mod survivors;
 mod timers;
 mod upgrade;
@@ -60,10 +61,10 @@ pub use copies::anchor_copies;
 pub use handle::Handle;
 pub use observer::{observe, recall_network};
 pub use peers::Port as PeerPort;
-pub use process::terminated;
 pub use release::{FORMAT, PEER_FORMAT};
 pub use rescue::{RescueFile, draft_rescue, sign_rescue};
 pub use run::{init, run, run_machine};
+pub use signals::{survive_hangups, terminated};
 pub use upgrade_request::{ask as ask_to_upgrade, cancel as cancel_upgrade, check};
 
 #[cfg(fuzzing)]

@@ -14,7 +14,6 @@ use tidemark_protocol::{Machine, MakeSeat, ProcessSetup, Seats};
 use tidemark_store::Folder;
 use tidemark_types::api::Addresses;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -27,6 +26,7 @@ use crate::outbox::{Outbox, nap};
 use crate::outlining::fetch_outlines;
 use crate::queries::Queries;
 use crate::reclaiming::reclaim_entries;
+use crate::signals::holding_hangups;
 use crate::timers::API_SHUTDOWN;
 use crate::upgrade::exec::{exec, own_file};
 use crate::upgrade::upgrader::Upgrader;
@@ -208,21 +208,8 @@ async fn until_ended(
 /// disk and to the peers, that is the same as a crash and a restart.
 fn start_afresh() -> anyhow::Error {
     info!("starting afresh");
-    let error = exec(own_file());
+    let error = holding_hangups(|| exec(own_file()));
     anyhow!("cannot start afresh ({error}): start it again by hand")
-}
-
-/// Resolves on SIGTERM or SIGINT.
-pub async fn terminated() {
-    let listen = |kind| signal(kind).expect("these signals can be caught");
-    let (mut term, mut int) = (
-        listen(SignalKind::terminate()),
-        listen(SignalKind::interrupt()),
-    );
-    tokio::select! {
-        _ = term.recv() => {}
-        _ = int.recv() => {}
-    }
 }
 
 #[cfg(test)]
@@ -271,9 +258,8 @@ mod tests {
     }
 
     /// A copy of this test is told to stop after its last look for the signal, and then replaces itself
-    /// with `echo`. See journal/bugs/operating/sigterm-lost-at-the-last-instant.md.
+    /// with `echo`.
     #[tokio::test]
-    #[should_panic(expected = "it started afresh")]
     async fn nor_does_one_that_is_told_at_the_last_instant() {
         const NAME: &str = "nor_does_one_that_is_told_at_the_last_instant";
         if env::var_os("TIDEMARK_TEST_COPY").is_some() {
@@ -284,13 +270,38 @@ mod tests {
             Command::new("sh").args(["-c", &kill]).status().unwrap();
             // A signal that no thread had taken yet would outlast the `exec`, and end `echo`.
             _ = tokio::time::timeout(Duration::from_secs(60), handled.recv()).await;
-            exec("echo".into());
+            panic!("{}", exec("/bin/echo".into()));
         }
         let mut copy = Command::new(env::current_exe().unwrap());
         let copy = copy.args([NAME, "--skip=echoed"]);
         let output = copy.env("TIDEMARK_TEST_COPY", "1").output().unwrap();
         let said = String::from_utf8_lossy(&output.stdout);
         assert!(!said.contains("--skip=echoed"), "it started afresh");
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    /// A copy of this test starts afresh, and then gets the signal before it has any handler.
+    #[test]
+    fn a_process_that_has_just_started_afresh_survives_a_hangup_and_hears_later_ones() {
+        use nix::sys::signal::{SigSet, Signal::SIGHUP, raise};
+        const FILE: &str = "TIDEMARK_TEST_FILE";
+        if let Some(file) = env::var_os(FILE) {
+            if std::fs::remove_file(file).is_ok() {
+                panic!("{}", start_afresh());
+            }
+            raise(SIGHUP).unwrap();
+            crate::survive_hangups().unwrap();
+            assert!(!SigSet::thread_get_mask().unwrap().contains(SIGHUP));
+            return;
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut copy = Command::new(env::current_exe().unwrap());
+        copy.arg("has_just_started_afresh_survives_a_hangup");
+        let output = copy.env(FILE, file.path()).output().unwrap();
+        assert!(
+            output.status.success() && !file.path().exists(),
+            "{output:?}"
+        );
     }
 
     /// The test runs a copy of itself, whose `exec` fails. That leaves it as its other threads are

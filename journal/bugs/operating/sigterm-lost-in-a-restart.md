@@ -8,6 +8,6 @@
 
 **Fix.** The main thread replaces the program, and looks for the signal just before.
 
-**Cost.** A signal that comes after that last look [can still be lost](sigterm-lost-at-the-last-instant.md). A supervisor then kills the process, which is safe.
+A signal that came after that last look [could still be lost](sigterm-lost-at-the-last-instant.md).
 
 **Test.** `a_process_that_is_told_to_stop_does_not_start_afresh_for_a_rescue`, in `crates/node/src/process.rs`.

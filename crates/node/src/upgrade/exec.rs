@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use super::programs::OWN_FILE;
+use crate::signals::unless_stopped;
 
 /// Replaces this process with the same command, run by this program. It returns only if that fails.
 ///
@@ -14,10 +15,12 @@ use super::programs::OWN_FILE;
 pub fn exec(program: PathBuf) -> io::Error {
     let words = [program.into()].into_iter().chain(env::args_os().skip(1));
     let words: Result<Vec<_>, _> = words.map(|it| CString::new(it.into_vec())).collect();
-    let Err(error) = words
-        .map_err(io::Error::from)
-        .and_then(|words| Ok(nix::unistd::execv(&words[0], &words)?));
-    error
+    unless_stopped(|| {
+        let Err(error) = words
+            .map_err(io::Error::from)
+            .and_then(|words| Ok(nix::unistd::execv(&words[0], &words)?));
+        error
+    })
 }
 
 /// This program's file. One that has been replaced or deleted has only a name under `/proc` left.
