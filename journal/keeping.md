@@ -13,5 +13,23 @@ something was deleted because it could be had again, and what it could be had fr
 | **Keep headers and results apart, for good** | 240 GB a year at the rated load, against 1,460 GB for whole batches. |
 
 A new disk fetches these *outlines* from the log alone. Every validator knows the log's URL, and the others refill or
-mend the log, so no new message is needed. The program before ignores the new files, so the folder's label stays.
+mend the log, so no new message is needed. We first kept the folder's label, since the program before ignores the new
+files. But that program would go on deleting batches without their outlines, so the label is now `validator 5`. Only
+the peers' format decides whether an upgrade must be scheduled, so validators can still be restarted one at a time.
 Readers are still told `not_kept`, and ask the log.
+
+## Shares of a retired key
+
+An attestation can be made again only from the header and from a quorum's secret shares.
+
+| option | why not, or what it costs |
+|---|---|
+| Erase after our own signature shares are made, or after a day | The rule before. Signature shares are on one disk each, and nobody copies them. |
+| Require `directory` | Existing settings would stop working, and a new disk would still be `ready` too soon. |
+| Count every missing attestation against `ready` | Where one is already lost, no validator would ever be `ready` again. |
+| **Erase once a quorum of the newest committee serves all that we hold** | A validator that cannot ask them keeps its share, and warns. |
+
+A new disk makes one pass over the retired keys' epochs before it is `ready`, and a quorum must answer each page.
+
+Reading the code for this showed one more way to lose them. A failed read of the file of attestations gave empty slots,
+which the signer then wrote over. Now a slot only ever improves, and a failed read is not taken for an empty one.

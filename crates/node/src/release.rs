@@ -1,21 +1,27 @@
-//! The formats that a release speaks and stores. Releases that differ in these must take over
-//! together, by an [upgrade](crate::upgrade).
+//! The formats that a release speaks and stores. Releases that do not [speak alike](speak_alike) must
+//! take over together, by an [upgrade](crate::upgrade).
 
 /// The format of the framing and of the packets between peers. Raise the number with any change to
 /// either.
 pub const PEER_FORMAT: &str = "tidemark/8";
 
 /// The format of a validator's or an observer's data folder. Raise the number with any new kind of
-/// record, any file that the release before could not ignore, and any change of encoding.
+/// record or file, and any change of encoding.
 /// `crates/tidemark/tests/stored` notices the encodings.
 ///
 /// A validator may go back to the release before, until a batch has been made with this one. So
-/// while its folder has an earlier label, it must write nothing that is new in this format.
-pub const FORMAT: &str = "validator 4";
+/// while its folder has an earlier label, it must write nothing that that release would misread.
+pub const FORMAT: &str = "validator 5";
 /// The formats that hold nothing which [`FORMAT`] does not.
-pub const EARLIER_FORMATS: &[&str] = &["validator 3"];
+pub const EARLIER_FORMATS: &[&str] = &["validator 3", "validator 4"];
 
 /// Both formats, as a status names them.
 pub fn formats() -> String {
     format!("{PEER_FORMAT}, {FORMAT}")
+}
+
+/// Whether two releases can be each other's peers, given their [`formats`]. What a validator stores
+/// is no concern of the others.
+pub fn speak_alike(ours: &str, theirs: &str) -> bool {
+    ours.split(',').next() == theirs.split(',').next()
 }

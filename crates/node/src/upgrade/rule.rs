@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_types::api::{UpgradeStage, UpgradeStatus};
 use tidemark_types::{Epoch, Hash};
 
+use crate::release::speak_alike;
+
 /// The epochs in each turn but the first. Validators that are slow to start still meet in one.
 const LATER_TURN: u64 = 3;
 /// For how many epochs a validator that has found a quorum waits for a batch, whoever's turn it is.
@@ -109,11 +111,13 @@ pub fn decide(programs: &Programs, me: &Release, now_ms: u64, contact: Contact) 
     let is_planned = plan.is_some_and(|it| it.program.release == *me);
     let Some((plan, turn)) = plan.zip(turn) else {
         let stage = plan.map(|it| &it.stage);
-        // A release with the same formats needs no agreement, so installing it and restarting is
+        // A release that speaks as ours does needs no agreement, so installing it and restarting is
         // enough. But one that has a plan, even a failed one, takes over only by a plan.
         let is_unscheduled = !contact.is_copy && !is_planned && stage != Some(&Stage::Ready);
         return match other {
-            Some(it) if it.release.formats == me.formats && is_unscheduled => Step::Adopt,
+            Some(it) if speak_alike(&it.release.formats, &me.formats) && is_unscheduled => {
+                Step::Adopt
+            }
             Some(current) => Step::Run(current.clone()),
             None if is_planned => Step::Adopt,
             None if stage == Some(&Stage::Asked) => Step::Check,

@@ -147,9 +147,7 @@ fn says_all(new: &Value, old: &Value) -> bool {
 }
 
 /// A server that runs alone cannot hide a loss by fetching from another.
-#[tokio::test]
-async fn each_folder_of_format_3_serves_what_it_did_after_its_upgrade_and_after_a_restart() {
-    let release = Release::unpack("format-3").await;
+async fn each_folder_serves_what_it_did_after_its_upgrade_and_after_a_restart(release: Release) {
     let servers = &release.seen.servers;
     for (name, server) in servers.iter().chain(servers) {
         let _running = release.start(name);
@@ -162,14 +160,12 @@ async fn each_folder_of_format_3_serves_what_it_did_after_its_upgrade_and_after_
 }
 
 /// An earlier program would ignore a new archive, and so must be shut out by a new label.
-#[tokio::test]
-async fn an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it() {
-    let release = Release::unpack("format-3").await;
+async fn an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it(release: Release) {
     for (server, folder, label, archives) in [
         (
             "ash",
             "ash/data",
-            "validator 4",
+            "validator 5",
             "amendments batches checks handovers patches refills",
         ),
         (
@@ -197,9 +193,7 @@ async fn an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it()
     }
 }
 
-#[tokio::test]
-async fn a_network_of_format_3_goes_on_and_honours_every_receipt() {
-    let release = Release::unpack("format-3").await;
+async fn the_network_goes_on_and_honours_every_receipt(release: Release) {
     let Seen { open, verdicts, .. } = &release.seen;
     let offline = "--offline genesis.json --handovers handovers.json";
     for file in verdicts.keys() {
@@ -230,3 +224,26 @@ async fn a_network_of_format_3_goes_on_and_honours_every_receipt() {
     fs::write(release.root.path().join("user/orders.txt"), "retire 6").unwrap();
     release.run("registry apply orders.txt --key registrar.key");
 }
+
+/// Makes a test of each check for each archive.
+macro_rules! for_each_archive {
+    ($($check:ident),+) => {$(
+        mod $check {
+            #[tokio::test]
+            async fn format_3() {
+                super::$check(super::Release::unpack("format-3").await).await;
+            }
+
+            #[tokio::test]
+            async fn format_4() {
+                super::$check(super::Release::unpack("format-4").await).await;
+            }
+        }
+    )+};
+}
+
+for_each_archive!(
+    each_folder_serves_what_it_did_after_its_upgrade_and_after_a_restart,
+    an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it,
+    the_network_goes_on_and_honours_every_receipt
+);

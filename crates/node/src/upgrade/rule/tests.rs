@@ -71,6 +71,13 @@ fn one_of_the_same_formats_takes_over_at_a_restart_unless_an_upgrade_is_ready() 
 }
 
 #[test]
+fn so_does_one_that_differs_only_in_what_it_stores() {
+    let stores_more = program("1.1", "a, more").release;
+    let step = decide(&planned(None), &stores_more, 0, Contact::default());
+    assert_eq!(step, Step::Adopt);
+}
+
+#[test]
 fn a_validator_switches_at_the_agreed_time_although_it_has_a_quorum() {
     assert_eq!(step(old(), SWITCH - 1, Some((0, 10))), Step::Stay);
     assert_eq!(step(old(), SWITCH, Some((0, 10))), Step::Run(new()));
