@@ -70,6 +70,6 @@ On real processes, in the outside checker's `disk-slow-all-*`, one run each on a
 
 ## What is left
 
-Heartbeats wait for the disk like all else, so with syncs of a second or more, peers often seem silent and clients get `no_quorum`.
+Heartbeats wait for the disk like all else, so with syncs of a second or more, peers often seemed silent and clients got `no_quorum`. [That is fixed](bugs/freshness/slow-syncs-pass-for-no-quorum.md).
 At 1 s, one validator refused 16 of 221 requests, against 7 of 224 before. At 2 s it refused 117 of 269, against all, and only 14 had receipts within the checker's 5 s. In the simulator, 79% of votes
 count in their own epoch at 2 s, against 4% before.

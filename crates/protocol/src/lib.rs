@@ -58,6 +58,7 @@ mod overspending;
 mod peers;
 mod position;
 mod proposal;
+mod pulse;
 mod query;
 mod record;
 mod recovery;
@@ -86,6 +87,7 @@ pub use message::{
 pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
+pub use pulse::Pulse;
 pub use query::{Asked, HistorySetup, Query, Server};
 pub use record::{ForkNote, Record};
 pub use reduce::Remains;

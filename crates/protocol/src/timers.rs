@@ -119,6 +119,12 @@ pub(crate) const ORPHAN_RETRY_MS: u64 = 250;
 /// A disk whose syncs take this long is kept free for [urgent](crate::urgency) writes.
 pub(crate) const SLOW_SYNC_MS: u64 = 50;
 
+/// A heartbeat is [repeated](crate::pulse) if the disk has let out no other for this long.
+pub(crate) const PULSE_MS: u64 = 3 * USUAL.heartbeat_ms;
+
+/// A disk that has let out no heartbeat for this long has hung. A batch takes several syncs in a row.
+pub(crate) const LONGEST_PULSE_MS: u64 = 6000;
+
 /// For how long a quorum's confirmation of our end of the chain is good.
 pub(crate) const FRESH_MS: u64 = 3000;
 

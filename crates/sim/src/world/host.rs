@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_protocol::{
-    Event, Freshness, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Query, Seats,
-    Server, ShellInput, Step, Unsynced, Validator, Writes,
+    Event, Freshness, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Pulse, Query,
+    Seats, Server, ShellInput, Step, Unsynced, Validator, Writes,
 };
 use tidemark_types::{Claim, Epoch, Evidence, Genesis, ValidatorId, ValidatorSet};
 
@@ -65,6 +65,7 @@ pub(super) struct SimProcess {
     pub freshness: Freshness,
     /// The final batch that it lacks, and when a read of that arrived.
     pub read: Option<(Epoch, Now)>,
+    pub pulse: Pulse,
     pub inbox: SimInbox,
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.

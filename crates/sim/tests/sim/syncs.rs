@@ -26,3 +26,16 @@ fn a_batch_waits_for_little_more_than_the_six_syncs_that_safety_needs() {
 fn a_batch_comes_within_two_epochs_although_a_sync_takes_a_sixth_of_one() {
     assert!(syncs_in_a_row(2000) < 10.0);
 }
+
+#[test]
+fn slow_disks_do_not_pass_for_a_missing_quorum() {
+    for sync_ms in [500, 1000, 2000] {
+        let outcome = Scenario {
+            scale: Scale::Full { epochs: 4 },
+            sync_ms: Some(sync_ms),
+            ..Scenario::quiet(4, 0, 0)
+        }
+        .run();
+        assert_eq!(outcome.pace.refused, 0, "with syncs of {sync_ms} ms");
+    }
+}
