@@ -8,8 +8,8 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
-use tidemark_http::{Account, Format, Json, Result};
-use tidemark_types::api::{AmendmentReply, Problem};
+use tidemark_http::{Account, BatchSource, Format, Json, Result};
+use tidemark_types::api::{self, AmendmentReply, Problem};
 use tidemark_types::{AmendmentError, BusyReason, Hash, SignedAmendment};
 use tokio::time::timeout;
 
@@ -54,13 +54,31 @@ impl Api {
     /// Checks that an amendment should be handed to the protocol, and returns its hash. This
     /// blocks.
     fn judge(&self, signed: &Arc<SignedAmendment>) -> Result<Hash> {
-        let (library, hash) = (self.validator.library(), signed.amendment.hash());
         // Accept an amendment that a batch has already applied, if we lack it. This is how an
         // operator restores one of which every validator has lost its copy.
         if !(self.reader.wanted_of(std::slice::from_ref(signed))?).is_empty() {
-            return Ok(hash);
+            return Ok(signed.amendment.hash());
         }
-        let (membership, log) = (self.reader.membership()?, library.log());
+        match self.validator.vouch_roughly() {
+            Ok(()) => self.judge_as_new(signed),
+            // An amendment can wait here for the end of an outage. But a refusal might be wrong.
+            Err(doubt) if self.only_lacks_a_quorum() => self.judge_as_new(signed).or(Err(doubt)),
+            Err(doubt) => Err(doubt),
+        }
+    }
+
+    /// Whether we have no quorum, but have every batch that the anchor log has.
+    fn only_lacks_a_quorum(&self) -> bool {
+        let report = &self.validator.report;
+        let status = report.status();
+        status.state == api::State::NoQuorum
+            && report.freshness().is_informed
+            && status.anchor_next.is_some_and(|it| it <= status.next)
+    }
+
+    fn judge_as_new(&self, signed: &SignedAmendment) -> Result<Hash> {
+        let (log, hash) = (self.validator.library().log(), signed.amendment.hash());
+        let membership = self.reader.known_membership()?;
         let epoch = self.reader.schedule()?.open[0].epoch;
         membership.judge(signed, epoch)?;
         membership.check_room_in(&log, &signed.amendment)?;
