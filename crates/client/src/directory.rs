@@ -84,10 +84,11 @@ impl Directory {
         })
     }
 
-    /// Writes a `mesh.json`.
+    /// Writes a `mesh.json`, and syncs it.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let json = serde_json::to_string_pretty(self).map_err(|error| unusable(path, error))?;
-        fs::write(path, json + "\n").map_err(|error| unusable(path, error))
+        fs::write(path, json + "\n").map_err(|error| unusable(path, error))?;
+        Ok(files::make_durable(path)?)
     }
 
     /// Reads the genesis.
