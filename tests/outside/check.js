@@ -246,6 +246,9 @@ class Audit {
     const last = { committee: { number: 0, hash: net.hash }, registry: { number: 0, hash: net.hash } };
     const terms = [structuredClone(last)];
     const registries = [firstRegistry(genesis, genesis)];
+    // A `registry apply` that we repeat may find its work done, and then uses up a number with an empty amendment.
+    const repeats = this.all('command failed').filter(({ command }) => command === 'registry apply').length;
+    const empty = { committee: 0, registry: 0 };
 
     for (const { batch: { header } } of this.batches) {
       const { open } = header.schedule;
@@ -264,13 +267,18 @@ class Audit {
           if (kind === 'registry') registries[edition.number] = amended(registries.at(-1), change);
           net.verifyAmendment(signed, last[kind], net.eraOf(header.epoch));
           need(kind === 'registry' || same(change, header.handover), 'the handover is not the council that was signed');
-          need(same(kind === 'registry' ? change : change.validators.map(({ key }) => key).sort(), ofEdition('ordered', kind, edition.number)?.meant), 'it is not what we ordered');
+          if (empty.registry < repeats && same(change, { projects: [], submitters: [] })) {
+            empty.registry++;
+            return;
+          }
+          const order = edition.number - empty[kind];
+          need(same(kind === 'registry' ? change : change.validators.map(({ key }) => key).sort(), ofEdition('ordered', kind, order)?.meant), 'it is not what we ordered');
           const from = kind === 'registry' ? open.at(-1).epoch : net.eras.find(({ number }) => number === edition.number).from;
           // `registry apply` names the first epoch. `amend submit` names one in which the era is in force, which is later after a gap or a rerun.
-          const said = ofEdition('applied', kind, edition.number);
+          const said = ofEdition('applied', kind, order);
           const [named, latest] = [said?.from ?? from, kind === 'registry' || !said ? from : net.epochAt(said.at) + genesis.limits.window];
           need(from <= named && named <= Math.max(from, latest), `the command named epoch ${named}, but it holds from ${from}`);
-          this.figures[`${kind} ${edition.number}`] = { handed_in: net.epochAt(ofEdition('ordered', kind, edition.number).at), applied: header.epoch, from };
+          this.figures[`${kind} ${edition.number}`] = { handed_in: net.epochAt(ofEdition('ordered', kind, order).at), applied: header.epoch, from };
         });
         if (problem) this.flag('wrong_amendment', `${kind} ${edition.number}, applied in epoch ${header.epoch}: ${problem}`);
         last[kind] = edition;
@@ -279,7 +287,7 @@ class Audit {
     }
     terms.forEach(({ registry }, epoch) => (this.#registries[epoch] = registries[registry.number]));
 
-    for (const { kind, number } of this.all('ordered').filter((order) => last[order.kind].number < order.number)) {
+    for (const { kind, number } of this.all('ordered').filter((order) => last[order.kind].number - empty[order.kind] < order.number)) {
       const said = ofEdition('applied', kind, number)?.text.trim();
       this.flag(said ? 'false_success' : 'amendment_stalled', `${kind} ${number} was never applied${said ? `, but the command said: ${said}` : ''}`);
     }
