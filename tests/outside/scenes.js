@@ -374,13 +374,18 @@ scene('handover', 'two of 4 validators are replaced, with nothing going wrong', 
 });
 for (const [name, [newcomers, next]] of Object.entries(COMMITTEES)) {
   for (const [suffix, early] of [['', true], ['-later', false]]) {
-    const about = `the committee becomes ${next}; the newcomers are down from ${early ? 'before' : 'just after'} the handover until the old one has finished`;
+    const about = `the committee becomes ${next}; the newcomers are down from just after the handover until the old one has finished${early ? ', and also when it is first submitted' : ''}`;
     scene(`handover-newcomers-down-${name}${suffix}`, about, { newcomers }, async (s) => {
       await s.wait(1);
       const submit = await s.prepareHandover(next);
-      if (early) await s.act('kill', s.newcomers);
-      const era = await s.announce(early ? () => submit('--allow-benching') : submit);
-      if (!early) await s.wait(0.3).then(() => s.act('kill', s.newcomers));
+      if (early) {
+        await s.act('kill', s.newcomers);
+        submit('--allow-benching');
+        await s.wait(3);
+        s.observe('wrong_handover', 'the number of eras while the next committee has no quorum', s.net.eras.length, 1);
+      }
+      const era = await s.announce(early ? () => s.start(s.newcomers) : submit);
+      await s.wait(0.3).then(() => s.act('kill', s.newcomers));
       await s.expect("the old committee's last batch", 5, () => s.reader.anchored.length >= era.from);
       await s.wait(1.5);
       await s.start(s.newcomers);

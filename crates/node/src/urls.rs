@@ -1,6 +1,6 @@
 //! Works out where the validators' APIs are, from the founders' URLs and the amendments.
 
-use tidemark_types::{Era, Genesis, Member};
+use tidemark_types::{Council, Era, Genesis, Member};
 
 /// The name and the URL of each of an era's validators whose URL is known.
 pub fn named_urls<'a>(
@@ -9,18 +9,26 @@ pub fn named_urls<'a>(
     founders: &'a [String],
 ) -> impl Iterator<Item = (&'a String, &'a String)> {
     let council = era.membership.council();
-    let url = move |member: &'a Member| {
-        let founder = || {
-            genesis
-                .charter()
-                .validators
-                .iter()
-                .position(|it| it == member)
-        };
-        let amended = council.contact(&member.name).map(|it| &it.api);
-        Some((&member.name, amended.or_else(|| founders.get(founder()?))?))
-    };
+    let url = move |it: &'a Member| Some((&it.name, url_of(genesis, council, it, founders)?));
     council.validators.iter().filter_map(url)
+}
+
+/// The URL of one member of a council, if it is known.
+pub(crate) fn url_of<'a>(
+    genesis: &Genesis,
+    council: &'a Council,
+    member: &Member,
+    founders: &'a [String],
+) -> Option<&'a String> {
+    let founder = || {
+        genesis
+            .charter()
+            .validators
+            .iter()
+            .position(|it| it == member)
+    };
+    let amended = council.contact(&member.name).map(|it| &it.api);
+    amended.or_else(|| founders.get(founder()?))
 }
 
 /// The URLs that are known of the newest committee's validators.

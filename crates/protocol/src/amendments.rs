@@ -10,7 +10,8 @@
 //!    becomes *pending* there. Only one amendment of each kind is pending at a time. Of two
 //!    competitors, that is the one with the lower hash, so that all validators come to hold the same.
 //! 2. Each validator announces its pending amendments, each as a [`Proposal`]. A peer that would
-//!    prefer one to its own fetches it, judges it and announces it too.
+//!    prefer one to its own fetches it, judges it and announces it too. A change of committee is
+//!    [withheld](successors) while the next committee could not work.
 //! 3. Once a quorum have announced an amendment, a validator puts the proposal in its digests.
 //! 4. If f + 1 of a batch's digests make the same proposal, the batch
 //!    [adopts](crate::proposal::adopted) it for the epoch that the batch opens.
@@ -26,17 +27,19 @@
 //! [goes on looking](unsigned) for one if it has had to do without.
 
 mod servers;
+mod successors;
 mod unsigned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_types::{
-    Amendment, AmendmentKind, AmendmentLog, Epoch, Hash, Membership, MissingAmendments, Registry,
-    SignedAmendment, Terms, ValidatorId, ValidatorSet,
+    Amendment, AmendmentKind, AmendmentLog, Epoch, Hash, Membership, MissingAmendments, PublicKey,
+    Registry, SignedAmendment, Terms, ValidatorId, ValidatorSet,
 };
 
 pub(crate) use self::servers::AmendmentSearch;
+use self::successors::Surveys;
 use self::unsigned::SignatureSearch;
 use crate::context::Context;
 use crate::fetch::{Fetcher, Urgency};
@@ -62,6 +65,8 @@ struct PendingAmendment {
     proposal: Proposal,
     expires: Epoch,
     after: Arc<Membership>,
+    /// Whether we neither announce nor propose it for now.
+    is_withheld: bool,
 }
 
 pub(crate) struct Amendments {
@@ -84,6 +89,7 @@ pub(crate) struct Amendments {
     judged: BTreeSet<Proposal>,
     /// What each peer has lately announced, and when.
     announced: BTreeMap<ValidatorId, (u64, Vec<Proposal>)>,
+    surveys: Surveys,
     fetcher: Fetcher<Hash>,
     /// Whether `log` must be searched for amendments that can follow `newest`, as at a start,
     /// after `newest` has changed, or when a pending amendment has expired.
@@ -105,6 +111,7 @@ impl Amendments {
             pending: BTreeMap::new(),
             judged: BTreeSet::new(),
             announced: BTreeMap::new(),
+            surveys: Surveys::default(),
             fetcher: Fetcher::default(),
             unexamined: true,
         }
@@ -181,6 +188,10 @@ impl Amendments {
 
     pub fn on_announced(&mut self, cx: &Context, from: ValidatorId, proposals: Vec<Proposal>) {
         self.announced.insert(from, (cx.now, proposals));
+    }
+
+    pub fn on_survey(&mut self, cx: &Context, amendment: Hash, absent: Vec<PublicKey>) {
+        self.surveys.note(cx.now, amendment, absent);
     }
 
     /// Answers a peer that asks for amendments, if that peer's allowance of our work permits.
@@ -316,6 +327,7 @@ impl Amendments {
             self.pending.insert(
                 kind,
                 PendingAmendment {
+                    is_withheld: !self.surveys.allow(cx, &after, ValidatorSet::EMPTY),
                     proposal,
                     expires,
                     after,
@@ -371,10 +383,13 @@ impl Amendments {
                 self.judge(cx, None, signed.clone());
             }
         }
-        if !self.pending.is_empty() {
-            cx.broadcast(Message::Proposals(
-                self.pending.values().map(|it| it.proposal).collect(),
-            ));
+        for pending in self.pending.values_mut() {
+            pending.is_withheld = !self.surveys.allow(cx, &pending.after, peers.heard(cx));
+        }
+        let announced = self.pending.values().filter(|it| !it.is_withheld);
+        let proposals = Vec::from_iter(announced.map(|it| it.proposal));
+        if !proposals.is_empty() {
+            cx.broadcast(Message::Proposals(proposals));
         }
         let (held, everyone) = ((&*cx.genesis, &self.log), || Vec::from(cx.peers()));
         if let Some((peer, ask)) = self.signatures.step(cx.now, held, everyone) {
@@ -430,6 +445,7 @@ impl Amendments {
         let live = self
             .pending
             .values()
+            .filter(|pending| !pending.is_withheld)
             .filter(|pending| pending.expires >= epoch);
         live.map(|it| &it.proposal)
             .find(|it| holders(it).len() >= cx.committee().quorum())

@@ -20,6 +20,9 @@ pub struct Tuning {
     pub request_ms: u64,
     /// How far ahead of the validators' clocks a client's clock may be.
     pub skew_ms: u64,
+    /// Whether a change of committee waits for [surveys](crate::ShellInput::Survey) that find a quorum of
+    /// it ready. A real validator always sets this. A shell that makes no surveys must not.
+    pub awaits_surveys: bool,
 }
 
 impl Tuning {
@@ -50,6 +53,7 @@ const USUAL: Tuning = Tuning {
     slack_ms: 200,
     request_ms: 15_000,
     skew_ms: 2500,
+    awaits_surveys: false,
 };
 
 /// How long a full answer takes on a link of half the speed that operators are told to provide.

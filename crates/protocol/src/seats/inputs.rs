@@ -5,7 +5,9 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, FinalBatch, Hash, News, SignedAmendment, SignedHeader, ValidatorId};
+use tidemark_types::{
+    Epoch, FinalBatch, Hash, News, PublicKey, SignedAmendment, SignedHeader, ValidatorId,
+};
 
 use super::Seats;
 use crate::job::JobResult;
@@ -40,6 +42,9 @@ pub enum ShellInput {
     OfferTurnedAway,
     /// A server's answer to [`Query::Amendments`](crate::Query::Amendments).
     Amendments(Vec<Arc<SignedAmendment>>),
+    /// For a change of committee with this hash: the newcomers that do not answer, and all members that
+    /// answer but could not take their seats.
+    Survey(Hash, Vec<PublicKey>),
     /// The anchor log's last header, if the archive has another for that epoch.
     Rival(Arc<SignedHeader>),
     /// All the epochs before the archive's end that it lacks or cannot read, in order.
@@ -133,6 +138,9 @@ impl<M: Machine> Seats<M> {
             ShellInput::OfferUnderWay => self.follower.on_offer_under_way(now),
             ShellInput::OfferTurnedAway => self.follower.on_offer_turned_away(now),
             ShellInput::Amendments(answer) => self.on_amendments(now, answer),
+            ShellInput::Survey(hash, absent) => {
+                self.give_all(now, || Input::Survey(hash, absent.clone()))
+            }
             ShellInput::Links(links) => self.follower.on_links(links),
             ShellInput::Rival(theirs) => self.follower.on_rival(&theirs),
             ShellInput::Missing(missing) => self.follower.on_missing(missing),

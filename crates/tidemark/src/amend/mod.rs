@@ -46,7 +46,8 @@ pub enum Amend {
         // can bear. Turn it on if the change cannot wait for an operator who is away. The gain was
         // not measured. See journal/bugs/early.md, on submitting with the fewest signatures.
         /// Go on although some validators of the next committee could not take their seats, for want
-        /// of their disk, their new coin share or a newer program, or do not answer.
+        /// of their disk, their new coin share or a newer program, or do not answer. The validators
+        /// still wait for a quorum of it.
         #[arg(long)]
         allow_benching: bool,
     },

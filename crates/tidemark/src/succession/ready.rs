@@ -9,13 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde::Serialize;
-use tidemark_ceremony::fingerprint_for;
 use tidemark_client::{Client, Server};
 use tidemark_node::Config;
+use tidemark_node::readiness::{Obstacle, commonest, is_out_of_touch, lack, obstacle, peer_format};
 use tidemark_types::api::{State, Status};
-use tidemark_types::{
-    Committee, Council, Era, Member, Membership, PublicKey, SecretKey, SignedAmendment,
-};
+use tidemark_types::{Committee, Council, Era, Member, Membership, SecretKey, SignedAmendment};
 use tokio::time::{Instant, sleep};
 
 use super::councils::council_of;
@@ -71,7 +69,7 @@ pub async fn check(
             "the validator at {api} has another key or genesis"
         );
         let may_wait = Instant::now() < give_up_at;
-        match obstacle(&status, future.council(), &key.public()) {
+        match lack(&status, future.council()) {
             None if may_wait && is_out_of_touch(&status) => sleep(PATIENCE / 50).await,
             None => break status,
             Some(Obstacle::Share) if may_wait => sleep(PATIENCE / 50).await,
@@ -100,36 +98,6 @@ pub async fn check(
     Ok(())
 }
 
-/// A process with no seat is `behind` whenever the mesh is slow, so only its last epoch counts.
-fn is_out_of_touch(status: &Status) -> bool {
-    let states = [State::Starting, State::Behind, State::NoQuorum];
-    status.validator.is_some() && states.contains(&status.state)
-}
-
-/// What would keep a validator from its seat.
-#[derive(Debug, thiserror::Error)]
-enum Obstacle {
-    #[error("has no share of that coin")]
-    Share,
-    #[error("speaks protocol {spoken}, not {wanted}")]
-    Version { spoken: u32, wanted: u32 },
-    #[error("has lost its disk, and does not vote yet")]
-    Recovering,
-    #[error("has not signed, and does not answer")]
-    Silent,
-    #[error("has signed, but does not answer now")]
-    Gone,
-}
-
-fn obstacle(status: &Status, next: &Council, key: &PublicKey) -> Option<Obstacle> {
-    let (spoken, wanted) = (status.protocol, next.version);
-    if spoken < wanted {
-        return Some(Obstacle::Version { spoken, wanted });
-    }
-    let has_share = fingerprint_for(next, key).is_some_and(|it| status.shares.contains(&it));
-    (!has_share).then_some(Obstacle::Share)
-}
-
 /// The validators of the next committee that could not take their seats, if an amendment were
 /// submitted now. Each would count among that committee's faults.
 #[derive(Serialize)]
@@ -138,7 +106,7 @@ pub struct Bench {
     benched: Vec<(String, String)>,
     /// How many faults the next committee can bear, these included.
     faults: usize,
-    /// Whether all of them stay, have signed and are merely down, and a quorum is left. They are
+    /// Whether all of them stay, have their shares and are merely down or cut off, and a quorum is left. They are
     /// faults already, and vote again when they return, so the handover makes nothing worse.
     #[serde(skip)]
     pub is_harmless: bool,
@@ -148,32 +116,35 @@ impl Bench {
     /// Asks each of them, since one may have lost its disk or its share after it signed.
     pub async fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
         let (roster, next) = (client.roster(), council_of(signed)?);
-        let present = roster.era.membership.council();
+        let (present, epoch) = (roster.era.membership.council(), client.current_epoch());
         let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
-        let ask = async |member: &Member| {
-            let stays = roster.validators().find(|it| it.0 == member);
-            let status = async {
-                let server = match stays {
-                    Some((_, server)) => server.clone(),
-                    None => Server::at(&next.contact(&member.name).context("no address")?.api)?,
-                };
-                crate::status::validator(client, member, &server).await
-            };
-            let why = match status.await {
-                Ok(status) if status.state == State::Recovering => Obstacle::Recovering,
+        let stays = |member: &Member| present.validators.contains(member);
+        let asking = next.validators.iter().map(|it| status_of(client, next, it));
+        let answers = Vec::from_iter(next.validators.iter().zip(join_all(asking).await));
+        // Those who stay come last, so that a tie is blamed on the newcomers.
+        let (staying, new): (Vec<_>, Vec<_>) = answers.iter().partition(|it| stays(it.0));
+        let statuses = new.into_iter().chain(staying).flat_map(|it| &it.1);
+        let format = commonest(&Vec::from_iter(statuses.map(peer_format)));
+        let verdicts = answers.iter().filter_map(|(member, status)| {
+            let has_signed = signed.is_signed_by(&member.key);
+            let judge = |it| obstacle(it, next, format, epoch);
+            let (why, is_merely_down) = match status.as_ref().map(judge) {
+                Ok(Some(why @ Obstacle::Recovering)) => (why.to_string(), false),
                 // A newcomer that has yet to sign holds the amendment back anyway.
-                _ if stays.is_none() && !signed.is_signed_by(&member.key) => return None,
-                Ok(status) => obstacle(&status, next, &member.key)?,
+                _ if !stays(member) && !has_signed => return None,
                 // The same validators go on as they were, so one that is down is no new fault.
-                Err(_) if !needs_more => return None,
-                Err(_) if signed.is_signed_by(&member.key) => Obstacle::Gone,
-                Err(_) => Obstacle::Silent,
+                Err(_) | Ok(Some(Obstacle::OutOfTouch)) if !needs_more => return None,
+                Ok(Some(why @ Obstacle::OutOfTouch)) => (why.to_string(), true),
+                Ok(why) => (why?.to_string(), false),
+                Err(_) if has_signed => ("has signed, but does not answer now".into(), true),
+                Err(_) => ("has not signed, and does not answer".into(), false),
             };
-            let is_a_new_fault = stays.is_none() || !matches!(why, Obstacle::Gone);
-            Some(((member.name.clone(), why.to_string()), is_a_new_fault))
-        };
-        let answers = join_all(next.validators.iter().map(ask)).await;
-        let (benched, are_new): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
+            Some((
+                (member.name.clone(), why),
+                !(stays(member) && is_merely_down),
+            ))
+        });
+        let (benched, are_new): (Vec<_>, Vec<_>) = verdicts.unzip();
         let faults = Committee::new(next.validators.len()).map_or(0, Committee::faults);
         Ok(Self {
             is_harmless: benched.len() <= faults && !are_new.contains(&true),
@@ -203,5 +174,21 @@ impl Bench {
                 names.join(", ")
             )
         })
+    }
+}
+
+/// The status of a member of the next council, once any hiccup has had time to pass.
+async fn status_of(client: &Client, next: &Council, member: &Member) -> Result<Status> {
+    let server = match client.roster().validators().find(|it| it.0 == member) {
+        Some((_, server)) => server.clone(),
+        None => Server::at(&next.contact(&member.name).context("no address")?.api)?,
+    };
+    let give_up_at = Instant::now() + PATIENCE;
+    loop {
+        let status = crate::status::validator(client, member, &server).await?;
+        if !is_out_of_touch(&status) || Instant::now() > give_up_at {
+            return Ok(status);
+        }
+        sleep(PATIENCE / 10).await;
     }
 }

@@ -1,0 +1,93 @@
+//! Asks the members of a proposed committee whether they could take their seats, and tells the
+//! protocol who could not. The protocol decides whether the rest are enough.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidemark_client::Server;
+use tidemark_protocol::ShellInput;
+use tidemark_types::api::Status;
+use tidemark_types::{Amendment, AmendmentKind, Change, Hash, Member};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tracing::info;
+
+use crate::readiness::{commonest, obstacle, peer_format};
+use crate::urls::url_of;
+use crate::{Handle, PEER_FORMAT};
+
+/// The pause between two surveys.
+const PAUSE: Duration = Duration::from_millis(500);
+/// How long a member has to answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Surveys each committee that a stored amendment could still put in office.
+pub async fn run(handle: Handle, founders: Vec<String>) {
+    let mut running = BTreeMap::<Hash, JoinHandle<()>>::new();
+    let mut stored = handle.library().watch();
+    loop {
+        running.retain(|_, it| !it.is_finished());
+        let present = handle.history.genesis().newest().membership.editions();
+        for signed in handle.library().log().successors(present) {
+            let amendment = &signed.amendment;
+            if amendment.kind() == AmendmentKind::Committee && is_live(&handle, amendment) {
+                running.entry(amendment.hash()).or_insert_with(|| {
+                    tokio::spawn(survey(handle.clone(), amendment.clone(), founders.clone()))
+                });
+            }
+        }
+        let _either_way = timeout(PAUSE, stored.changed()).await;
+    }
+}
+
+fn is_live(handle: &Handle, amendment: &Amendment) -> bool {
+    let present = handle.history.genesis().newest().membership.editions();
+    amendment.follows() == present.committee && amendment.expires >= handle.history.next()
+}
+
+async fn survey(handle: Handle, amendment: Amendment, founders: Vec<String>) {
+    let Change::Committee(next) = &amendment.change else {
+        return;
+    };
+    let eras = handle.history.genesis();
+    let server = |member| Server::at(url_of(&eras, next, member, &founders)?).ok();
+    let servers = Vec::from_iter(next.validators.iter().map(|it| (it, server(it))));
+    // If its API does not answer, one that stays is judged by its connection to us.
+    let stays = |it: &Member| eras.newest().membership.validator_with(&it.key).is_some();
+    let mut logged = Vec::new();
+    while is_live(&handle, &amendment) {
+        let reached = handle.history.next();
+        let asking = servers
+            .iter()
+            .map(|it| status_of(it.0, it.1.as_ref(), eras.hash()));
+        let answers = Vec::from_iter(next.validators.iter().zip(join_all(asking).await));
+        let formats = answers.iter().filter_map(|(member, status)| {
+            (status.as_ref().map(peer_format)).or(stays(member).then_some(PEER_FORMAT))
+        });
+        let format = commonest(&Vec::from_iter(formats));
+        let absent = answers.iter().filter_map(|(member, status)| {
+            let why = match status {
+                Some(status) => obstacle(status, next, format, reached)?.to_string(),
+                None if stays(member) => return None,
+                None => "does not answer at its URL".into(),
+            };
+            Some((member.key, format!("{} {why}", member.name)))
+        });
+        let (keys, not_ready): (_, Vec<_>) = absent.unzip();
+        (handle.inbox).news(ShellInput::Survey(amendment.hash(), keys));
+        if not_ready != logged {
+            info!(
+                ?not_ready,
+                "a change of committee goes ahead only while a quorum of the next is ready"
+            );
+            logged = not_ready;
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+async fn status_of(member: &Member, server: Option<&Server>, network: Hash) -> Option<Status> {
+    let status = timeout(PATIENCE, server?.status()).await.ok()?.ok()?;
+    ((status.key, status.genesis) == (Some(member.key), network)).then_some(status)
+}

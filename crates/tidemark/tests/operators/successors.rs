@@ -1,0 +1,90 @@
+//! Whoever holds the signatures cannot put in office a committee that could not work.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tidemark_client::{Server, unix_ms};
+use tidemark_types::files::read_genesis;
+
+use crate::committee::{hold_ceremony, share_the_directory};
+use crate::desk::{Desk, error_of, eventually};
+use crate::key_folder::{SIGN, draft_a_new_coin, pass_round, put_in_force};
+use crate::network::{Network, get, stand_in};
+
+#[tokio::test]
+async fn validators_hold_back_a_handover_until_its_newcomers_are_back() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let (desk, _processes) = (&network.outsider, network.start());
+    let ([ash, birch, cedar, _], ports) = (&network.operators, &network.ports);
+    let mut draft = "amend draft 1.json --ceremony ../ash/next".to_owned();
+    let [fir, oak] = &[("fir", 4), ("oak", 5)].map(|(name, seat)| {
+        let new = Desk::new(ash.folder.parent().unwrap(), name);
+        let (peer, api) = (ports.peer(seat).to_string(), ports.api(seat).to_string());
+        for file in ["genesis.json", "mesh.json"] {
+            fs::copy(ash.folder.join(file), new.folder.join(file)).unwrap();
+        }
+        let settings = (ash.read("validator.toml"))
+            .replace(&ports.peer(0).to_string(), &peer)
+            .replace(&ports.api(0).to_string(), &api);
+        new.write("validator.toml", format!("newcomer = true\n{settings}"));
+        new.run("keygen validator.key");
+        new.run("init");
+        draft += &format!(" --address {name}={peer},http://{api}");
+        new
+    });
+    let start = || [fir, oak].map(|it| network.spawn(it, "validator"));
+    let newcomers = start();
+    hold_ceremony(&[ash, birch, fir, oak]);
+    desk.run(&draft);
+    eventually("they answer", || {
+        (4..6).all(|it| get(ports.api(it), "/v1/status").is_some())
+    });
+    pass_round(&network, [ash, birch, cedar, fir, oak], SIGN);
+    drop(newcomers);
+
+    let server = Server::at(&format!("http://{}", ports.api(0))).unwrap();
+    let signed = serde_json::from_str(&desk.read("1.json")).unwrap();
+    server.hand_in(&signed).await.unwrap();
+    let genesis = read_genesis(&desk.folder.join("genesis.json")).unwrap();
+    let later = format!("/v1/batches/{}", genesis.epoch_at(unix_ms()).plus(6));
+    eventually("the old committee has gone on", || {
+        get(ports.anchor(), &later).is_some()
+    });
+
+    let _newcomers = start();
+    put_in_force(&network, "--allow-benching");
+}
+
+#[test]
+fn validators_that_are_cut_off_or_run_another_release_are_not_counted_as_ready() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let (desk, ports, _processes) = (&network.outsider, &network.ports, network.start());
+    draft_a_new_coin(&network);
+    pass_round(&network, &network.operators, SIGN);
+    let cases = [
+        ("state", "starting", "does not reach a quorum"),
+        ("state", "no_quorum", "does not reach a quorum"),
+        ("formats", "", "runs a release that cannot connect"),
+        ("formats", "tidemark/0, validator 4", "runs a release"),
+    ];
+    for (field, value, words) in cases {
+        let (mut mesh, mut routes) = (desk.read("mesh.json"), axum::Router::new());
+        for seat in 2..4 {
+            let (real, false_one) = (ports.api(seat), format!("{}/{seat}", ports.api(5)));
+            let mut status: Value = get(real, "/v1/status").unwrap().parse().unwrap();
+            status[field] = json!(value);
+            let reply = axum::routing::get(status.to_string());
+            routes = routes.route(&format!("/{seat}/v1/status"), reply);
+            mesh = mesh.replace(&real.to_string(), &false_one);
+        }
+        let _server = stand_in(ports.api(5), routes);
+        desk.write("other.json", mesh);
+        let error = error_of(&mut desk.command("amend submit 1.json --mesh other.json"));
+        assert!(
+            error.contains(words) && error.contains("would have no quorum"),
+            "{error}"
+        );
+    }
+}
