@@ -6,6 +6,7 @@ import { ensure, ensureInput } from "./errors.js";
 import { field } from "./formats.js";
 import { Problem } from "./http.js";
 import { checkEpoch } from "./input.js";
+import { newestEpoch } from "./latest.js";
 import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import type { ProvedResult } from "./types.js";
 
@@ -38,19 +39,20 @@ export async function lastAgreed(
     it.hash !== null && it.backers >= backers && it.epoch >= from;
   // Every server has one chance to answer, before an unconfirmed answer will do.
   const firstRound = options.wait === false ? options : { ...options, wait: false, patienceMs: QUICK_LOOK_MS };
-  const lastEnded = mesh.network.epochAt() - 1;
+  const [startMs, lastEnded] = [Date.now(), mesh.network.epochAt() - 1];
   let latest = await read("latest", options);
   // `maxLagMs` lets an older batch pass as the latest, but such a batch can confirm nothing.
   if (latest.epoch < lastEnded) latest = await read(lastEnded, firstRound).catch(() => latest);
-  const isLatest = latest.epoch >= lastEnded;
+  const newest = latest.epoch >= lastEnded && (await newestEpoch(mesh, latest.epoch, startMs, firstRound));
+  if (newest && newest.epoch > latest.epoch) latest = await read(newest.epoch, options);
+  const isLatest = newest && !newest.doubt;
   let agreed = (willDo(latest) ? latest : null) as LastAgreed["agreed"];
   if (isLatest && (agreed || from >= latest.epoch)) return { agreed, confirmed: true };
 
   const [{ network }, { project }] = [mesh, latest];
   const route = `projects/${project}/agreed?backers=${backers}&from=${from}&seen=${latest.epoch}`;
   const [answered, pruned] = [new Set<string>(), new Set<string>()];
-  const areEnough = (urls: Set<string>) => mesh.validators().filter((it) => urls.has(it)).length > faults(mesh.era);
-  const isAllThereIs = () => answered.size > 0 && (!mesh.hasValidators || areEnough(pruned));
+  const isAllThereIs = () => answered.size > 0 && (!mesh.hasValidators || mesh.areEnough(pruned));
 
   const hear = async (url: string, signal: AbortSignal) => {
     try {
@@ -77,14 +79,14 @@ export async function lastAgreed(
   };
 
   const { eras } = network;
-  await askUntil(() => areEnough(answered), firstRound).catch((error) => {
+  await askUntil(() => mesh.areEnough(answered), firstRound).catch((error) => {
     options.signal?.throwIfAborted();
     if (isAllThereIs()) return;
     if (options.wait === false) throw error;
-    return askUntil(() => areEnough(answered) || isAllThereIs());
+    return askUntil(() => mesh.areEnough(answered) || isAllThereIs());
   });
   await mesh.hearNews();
   // A rescue may have replaced what was verified, or a handover the validators who answered.
   if (eras !== network.eras) return lastAgreed(mesh, read, { backers, from, ...options });
-  return { agreed, confirmed: isLatest && areEnough(answered) };
+  return { agreed, confirmed: isLatest && mesh.areEnough(answered) };
 }

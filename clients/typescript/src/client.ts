@@ -4,15 +4,13 @@ import { type FollowOptions, follow } from "./follow.js";
 import { field } from "./formats.js";
 import { getJson, Problem } from "./http.js";
 import { checkEpoch, parseHash } from "./input.js";
+import { newestEpoch } from "./latest.js";
 import { checkOptions, DEFAULTS, Mesh, type MeshOptions, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
 import { type ListedProject, Registry } from "./registry.js";
-import { search } from "./search.js";
+import { LEAST_BYTES_A_MS, search } from "./search.js";
 import { Signed, type Submitter, submitterOf } from "./submitter.js";
 import type { Batch, Claim, Fate, FateProof, ProvedResult, SignedHeader } from "./types.js";
-
-/** A download of the genesis that is at least this fast uses up no patience. */
-const LEAST_BYTES_A_MS = 16;
 
 /** Reads from a network and submits to it. It trusts the genesis and the clock, and verifies all else. */
 export class Client {
@@ -154,8 +152,13 @@ export class Client {
   ): Promise<V> {
     if (epoch !== "latest") checkEpoch(epoch);
     const [mesh, startMs] = [this.#mesh, Date.now()];
-    const ask = async (url: string, signal: AbortSignal) => {
-      const json = await mesh.get(url, `batches/${epoch}${part}`, signal, { mostBytes });
+    const ask = async (url: string, signal: AbortSignal, onProgress: (bytes: number) => void) => {
+      const json = await mesh.get(
+        url,
+        `batches/${epoch}${part}`,
+        signal,
+        mostBytes === undefined ? {} : { mostBytes, onProgress },
+      );
       const value = await mesh.unlessReplaced(
         () => verify(json),
         (it) => it.epoch,
@@ -165,6 +168,12 @@ export class Client {
       return value;
     };
     const [what, needed] = epoch === "latest" ? ["the latest batch", 0] : [`the batch of epoch ${epoch}`, epoch];
-    return mesh.read(what, ask, { ...options, needs: () => needed });
+    const value = await mesh.read(what, ask, { ...options, needs: () => needed });
+    if (epoch !== "latest") return value;
+    const newest = await newestEpoch(mesh, value.epoch, startMs - mesh.maxLagMs, options);
+    if (newest.epoch > value.epoch) return this.#readBatch(newest.epoch, part, verify, options, mostBytes);
+    // Without validators, only waiting could tell more.
+    if (newest.doubt && (mesh.hasValidators || options.wait !== false)) throw newest.doubt;
+    return value;
   }
 }

@@ -14,7 +14,7 @@ export type ErrorCode =
 /** Why one server's answer was of no use. If the server said so itself, it may have lied. */
 export interface Reason {
   url: string;
-  /** One of the API's problem codes, or `unreachable`, `silent`, `invalid`, `replaced`, `behind`, `unconfirmed`, `pending` or `unknown`. */
+  /** One of the API's problem codes, or `unreachable`, `silent`, `invalid`, `too_long`, `replaced`, `behind`, `unconfirmed`, `pending` or `unknown`. */
   code: string;
   message: string;
 }

@@ -45,6 +45,9 @@ export class Failover {
     const [waiting, hasHope] = [this.#inTurn(mesh.validators(era)), this.#hasHope];
     const [reasons, refusals] = [new Map<string, Reason>(), [] as string[]];
     let [free, underWay, pauseMs, isEnding] = [enough, 0, FIRST_PAUSE_MS, false];
+    const untilCutoff = () => mesh.network.cutoffMs(submission.claim.epoch) - Date.now();
+    /** The receipts that promise only a later batch, earliest first. */
+    const late: Receipted[] = [];
 
     const askFreely = (count: number) => {
       for (const url of waiting.splice(0, Math.min(count, free))) {
@@ -57,7 +60,9 @@ export class Failover {
       if (!reasons.has(url)) reasons.set(url, { url, code: "silent", message: "It did not answer." });
       underWay++;
       try {
-        race.win(await this.#receiptFrom(url, submission, race.signal));
+        const receipted = await this.#receiptFrom(url, submission, race.signal);
+        if (receipted.deadline > submission.claim.epoch) return tryToDoBetter(url, receipted);
+        race.win(receipted);
         this.#served = url;
       } catch (error) {
         if (isEnding || race.signal.aborted) return;
@@ -74,10 +79,20 @@ export class Failover {
       }
     };
 
+    /** A liar can put a timely vote off to a later batch, so that is believed only of f + 1. */
+    const tryToDoBetter = (url: string, receipted: Receipted) => {
+      if (this.#served === url) this.#served = undefined;
+      late.push(receipted);
+      late.sort((a, b) => a.deadline - b.deadline);
+      if (late.length >= enough || untilCutoff() <= 0) return giveUp();
+      askFreely(1);
+      race.after(Math.min(untilCutoff(), ENOUGH_AT_MS + FIRST_PAUSE_MS), giveUp);
+    };
+
     /** How much longer it is worth coming back. */
     const leftMs = () => {
       const isBusy = [...reasons.values()].filter((it) => it.code === "busy").length >= enough;
-      return hasHope && !isBusy ? mesh.network.cutoffMs(submission.claim.epoch) - Date.now() : 0;
+      return hasHope && !isBusy ? untilCutoff() : 0;
     };
 
     const round = () => {
@@ -105,6 +120,7 @@ export class Failover {
     };
 
     const end = async (refusal?: Reason) => {
+      if (late.length > 0) return giveUp();
       isEnding = true;
       await mesh.hearNews();
       const isBelieved = refusal && (await this.#isInOffice(era, race.signal));
@@ -118,6 +134,7 @@ export class Failover {
     };
 
     const giveUp = () => {
+      if (late[0]) return race.win(late[0]);
       this.#hasHope = false;
       const message = "No validator gave a receipt. The submission may still be listed, and sending it again is safe.";
       race.fail(explained("unavailable", message, [...reasons.values()]));

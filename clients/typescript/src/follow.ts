@@ -1,6 +1,6 @@
 // Reads one server's stream. When a batch is overdue, it opens more, and keeps the first that delivers.
 
-import { ensure, TidemarkError } from "./errors.js";
+import { ensure, type Reason, TidemarkError } from "./errors.js";
 import * as F from "./formats.js";
 import { Exchange } from "./http.js";
 import { checkEpoch } from "./input.js";
@@ -35,13 +35,20 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
     streams.delete(url);
   }
 
-  async function deliver(epoch: number, url: string, signal: AbortSignal): Promise<{ url: string; item: V }> {
+  async function deliver(
+    epoch: number,
+    url: string,
+    signal: AbortSignal,
+    onProgress: (bytes: number) => void,
+  ): Promise<{ url: string; item: V }> {
     const open = streams.get(url);
     const stream = open ?? new Exchange();
     streams.set(url, stream);
+    const stop = () => stream.close();
+    signal.addEventListener("abort", stop);
     try {
       if (!open) await mesh.open(stream, url, `stream?from=${epoch}${query}`, signal);
-      const json = await stream.line(mesh.maxReplyBytes);
+      const json = await stream.line(mesh.maxReplyBytes, onProgress);
       const item = await mesh.unlessReplaced(
         () => verify(json),
         (it) => it.epoch,
@@ -51,23 +58,22 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
     } catch (error) {
       if (streams.get(url) === stream) close(url);
       throw error;
+    } finally {
+      signal.removeEventListener("abort", stop);
     }
   }
 
   try {
     for (let epoch = from; epoch <= (to ?? Infinity); epoch++) {
-      const { url, item } = await mesh.read(
-        `the batch of epoch ${epoch}`,
-        (url, signal) => deliver(epoch, url, signal),
-        {
-          urls: () => mesh.urls(source),
-          // Wrong URLs should be reported, but an outage should be waited out.
-          patienceMs: previous ? Infinity : undefined,
-          headStartMs: mesh.network.cutoffMs(epoch) + OVERDUE_MS - Date.now(),
-          needs: () => epoch,
-          signal,
-        },
-      );
+      const { url, item } = await mesh.read(`the batch of epoch ${epoch}`, (...asked) => deliver(epoch, ...asked), {
+        urls: () => mesh.urls(source),
+        // Wrong URLs should be reported, but an outage should be waited out.
+        patienceMs: previous ? Infinity : undefined,
+        isHopeless: (reasons) => isHopeless(mesh, reasons),
+        headStartMs: mesh.network.cutoffMs(epoch) + OVERDUE_MS - Date.now(),
+        needs: () => epoch,
+        signal,
+      });
       source = url;
       for (const other of streams.keys()) if (other !== source) close(other);
       // A stream names the newest era only as it begins.
@@ -79,6 +85,13 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
   } finally {
     for (const url of streams.keys()) close(url);
   }
+}
+
+/** A batch is as long at every server, but each speaks only for itself about what it keeps. */
+function isHopeless(mesh: Mesh, reasons: Reason[]): boolean {
+  const giving = (code: string) => new Set(reasons.filter((it) => it.code === code).map((it) => it.url));
+  const [tooLong, notKept] = [giving("too_long"), giving("not_kept")];
+  return mesh.areEnough(tooLong) || mesh.urls().every((url) => tooLong.has(url) || notKept.has(url));
 }
 
 function checkLink({ network }: Mesh, previous: BatchHeader, next: BatchHeader, from: number): void {

@@ -64,19 +64,28 @@ export class Exchange {
 
   /** The whole body. `onProgress` is told how much of it has come. */
   async json(mostBytes: number, onProgress?: (bytes: number) => void): Promise<unknown> {
-    while ((await this.#more(mostBytes)) !== undefined) onProgress?.(this.#unread.length);
+    while ((await this.#more()) !== undefined) {
+      checkLength(this.#unread, mostBytes);
+      onProgress?.(this.#unread.length);
+    }
     return parseJson(this.#unread);
   }
 
-  /** The next line that is not empty. The empty ones before it count toward the limit. */
-  async line(mostBytes: number): Promise<unknown> {
-    let hasBegun = false;
-    for (let piece: string | undefined = this.#unread; piece !== undefined; piece = await this.#more(mostBytes)) {
-      const start: number = hasBegun ? 0 : piece.search(/\S/);
-      hasBegun = start >= 0;
-      const end = hasBegun ? piece.indexOf("\n", start) : -1;
+  /** The next line that is not empty. The empty ones before it have the same limit. */
+  async line(mostBytes: number, onProgress?: (bytes: number) => void): Promise<unknown> {
+    let emptyBytes = 0;
+    for (let piece: string | undefined = this.#unread; piece !== undefined; piece = await this.#more()) {
+      if (piece.length === this.#unread.length) {
+        this.#unread = piece.trimStart();
+        emptyBytes += piece.length - this.#unread.length;
+        ensure(emptyBytes <= mostBytes, "The stream has only empty lines.");
+        piece = this.#unread;
+      }
+      const end = piece.indexOf("\n");
+      const line = end < 0 ? this.#unread : this.#unread.slice(0, end - piece.length);
+      checkLength(line, mostBytes);
+      onProgress?.(line.length);
       if (end < 0) continue;
-      const line = this.#unread.slice(0, end - piece.length);
       this.#unread = piece.slice(end + 1);
       this.#count(0);
       return parseJson(line);
@@ -113,12 +122,11 @@ export class Exchange {
   }
 
   /** Adds the next piece of the body to what is unread, and returns that piece. */
-  async #more(mostBytes: number): Promise<string | undefined> {
+  async #more(): Promise<string | undefined> {
     const read = this.#reader && (await this.#unlessSilent(this.#reader.read()));
     if (!read?.value) return undefined;
     const piece = this.#decoder.decode(read.value, { stream: true });
     this.#unread += piece;
-    ensure(this.#unread.length <= mostBytes, `The reply is longer than ${mostBytes} bytes.`);
     if (this.#unread.length > FREE_BYTES && this.#count(this.#unread.length) > SHARED_BYTES) {
       throw new Problem("busy", "Too many of its replies are unfinished.");
     }
@@ -129,6 +137,10 @@ export class Exchange {
     const timer = setTimeout(() => this.#closer.abort(new Problem("silent", "It did not answer.")), SILENCE_MS);
     return waiting.finally(() => clearTimeout(timer));
   }
+}
+
+function checkLength(text: string, mostBytes: number): void {
+  if (text.length > mostBytes) throw new Problem("too_long", `The reply is longer than ${mostBytes} bytes.`);
 }
 
 /** A server's reply, whatever era it names. */

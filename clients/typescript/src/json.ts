@@ -4,8 +4,10 @@ import { ensure, TidemarkError } from "./errors.js";
 
 /** The deepest reply of ours, a fate, nests 9 lists and objects. */
 const MOST_DEPTH = 32;
-/** A list or an object takes many times its length in memory. A long reply of ours has at least twice this for each. */
+/** A list, an object or a listed text takes many times its length in memory. A long reply of ours has at least twice this for each. */
 const BYTES_A_RECORD = 16;
+/** Each new name of a field is costly too. Our replies have under a hundred between them. */
+const MOST_NAMES = 1000;
 
 export function parseJson(text: string): unknown {
   checkShape(text);
@@ -18,14 +20,20 @@ export function parseJson(text: string): unknown {
 }
 
 function checkShape(text: string): void {
-  let [depth, room, isQuoted] = [0, 10_000 + text.length / BYTES_A_RECORD, false];
+  const [names, open] = [new Set<string>(), [] as string[]];
+  let [room, from, to] = [10_000 + text.length / BYTES_A_RECORD, 0, 0];
   for (let at = 0; at < text.length; at++) {
     const it = text[at];
-    if (it === '"') isQuoted = !isQuoted;
-    else if (isQuoted) at += it === "\\" ? 1 : 0;
-    else if (it === "]" || it === "}") depth--;
+    if (it === '"') {
+      for (from = ++at; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
+      to = at;
+      if (open.at(-1) === "[") ensure(--room >= 0, "The reply has too many texts.");
+    } else if (it === ":") {
+      ensure(names.add(text.slice(from, to)).size <= MOST_NAMES, "The reply has too many kinds of field.");
+      from = to;
+    } else if (it === "]" || it === "}") open.pop();
     else if (it === "[" || it === "{") {
-      ensure(++depth <= MOST_DEPTH && --room >= 0, "The reply has too many lists and objects.");
+      ensure(open.push(it) <= MOST_DEPTH && --room >= 0, "The reply has too many lists and objects.");
     }
   }
 }

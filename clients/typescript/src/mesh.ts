@@ -1,6 +1,6 @@
 // Where the servers are, and the news of handovers and rescues that they bring.
 
-import { type Era, SMALLEST_COMMITTEE } from "./eras.js";
+import { type Era, faults, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensureInput, explained, type Reason } from "./errors.js";
 import { field } from "./formats.js";
 import { Exchange, getJson, Problem, SMALL_BYTES } from "./http.js";
@@ -41,7 +41,7 @@ export interface ReadOptions {
 
 /** A read's options, with the epoch whose batch must be final before it can succeed. */
 type Read = ReadOptions & { needs?: () => number } & Partial<
-    Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs" | "width">
+    Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs" | "width" | "isHopeless">
   >;
 
 /** Checks the options, and gives every URL in them. */
@@ -67,7 +67,7 @@ export class Mesh {
   readonly maxReplyBytes: number;
   /** Whether it was given validators. If not, it stays with the servers that it was given. */
   readonly hasValidators: boolean;
-  readonly #maxLagMs: number;
+  readonly maxLagMs: number;
   readonly #anchor?: string;
   readonly #others: (string | undefined)[];
   /** The URL of each validator of the genesis, by its key. */
@@ -91,7 +91,7 @@ export class Mesh {
     this.network = network;
     this.patienceMs = options.patienceMs ?? DEFAULTS.patienceMs;
     this.maxReplyBytes = options.maxReplyBytes ?? DEFAULTS.maxReplyBytes;
-    this.#maxLagMs = options.maxLagMs ?? DEFAULTS.maxLagMs;
+    this.maxLagMs = options.maxLagMs ?? DEFAULTS.maxLagMs;
     this.#anchor = anchor && baseUrl(anchor);
     this.#others = servers.map(baseUrl);
     this.hasValidators = Boolean(validators);
@@ -124,6 +124,11 @@ export class Mesh {
     return [...urls.splice(Math.floor(this.#offset * urls.length)), ...urls];
   }
 
+  /** Whether these include f + 1 validators, and so an honest one. */
+  areEnough(urls: Set<string>): boolean {
+    return this.validators().filter((it) => urls.has(it)).length > faults(this.era);
+  }
+
   /** Every server. The one that answered last comes early, so that one that hangs does not delay read after read. */
   urls(first?: string): string[] {
     const urls = [first, this.#lastServer, ...this.#others, this.#anchor, ...this.validators(), ...this.#newcomers];
@@ -145,7 +150,7 @@ export class Mesh {
   /** The first answer that `ask` accepts from any server. */
   async read<V>(what: string, ask: Search<V>["ask"], options: Read): Promise<V> {
     const { network } = this;
-    const { signal, needs, headStartMs, wait = true } = options;
+    const { signal, needs, headStartMs, width, isHopeless, wait = true } = options;
     const dueMs = () => (needs ? network.cutoffMs(needs()) : 0);
     // An epoch that is far ahead is more likely a mistake than something to wait for.
     const once = !wait || (headStartMs === undefined && dueMs() > network.cutoffMs(network.epochAt() + 1));
@@ -156,13 +161,15 @@ export class Mesh {
     this.#firstNews ??= this.hearNews();
     const { url, answer } = await search({
       urls: options.urls ?? (() => this.urls()),
-      ask: async (url, signal) => ({ url, answer: await ask(url, signal) }),
+      ask: async (url, ...rest) => ({ url, answer: await ask(url, ...rest) }),
       patienceMs: options.patienceMs ?? this.patienceMs,
       dueMs: once ? undefined : dueMs,
       onDelay: () => this.hearNews(),
       failure,
       once,
       headStartMs,
+      width,
+      isHopeless,
       signal,
     });
     this.#lastServer = url;
@@ -174,12 +181,16 @@ export class Mesh {
     url: string,
     route: string,
     signal: AbortSignal,
-    { mostBytes = SMALL_BYTES, body }: { mostBytes?: number; body?: unknown } = {},
+    {
+      mostBytes = SMALL_BYTES,
+      body,
+      onProgress,
+    }: { mostBytes?: number; body?: unknown; onProgress?: (bytes: number) => void } = {},
   ): Promise<unknown> {
     const exchange = new Exchange(signal);
     try {
       await this.open(exchange, url, route, signal, body);
-      return await exchange.json(mostBytes);
+      return await exchange.json(mostBytes, onProgress);
     } finally {
       exchange.close();
     }
@@ -200,14 +211,19 @@ export class Mesh {
     if (!ok) throw await exchange.problem(status);
   }
 
+  /** The verified header that one server gives as its latest. */
+  async latestHeader(url: string, signal: AbortSignal): Promise<BatchHeader> {
+    const json = field(await this.get(url, LATEST_HEADER, signal), "batch");
+    return this.unlessReplaced(
+      () => this.network.verifyHeader(json).header,
+      (it) => it.epoch,
+    );
+  }
+
   /** Some server's latest header that passes a check. */
   headerThat(check: (header: BatchHeader) => void, options: ReadOptions): Promise<BatchHeader> {
     const ask = async (url: string, signal: AbortSignal) => {
-      const json = field(await this.get(url, LATEST_HEADER, signal), "batch");
-      const header = await this.unlessReplaced(
-        () => this.network.verifyHeader(json).header,
-        (it) => it.epoch,
-      );
+      const header = await this.latestHeader(url, signal);
       check(header);
       return header;
     };
@@ -216,7 +232,7 @@ export class Mesh {
 
   /** No signature can show that a batch is the latest, but the clock can: the next epoch had not ended. */
   checkLatest(header: BatchHeader, atMs: number): void {
-    if (this.network.cutoffMs(header.epoch + 1) + this.#maxLagMs > atMs) return;
+    if (this.network.cutoffMs(header.epoch + 1) + this.maxLagMs > atMs) return;
     const now = this.network.epochAt(new Date(atMs));
     throw new Problem(
       "behind",

@@ -106,9 +106,10 @@ export class Registry {
   }
 
   #fetchFrom(last: string, options: ReadOptions): Promise<void> {
-    const ask = async (url: string, signal: AbortSignal) => {
+    const ask = async (url: string, signal: AbortSignal, onProgress: (bytes: number) => void) => {
       const page = await this.#mesh.get(url, `amendments/${last}?after=0`, signal, {
         mostBytes: this.#mesh.maxReplyBytes,
+        onProgress,
       });
       ensure(Array.isArray(page) && page.length > 0, "The reply has no amendments.");
       let hash = last;

@@ -1,11 +1,18 @@
 // Asks servers until one proves an answer. What a server says without proof never ends the search.
 
+import { Download } from "./downloads.js";
 import type { Reason } from "./errors.js";
 import { reasonOf } from "./http.js";
 
 const HEDGE_MS = 500;
 const FIRST_PAUSE_MS = 250;
 const LONGEST_PAUSE_MS = 4000;
+/** The download that goes on alone may be a liar's. So after a pause that doubles, another begins again, for good. */
+const RESUME_MS = 10_000;
+/** A download that is at least this fast uses up no patience. */
+export const LEAST_BYTES_A_MS = 16;
+/** How many times its patience a search can earn in that way, since a liar can send bytes too. */
+const MOST_EARNED = 4;
 
 /** The tasks and timers of one call, which all stop when it is settled or its caller gives up. */
 export class Race<V> {
@@ -47,8 +54,10 @@ export class Race<V> {
 export interface Search<V> {
   /** The servers, best first. The list may change meanwhile. */
   urls(): string[];
-  /** One server's answer, once it has been verified. */
-  ask(url: string, signal: AbortSignal): Promise<V>;
+  /** One server's answer, once it has been verified. If it may be long, `onProgress` is told how much of it has come. */
+  ask(url: string, signal: AbortSignal, onProgress: (bytes: number) => void): Promise<V>;
+  /** Whether these reasons, one for each server that was asked, show that waiting cannot help. */
+  isHopeless?(reasons: Reason[]): boolean;
   /** The error for a search that has found nothing. */
   failure(reasons: Reason[]): Error;
   /** The time before which nobody is expected to have the answer. */
@@ -78,7 +87,8 @@ export function search<V>(plan: Search<V>): Promise<V> {
   const { hedgeMs = HEDGE_MS } = plan;
   const [race, startMs] = [new Race<V>(plan.signal), Date.now()];
   const [reasons, failed] = [new Map<string, Reason>(), new Set<string>()];
-  let dropped = 0;
+  const [downloads, setAside] = [new Set<Download>(), [] as string[]];
+  let [dropped, resumeMs, resumePauseMs] = [0, 0, RESUME_MS];
   const untilDue = () => Math.max(startMs, plan.dueMs?.() ?? 0) - Date.now();
   const giveUp = () => race.fail(plan.failure([...reasons.values()]));
 
@@ -90,12 +100,20 @@ export function search<V>(plan: Search<V>): Promise<V> {
     }
   }
 
-  async function ask(url: string, pauseMs: number): Promise<void> {
+  async function ask(url: string, pauseMs: number, mayStop = true): Promise<void> {
+    const download = new Download(mayStop);
+    downloads.add(download);
     try {
-      race.win(await plan.ask(url, race.signal));
+      race.win(await plan.ask(url, AbortSignal.any([race.signal, download.signal]), download.onProgress));
     } catch (error) {
+      downloads.delete(download);
       if (race.signal.aborted) return;
+      if (download.signal.aborted) {
+        if (setAside.push(url) === 1) resumeMs = Date.now() + resumePauseMs;
+        return;
+      }
       reasons.set(url, reasonOf(url, error));
+      if (plan.isHopeless?.([...reasons.values()])) return giveUp();
       if (!failed.has(url) && untilDue() <= 0) enlist(1);
       failed.add(url);
       if (!plan.once || (plan.waitsIfBusy && reasons.get(url)?.code === "busy")) askAgain(url, pauseMs);
@@ -109,8 +127,15 @@ export function search<V>(plan: Search<V>): Promise<V> {
   }
 
   function widen(): void {
-    const lateMs = -untilDue();
-    if (lateMs >= plan.patienceMs) giveUp();
+    Download.thinOut(downloads);
+    const [lateMs, bytes] = [-untilDue(), Math.max(0, ...[...downloads].map((it) => it.bytes))];
+    const resumed = (bytes === 0 || Date.now() >= resumeMs) && setAside.shift();
+    if (resumed) {
+      if (bytes > 0) resumePauseMs *= 2;
+      resumeMs = Date.now() + resumePauseMs;
+      void ask(resumed, FIRST_PAUSE_MS, false);
+    }
+    if (lateMs >= plan.patienceMs + Math.min(bytes / LEAST_BYTES_A_MS, MOST_EARNED * plan.patienceMs)) giveUp();
     else if (lateMs >= 0) {
       plan.onDelay?.();
       enlist(Math.max(1, reasons.size));

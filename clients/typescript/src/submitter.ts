@@ -14,6 +14,8 @@ import type { Claim, Receipted, Submission } from "./types.js";
 
 /** For how many epochs votes are remembered, besides those in which validators still take them. */
 const SPARE_EPOCHS = 16;
+/** How many forgotten epochs are told apart from those in which nothing was signed. */
+const MOST_FORGOTTEN = 1 << 16;
 
 export interface Vote {
   /** The project's name or number. */
@@ -43,13 +45,16 @@ export function sign(network: Network, claim: Claim, seed: Uint8Array): Submissi
 /** The first hash that was signed for each vote. A vote belongs to a submitter's number, so a key and its replacement share it. */
 export class Signed {
   readonly #epochs = new Map<number, Map<string, string>>();
-  #forgotten = -1;
+  /** Epochs between these are not refused, or a clock that was ahead for a while would bar all that it had skipped. */
+  readonly #forgotten = new Set<number>();
+  /** When there are too many of those, the oldest give way to this. Every epoch before it is refused. */
+  #floor = 0;
 
-  record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, lateWindow: number): void {
+  record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, network: Network): void {
     const [votes, vote] = [this.#epochs.get(epoch) ?? new Map<string, string>(), `${submitter}/${project}`];
     const first = votes.get(vote) ?? hash;
     ensureInput(
-      allowSecond || epoch > this.#forgotten,
+      allowSecond || (epoch >= this.#floor && !this.#forgotten.has(epoch)),
       `Epoch ${epoch} is too old: what was signed for it is forgotten.`,
     );
     if (first !== hash && !allowSecond) {
@@ -57,10 +62,15 @@ export class Signed {
       throw new TidemarkError("second_hash", message);
     }
     this.#epochs.set(epoch, votes.set(vote, first));
-    if (this.#epochs.size > lateWindow + SPARE_EPOCHS) {
-      const oldest = Math.min(...this.#epochs.keys());
+    const [oldest, lateWindow] = [Math.min(...this.#epochs.keys()), network.genesis.limits.late_window];
+    if (this.#epochs.size > lateWindow + SPARE_EPOCHS && oldest + lateWindow < network.epochAt()) {
       this.#epochs.delete(oldest);
-      this.#forgotten = Math.max(this.#forgotten, oldest);
+      this.#forgotten.add(oldest);
+    }
+    if (this.#forgotten.size > MOST_FORGOTTEN) {
+      const first = [...this.#forgotten].reduce((a, b) => Math.min(a, b));
+      this.#forgotten.delete(first);
+      this.#floor = Math.max(this.#floor, first + 1);
     }
   }
 }
@@ -88,7 +98,7 @@ export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Regi
     }
     await mesh.turn();
     signal?.throwIfAborted();
-    signed.record(claim, allowSecondHash === true, network.genesis.limits.late_window);
+    signed.record(claim, allowSecondHash === true, network);
     return failover.send(sign(network, claim, seed), signal);
   }
 

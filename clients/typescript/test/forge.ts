@@ -120,8 +120,8 @@ export class History {
     return this;
   }
 
-  receipt(submission: T.Submission): T.Receipt {
-    const [{ epoch }, root] = [submission.claim, rootOf([F.submission.encode(submission)])];
+  receipt(submission: T.Submission, epoch = submission.claim.epoch): T.Receipt {
+    const root = rootOf([F.submission.encode(submission)]);
     const header = { epoch, lane: 0, height: 0, previous: HASH, count: 1, root, shown: null, closes: false };
     const acks = this.#quorum(epoch, "ack", F.tagged("parcel-header", F.parcelHeader.encode(header)));
     return {

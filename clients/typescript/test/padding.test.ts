@@ -19,6 +19,15 @@ test.each([
   expect(await fetched(JSON.stringify(["\\", `"${text}`]))).toEqual(["\\", `"${text}`]);
 });
 
+const words = Array.from({ length: 100_000 }, (_, at) => `w${at}`);
+
+test.each([
+  ["kinds of field", Object.fromEntries(words.map((it) => [it, 0]))],
+  ["texts", words],
+])("a flat reply with too many %s is not parsed", async (what, lie) => {
+  await expect(fetched(JSON.stringify(lie))).rejects.toThrow(`too many ${what}`);
+});
+
 test("one server's unfinished replies share a budget, which those that end give back", async () => {
   const padding = " ".repeat(4_000_000);
   const { url } = await serve(({ path }, response) =>

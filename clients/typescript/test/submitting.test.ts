@@ -72,6 +72,18 @@ test("refusals that differ, or that name a time to retry, are not final", async 
   expect(await client.submitter(SEED).submit(vote)).toMatchObject({ deadline: 29 });
 });
 
+/** Promises a place only in the batch after the vote's own. */
+const puttingOff: Handler = ({ body }, response) =>
+  response.end(JSON.stringify(history.receipt(body, body.claim.epoch + 1)));
+
+test.each([
+  [1, 30],
+  [4, 31],
+])("if %i validators put a timely vote off, its deadline is %i", async (liars, deadline) => {
+  const { client } = await meshThat(...Array(liars).fill(puttingOff));
+  expect(await client.submitter(SEED).submit({ ...vote, time: new Date() })).toMatchObject({ deadline });
+});
+
 test("an overloaded mesh gets f + 1 requests for each vote, and five retries in all", async () => {
   const { client, posted } = await meshThat(...Array(4).fill(refusing("busy", { retry_after_ms: 1 })));
   const submitter = client.submitter(SEED);
