@@ -34,7 +34,7 @@ impl Shared {
                 }
                 let honoured = match Box::pin(self.honoured(epoch)).await {
                     Ok(honoured) => honoured,
-                    Err(Error::Unread(_, why)) if why.is_for_good() => BTreeSet::new(),
+                    Err(Error::Unread(_, why)) if is_gone(&why) => BTreeSet::new(),
                     Err(_) => break,
                 };
                 let Ok(remaining) = self.store.thin_out(epoch, honoured).await else {
@@ -73,5 +73,14 @@ impl Shared {
             self.client.scan(epoch.0..=last.0, listed, take).await?;
         }
         Ok(honoured)
+    }
+}
+
+/// Whether a batch seems to be lost or deleted, and not just out of reach. That needs no proof, since
+/// its receipts are then kept.
+fn is_gone(why: &Error) -> bool {
+    match why {
+        Error::TimedOut(Some(last)) => is_gone(last),
+        _ => why.is_for_good() || why.is_not_kept() || matches!(why, Error::NoEntries(_)),
     }
 }

@@ -345,3 +345,42 @@ async fn a_store_that_is_in_use_or_is_not_ours_is_refused() {
     assert!(refusal(&mesh).await.contains("cannot use"));
     assert_eq!(std::fs::read_to_string(store).unwrap(), notes);
 }
+
+#[tokio::test]
+async fn an_epoch_whose_batch_was_out_of_reach_is_tidied_after_the_outage() {
+    let (network, is_up) = (
+        Network::new(4, 300_000).later_by(100),
+        Arc::new(AtomicBool::new(false)),
+    );
+    let batches = Vec::from_iter((0..10).map(|it| batch(&network, it, both_listed(it)).to_bytes()));
+    let answers = is_up.clone();
+    let mesh = Mesh::start(network, &[], move |network, asked| match &*asked.route {
+        "submissions" => honest(network, asked),
+        route if route.starts_with("batches/5") && !answers.load(SeqCst) => {
+            Reply::Body(502, String::new())
+        }
+        _ => serve(&batches, asked),
+    });
+    let (folder, patience) = (tempdir().unwrap(), Duration::from_millis(500));
+    let (client, store) = (
+        mesh.client.with_patience(patience),
+        folder.path().join("store"),
+    );
+    let (fleet, _) = Fleet::open_keeping(&client, &store, [submitter_key()], 0)
+        .await
+        .unwrap();
+    get_receipt(&fleet, 5, 0).await;
+    tokio::time::sleep(4 * patience).await;
+    assert_eq!(fleet.saved(NOW).await.unwrap().len(), 1);
+    is_up.store(true, SeqCst);
+    // Each call wakes the tidying.
+    let waking = async {
+        while fleet.vote_in(NOW, &[]).await.is_ok() {
+            tokio::time::sleep(patience).await;
+        }
+    };
+    tokio::select! {
+        () = waking => panic!("the store failed"),
+        _ = left_after(&fleet, &mesh, 5, &[]) => {}
+    }
+}
