@@ -6,14 +6,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Epoch, Genesis, Paged, ProjectId, RefusalCode, Schedule, SignedAmendment};
+use tidemark_types::{Epoch, Genesis, Paged, ProjectId, Schedule, SignedAmendment};
 use tokio::sync::watch;
-use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
@@ -195,12 +193,6 @@ impl BatchReader {
     /// The same for a reader that may have asked for unconfirmed batches too.
     pub async fn find_for(&self, named: EpochOrLatest, doubt: Doubt) -> Result<Epoch> {
         let epoch = match named {
-            // Such a reader polls several servers, and would get the batch from each that had kept it waiting.
-            EpochOrLatest::Epoch(epoch) if doubt.unconfirmed == Some(true) => {
-                let found = unconstrained(self.require(epoch)).now_or_never();
-                let found = found.ok_or(RefusalCode::Recovering.retry_after(POLL_MS))?;
-                found.map(|()| epoch)?
-            }
             EpochOrLatest::Epoch(epoch) => self.require(epoch).await.map(|()| epoch)?,
             EpochOrLatest::Latest => {
                 self.source.confirm().await?;
@@ -282,8 +274,7 @@ pub struct Doubt {
     // on only in a reader that checks for rescues itself, as validators and `rescue sign` do. It
     // gets batches from a server that is cut off from the rest. The gain was not measured. See
     // journal/bugs/freshness/sleepers-serve-replaced-batches.md.
-    /// Give the batch even if this server cannot tell whether a rescue has replaced it. If it lacks a
-    /// numbered batch, do not wait to find out whether that is final.
+    /// Give the batch even if this server cannot tell whether a rescue has replaced it.
     unconfirmed: Option<bool>,
 }
 

@@ -18,7 +18,8 @@ A request for outcomes also used to wait out its 30 s after its server had falle
 unready whenever a validator's round of heartbeats took over 1.5 s. So their usual poll now reads the status, which does not wait.
 
 **Cost.** From 2.1 s before a cutoff until its batch is final, such a read takes two heartbeats at a validator, or about half a second, and up to a second at an observer. With epochs of 2 s or less, every one does.
-An observer whose URLs came from one validator waits for the batch itself. A read with `unconfirmed=true` of a numbered batch gets `recovering` in place of that wait.
+An observer whose URLs came from one validator waits for the batch itself.
+A process that polls for new batches first asks for the status, which takes a round trip. We first spared it the wait by refusing `unconfirmed=true` as `recovering`, but users send that too.
 An observer is only as strict as the validators that it asks, so those must be upgraded too.
 
 **Test.** `crates/node/src/api/tests/denials.rs`, and the simulator's `NoStaleDenial` in every run, which now allows no time at all. So does the outside checker's *stale_answer*.
