@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_store::{Archive, Error, Folder};
 use tidemark_types::{
-    AmendmentLog, Editions, Genesis, Membership, MissingAmendments, SignedAmendment, decode, encode,
+    AmendmentKind, AmendmentLog, Edition, Editions, Genesis, Membership, MissingAmendments,
+    SignedAmendment, decode, encode,
 };
 use tokio::sync::watch;
 
@@ -18,6 +19,8 @@ pub struct Library {
     log: watch::Sender<AmendmentLog>,
     /// The council of the genesis, with the newest registry that anyone has asked for.
     newest: Mutex<Membership>,
+    /// The registry's amendments up to this one have been found rightly signed.
+    signed_until: Mutex<Edition>,
 }
 
 impl Library {
@@ -45,6 +48,7 @@ impl Library {
             archive,
             log: watch::Sender::new(log),
             newest,
+            signed_until: Mutex::new(founding.editions().registry),
         })
     }
 
@@ -73,6 +77,26 @@ impl Library {
     /// A channel that follows [`log`](Self::log).
     pub fn watch(&self) -> watch::Receiver<AmendmentLog> {
         self.log.subscribe()
+    }
+
+    /// The first of the registry's amendments, up to a final header's editions, whose copy here lacks its
+    /// signatures. It fails if some are not here at all. It blocks.
+    pub fn first_unsigned(
+        &self,
+        eras: &Genesis,
+        editions: Editions,
+    ) -> Result<Option<MissingAmendments>, MissingAmendments> {
+        let mut signed_until = self.signed_until.lock();
+        let from = editions.with(AmendmentKind::Registry, *signed_until);
+        for copy in self.log().path(from, editions)? {
+            let (number, hash) = (copy.amendment.number, copy.amendment.hash());
+            if !eras.has_authorized(&copy) {
+                let after = signed_until.number;
+                return Ok(Some(MissingAmendments { last: hash, after }));
+            }
+            *signed_until = Edition { number, hash };
+        }
+        Ok(None)
     }
 
     /// The council of the newest of these eras, with the registry that a final header's editions

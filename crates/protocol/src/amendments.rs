@@ -98,14 +98,12 @@ pub(crate) struct Amendments {
 
 impl Amendments {
     pub fn new(founding: Membership, log: AmendmentLog) -> Self {
-        let mut signatures = SignatureSearch::default();
-        signatures.check(log.iter());
         Self {
             log,
             newest: Arc::new(founding),
             missing: None,
             unsigned: None,
-            signatures,
+            signatures: SignatureSearch::default(),
             asked_for_signature: ValidatorSet::EMPTY,
             applying: false,
             pending: BTreeMap::new(),
@@ -131,6 +129,7 @@ impl Amendments {
             match self.log.path(self.newest.editions(), wanted) {
                 Ok(path) => {
                     self.applying = true;
+                    self.signatures.check(&path);
                     cx.start(Work::ApplyAmendments(self.newest.clone(), path));
                 }
                 Err(missing) => self.missing = Some(missing),
@@ -174,7 +173,6 @@ impl Amendments {
     pub fn on_named(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
         match self.log.get(&signed.amendment.hash()) {
             None => {
-                self.signatures.check([&signed]);
                 self.log.insert(signed);
                 self.missing = None;
             }
@@ -236,10 +234,7 @@ impl Amendments {
             // The sender is not blamed for bad signatures, since an older program may have kept them.
             let is_signed = |it: &&Arc<SignedAmendment>| cx.genesis.has_authorized(it);
             let usable = match answer.iter().take_while(is_signed).count() {
-                0 if self.settles_for_unsigned(cx, from, hash) => {
-                    self.signatures.check(&answer);
-                    answer.len()
-                }
+                0 if self.settles_for_unsigned(cx, from, hash) => answer.len(),
                 signed => signed,
             };
             for signed in answer.into_iter().take(usable) {

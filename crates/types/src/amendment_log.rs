@@ -9,7 +9,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use crate::{
-    AmendmentKind, Committee, Edition, Editions, Genesis, Hash, Membership, Registrar,
+    AmendmentKind, Committee, Edition, Editions, Genesis, Handover, Hash, Membership, Registrar,
     SignedAmendment,
 };
 
@@ -136,11 +136,20 @@ fn most_signatures(kind: AmendmentKind) -> usize {
 }
 
 impl Genesis {
-    /// Whether an amendment has the signatures that it needed in some era. Its hash does not cover
-    /// them, so a copy that matches a final header may still have lost them.
+    /// Whether an amendment has the signatures that it needed when it was applied. Its hash does not
+    /// cover them, so a copy that matches a final header may still have lost them.
+    ///
+    /// A handover names the last amendments before it, so an amendment's number shows whose it was to sign.
     pub fn has_authorized(&self, signed: &SignedAmendment) -> bool {
-        let mut eras = self.eras().iter().rev();
-        eras.any(|era| era.membership.authorize(signed).is_ok())
+        let (kind, number) = (signed.amendment.kind(), signed.amendment.number);
+        let in_office = self.eras().iter().rfind(|era| match &era.handover {
+            Some(Handover::Batch(it)) => {
+                it.header.schedule.newest().editions.of(kind).number < number
+            }
+            // A rescue keeps the council that it finds.
+            _ => era.number() == 0,
+        });
+        in_office.is_some_and(|era| era.membership.authorize(signed).is_ok())
     }
 }
 

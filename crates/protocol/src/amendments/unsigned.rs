@@ -87,3 +87,56 @@ impl SignatureSearch {
         (self.turns, self.due_at) = (0, 0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::{
+        BatchHeader, Change, Commitment, Entry, Epoch, Quorum, Schedule, SignedHeader, ValidatorSet,
+    };
+
+    use super::*;
+    use crate::fixtures::Network;
+
+    #[test]
+    fn only_the_registrar_that_was_in_office_can_sign_a_copy() {
+        let network = Network::new();
+        let [old, new] = [0, 1].map(|it| &network.validators[it]);
+        let mut charter = network.genesis.charter().clone();
+        charter.registrar = Some(old.public().into());
+        let mut eras = Genesis::new(charter).unwrap();
+        let mut council = eras.council().clone();
+        council.registrar = Some(new.public().into());
+
+        let mut membership = eras.newest().membership.clone();
+        let empty = || Change::Registry(Default::default());
+        let [first, _, second] = [empty(), Change::Committee(council.clone()), empty()].map(|it| {
+            let amendment = membership.draft(it, Epoch(9));
+            membership = membership.apply(&amendment).unwrap();
+            (amendment, membership.editions())
+        });
+        let mut schedule = Schedule::at_genesis(&eras);
+        let editions = second.1.with(AmendmentKind::Registry, first.1.registry);
+        schedule.open.last_mut().unwrap().editions = editions;
+        let header = BatchHeader {
+            epoch: Epoch(0),
+            previous: eras.hash(),
+            results: Commitment::of::<Entry>(&[]),
+            entries: Commitment::of::<Entry>(&[]),
+            totals: Default::default(),
+            digests: ValidatorSet::EMPTY,
+            schedule,
+            handover: Some(council.into()),
+        };
+        let signatures = Quorum {
+            signers: ValidatorSet::EMPTY,
+            signatures: Vec::new(),
+        };
+        let handover = SignedHeader { header, signatures };
+        assert_eq!(eras.follow_trusted(&handover), Ok(true));
+
+        for (amendment, expected) in [(first.0, [true, false]), (second.0, [false, true])] {
+            let will_do = |key| eras.has_authorized(&amendment.clone().sign(&eras, [key]));
+            assert_eq!([old, new].map(will_do), expected);
+        }
+    }
+}
