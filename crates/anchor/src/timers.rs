@@ -10,3 +10,5 @@ pub const WAIT_FOR_VALIDATORS: Duration = Duration::from_secs(3);
 pub const LONGEST_WRITE: Duration = Duration::from_secs(5);
 /// The least time between two like lines that a stranger's requests can make us log.
 pub const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
+/// A batch that is not here this long after its epoch's end is overdue. It usually takes a second.
+pub const LONGEST_LAG: Duration = Duration::from_secs(10);

@@ -32,7 +32,12 @@ pub struct Network {
 }
 
 impl Network {
+    /// A network that starts in 2096, so that no batch is ever overdue.
     pub fn new(validators: u8) -> Self {
+        Self::starting_at(4_000_000_000_000, validators)
+    }
+
+    pub fn starting_at(start_ms: u64, validators: u8) -> Self {
         let mut keys: Vec<_> = (0..validators)
             .map(|i| SecretKey::from_seed([i; 32]))
             .collect();
@@ -42,7 +47,7 @@ impl Network {
             key: key.public(),
         };
         let charter = Charter {
-            start_ms: 0,
+            start_ms,
             epoch_ms: 1000,
             limits: Limits::for_submitters(0),
             validators: keys.iter().map(member).collect(),
