@@ -105,6 +105,7 @@ fn a_batch_that_cannot_be_read_is_deleted_only_once_its_outline_has_come() {
     );
     assert!(history.restore_outlines(&shelf.outlines(3..4)));
     history.drop_unwanted().unwrap();
+    history.check_some();
     assert!(history.status().complete && history.bytes(Epoch(67)).is_none());
 }
 
