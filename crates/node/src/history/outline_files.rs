@@ -11,7 +11,8 @@ use tidemark_types::{Epoch, Genesis, decode, encode};
 use tracing::error;
 
 use super::hollow_files::Runs;
-use super::volumes::{drop_replaced, volume_epochs};
+use super::replaced::set_replaced_aside;
+use super::volumes::volume_epochs;
 
 pub(super) struct Outlines {
     /// Each record's number is its epoch.
@@ -29,7 +30,15 @@ impl Outlines {
     /// Drops those that a rescue has replaced. It creates no file until there is an outline to store.
     pub fn open(folder: &Folder, eras: &Genesis) -> Result<Self, Error> {
         let stored = Volumes::open(folder, "outlines", volume_epochs(None))?;
-        drop_replaced(&stored, eras, |it| Some(read(&stored, it)?.batch.header))?;
+        let bytes = |epoch| stored.read(epoch).ok()?;
+        let header_of = |it: &[u8]| Some(decode::<Offer>(it).ok()?.batch.header);
+        set_replaced_aside(
+            &stored,
+            (folder, "replaced_outlines"),
+            eras,
+            bytes,
+            header_of,
+        )?;
         let mut lacking = Runs::default();
         for gap in (stored.gaps().into_iter()).chain(Some(stored.end()..u64::MAX)) {
             lacking.set(gap, true);
