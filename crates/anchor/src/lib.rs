@@ -13,6 +13,7 @@
 //! at each start it holds a *roll call* before it takes a batch, or says that one is missing. It
 //! keeps *spare handovers* apart from that disk, so that it still knows whose answers count.
 
+mod awaited;
 mod batches;
 mod config;
 mod eras;

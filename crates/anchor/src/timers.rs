@@ -12,3 +12,5 @@ pub const LONGEST_WRITE: Duration = Duration::from_secs(5);
 pub const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 /// A batch that is not here this long after its epoch's end is overdue. It usually takes a second.
 pub const LONGEST_LAG: Duration = Duration::from_secs(10);
+/// How long a batch waits for an amendment. Whoever offers the batch usually gives that at once.
+pub const WAIT_FOR_AMENDMENT: Duration = Duration::from_secs(60);

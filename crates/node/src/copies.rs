@@ -10,7 +10,7 @@ use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, Genesis, Teller};
 use tokio::time::timeout;
 
-use crate::anchoring::offer;
+use crate::anchoring::{Holder, offer, offer_amendments};
 use crate::timers::OUT_OF_REACH;
 
 /// Anchors what these servers, and the validators of these eras, hold beyond the log's end. Returns
@@ -53,20 +53,13 @@ async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoc
     .await;
     while next < end
         && let Some(copy) = final_batch(server, next, &mut eras).await
-        && let Ok(after) = offer(log, &[copy], read).await
+        && let Ok(after) = offer(log, &[copy], read, Holder::Remote(server)).await
         && after > next
     {
         next = after;
     }
-    if let Ok(Some(missing)) = log.offer_amendments(&[]).await {
-        let mut missing = missing;
-        while let Ok(found) = server.amendments(missing).await
-            && let Ok(Some(rest)) = log.offer_amendments(&found).await
-            && rest != missing
-        {
-            missing = rest;
-        }
-    }
+    // `rescue submit` names any that is still missing.
+    drop(offer_amendments(log, Holder::Remote(server)).await);
     if next >= end {
         return None;
     }

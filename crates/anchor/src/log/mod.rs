@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use tidemark_http::Library;
 use tidemark_store::{Archive, Folder};
 use tidemark_types::api::AnchorState;
-use tidemark_types::{Epoch, Genesis, Hash, Invalid};
+use tidemark_types::{Epoch, Genesis, Hash, Invalid, MissingAmendments};
 use tokio::sync::watch;
 
+use crate::awaited::Awaited;
 use crate::batches::Batches;
 use crate::eras::Eras;
 use crate::pins::Pins;
@@ -45,6 +46,8 @@ pub enum Rejection {
     Unsure,
     /// A retired committee signed this epoch's batch, and nothing shows yet that it is real.
     Unpinned(Epoch),
+    /// The log lacks an amendment that this epoch's batch names.
+    Unamended(Epoch),
     /// The answer is not a validator's, or is for an earlier roll call.
     UnsignedAnswer,
     /// The disk failed.
@@ -61,6 +64,7 @@ pub struct Log {
     rivals: Archive,
     /// The amendments that the batches name.
     pub library: Library,
+    awaited: Mutex<Awaited>,
     pub survivors: Survivors,
     pub stalls: Stalls,
     /// `None` once a write has failed, which stops all further writes.
@@ -105,6 +109,11 @@ impl Log {
     /// A channel that follows [`next`](Self::next). It advances only after a batch is synced.
     pub fn watch(&self) -> watch::Receiver<Epoch> {
         self.next.subscribe()
+    }
+
+    /// The amendments that an offered batch is waiting for.
+    pub fn awaited(&self) -> Option<MissingAmendments> {
+        self.awaited.lock().missing(&self.library.log())
     }
 
     pub fn state(&self) -> State {

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, Genesis, Handover, Invalid, Rescue, SignedHeader, SignedRescue};
 
 use super::{Log, LogWriter, Rejection};
+use crate::awaited::Awaited;
 use crate::pins::Pins;
 
 /// Fewer batches than this are not worth another thread.
@@ -82,6 +84,8 @@ impl Log {
             }
             signed.verify(&eras).map_err(Rejection::UnsignedRescue)?;
             self.eras.add(&Handover::Rescue(signed))?;
+            // Any batch that was waiting has now been replaced.
+            *self.awaited.lock() = Awaited::new(self.genesis.editions());
             self.take_stock(writer)
         })
     }
@@ -148,6 +152,13 @@ impl Log {
         let fault = self.first_fault(fresh);
         let sound = &fresh[..fault.map_or(fresh.len(), |(epoch, _)| (epoch.0 - next.0) as usize)];
         if let Some(last) = sound.last() {
+            let (named, held) = (
+                last.batch.header.schedule.newest().editions,
+                self.library.log(),
+            );
+            if self.awaited.lock().holds_back(named, &held, Instant::now()) {
+                return Err(Rejection::Unamended(last.batch.header.epoch));
+            }
             let followed = Genesis::clone(&self.eras()).follow_trusted(&last.batch);
             let invalid = |why| Rejection::Invalid(last.batch.header.epoch, why);
             let is_handover = followed.map_err(invalid)?;

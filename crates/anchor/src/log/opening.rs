@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use super::{FORMAT, Log, LogWriter};
 use crate::Config;
+use crate::awaited::Awaited;
 use crate::batches::Batches;
 use crate::eras::Eras;
 use crate::roll_call::RollCall;
@@ -62,6 +63,7 @@ impl Log {
             roll_call: Hash(rand::random()),
             stamp,
             library: Library::open(&folder, &genesis)?,
+            awaited: Mutex::new(Awaited::new(genesis.editions())),
             survivors: Survivors::new(folder.path()),
             stalls: Stalls::default(),
             genesis,

@@ -60,3 +60,49 @@ async fn a_stored_copy_that_lacks_signatures_is_replaced_with_a_whole_one() {
     let route = format!("/v1/amendments/{}", signed.amendment.hash());
     assert_eq!(log.get(&route).await, Ok([signed]));
 }
+
+/// A rescue goes on from the log's last batch, and needs every amendment that it names.
+#[tokio::test]
+async fn a_batch_is_anchored_only_after_the_amendment_that_it_applies() {
+    let (network, signed, chain) = amended();
+    let (log, _running) = network.start().await;
+    let refusal = log.offer(&chain).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::Recovering));
+    assert_eq!(log.next().await, 0);
+    assert!(satisfies(&network, &signed).await);
+    assert_eq!(log.offer(&chain).await, Ok(1));
+}
+
+/// An amendment's hash does not cover its signatures, and anyone may offer one.
+#[tokio::test]
+async fn an_amendment_is_taken_only_with_its_registrars_signature() {
+    let (network, signed, chain) = amended();
+    let (log, _running) = network.start().await;
+    drop(log.offer(&chain).await);
+    let forged = signed
+        .amendment
+        .clone()
+        .sign(&network.genesis, [&network.keys[0]]);
+    assert!(!satisfies(&network, &forged).await);
+    assert!(satisfies(&network, &signed).await);
+}
+
+#[tokio::test]
+async fn a_log_that_has_lost_an_amendment_which_its_batches_name_does_not_deny_it() {
+    let (network, signed, chain) = amended();
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap_err();
+    assert!(satisfies(&network, &signed).await);
+    assert_eq!(log.offer(&chain).await, Ok(1));
+    running.stop().await;
+    std::fs::remove_file(network.config.data_dir.join("amendments.records")).unwrap();
+
+    let (log, _running) = network.start().await;
+    let route = format!("/v1/amendments/{}", signed.amendment.hash());
+    assert!(
+        log.get::<()>(&route)
+            .await
+            .unwrap_err()
+            .is(RefusalCode::Recovering)
+    );
+}

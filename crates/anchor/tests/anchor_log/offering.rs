@@ -1,7 +1,6 @@
 //! Tests of which offers of batches the anchor log accepts, and which it rejects.
 
-use tidemark_types::api::{AnchorAmendmentsReply, BatchReply, Offer, RequestCode, Rival};
-use tidemark_types::files::write_genesis;
+use tidemark_types::api::{BatchReply, Offer, RequestCode, Rival};
 use tidemark_types::*;
 
 use crate::fixture::Network;
@@ -136,35 +135,4 @@ async fn a_days_gaps_offered_by_several_validators_at_once_are_anchored_once() {
 
     let replies = tokio::join!(log.offer(&gaps), log.offer(&gaps), log.offer(&gaps));
     assert_eq!(replies, (Ok(7200), Ok(7200), Ok(7200)));
-}
-
-/// An amendment's hash does not cover its signatures, and anyone may offer one.
-#[tokio::test]
-async fn an_amendment_is_taken_only_with_its_registrars_signature() {
-    let (mut network, registrar) = (Network::new(4), SecretKey::from_seed([9; 32]));
-    let mut charter = network.genesis.charter().clone();
-    charter.registrar = Some(registrar.public().into());
-    write_genesis(&network.config.genesis, &charter).unwrap();
-    network.genesis = Genesis::new(charter).unwrap();
-    let genesis = &network.genesis;
-    let amendment = genesis.draft(Change::Registry(Default::default()), Epoch(9));
-
-    let mut chain = network.chain(1, 0);
-    let SignedHeader { header, signatures } = &mut chain[0].batch;
-    header.schedule.open[2].editions = genesis.apply(&amendment).unwrap().editions();
-    for (signature, key) in signatures.signatures.iter_mut().zip(&network.keys) {
-        *signature = key.sign(genesis, Domain::Batch, &header.hash());
-    }
-    let (log, _running) = network.start().await;
-    assert_eq!(log.offer(&chain).await, Ok(1));
-
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let url = format!("http://{}/v1/amendments", network.config.listen);
-    for (signer, is_taken) in [(&network.keys[0], false), (&registrar, true)] {
-        let offered = vec![amendment.clone().sign(genesis, [signer])];
-        let reply = http.post(&url).body(encode(&offered)).send().await.unwrap();
-        let reply = reply.bytes().await.unwrap();
-        let reply: AnchorAmendmentsReply = serde_json::from_slice(&reply).unwrap();
-        assert_eq!(reply.missing.is_none(), is_taken);
-    }
 }

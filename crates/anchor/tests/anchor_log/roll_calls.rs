@@ -8,10 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tidemark_store::{Archive, Folder, Label};
 use tidemark_types::api::{AnchorState, BatchReply, Progress, RequestCode, RollCallAnswer};
 use tidemark_types::files::write_genesis;
-use tidemark_types::{
-    Charter, Domain, Edition, Epoch, Genesis, Hash, Quorum, RefusalCode, Rescue, SecretKey,
-    ValidatorId, encode,
-};
+use tidemark_types::{Charter, Epoch, Genesis, Hash, RefusalCode, Rescue, SecretKey, encode};
 
 use crate::fixture::{Client, Network};
 use crate::rescues::{chain_after, eras_after};
@@ -142,26 +139,6 @@ async fn a_folder_of_the_last_format_opens_whole_and_is_still_its_own_once_its_l
         running.stop().await;
     }
     assert!(Folder::open(data, label).is_err());
-}
-
-#[tokio::test]
-async fn a_refilled_log_does_not_deny_an_amendment_that_its_batches_name() {
-    let network = Network::new(4);
-    let (mut offer, hash) = (network.chain(1, 3).remove(0), Hash::of(b"an amendment"));
-    let (genesis, header) = (&network.genesis, &mut offer.batch.header);
-    header.schedule.open.last_mut().unwrap().editions.registry = Edition { number: 1, hash };
-    let sign = |id: ValidatorId| {
-        (
-            id,
-            network.keys[id.index()].sign(genesis, Domain::Batch, &header.hash()),
-        )
-    };
-    let signatures = genesis.committee().members().map(sign).collect();
-    offer.batch.signatures = Quorum::gather(genesis, &signatures).unwrap();
-    let (log, _running) = network.start().await;
-    log.offer(&[offer]).await.unwrap();
-    let problem = log.get::<()>(&format!("/v1/amendments/{hash}")).await;
-    assert!(problem.unwrap_err().is(RefusalCode::Recovering));
 }
 
 /// As after a snapshot of the whole volume has been put back.
