@@ -97,3 +97,16 @@ fn a_torn_append_in_a_gap_and_a_lost_or_empty_volume_all_leave_gaps() {
     write(&volumes, 24..100);
     assert_holds(&folder, &volumes, 120, &[]);
 }
+
+#[test]
+fn a_long_run_does_not_become_many_small_volumes() {
+    let (_scratch, folder) = scratch();
+    let volumes = open(&folder);
+    for numbers in [0..10, 10..2000, 2000..2060] {
+        write(&volumes, numbers);
+    }
+    assert!(fs::read_dir(folder.path()).unwrap().count() < 12);
+    assert_holds(&folder, &volumes, 2060, &[]);
+    volumes.drop_before(2055).unwrap();
+    assert_holds(&folder, &volumes, 2060, &[(0, 2050)]);
+}
