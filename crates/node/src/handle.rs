@@ -3,25 +3,30 @@
 //! driver.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidemark_http::{BatchSource, Library, Loan};
-use tidemark_protocol::{Machine, Seats};
+use tidemark_protocol::{Machine, Seats, Tuning};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
     BusyReason, Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode,
     Submission, ValidatorSet,
 };
 use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 
 use crate::history::History;
 use crate::inbox::{Call, Inbox};
 use crate::metrics::labelled;
 use crate::report::Report;
+use crate::timers::STALE_STATUS;
 
-/// What a client is told when the driver has no room for it, or has stopped.
-fn queue_full() -> Refusal {
-    BusyReason::QueueFull.retry_after(250)
+/// The driver's answer, or `busy` if it has no room, has stopped, or is stuck. It keeps the deadline for
+/// a request itself, but not while its disk hangs, since every answer waits for a sync.
+async fn in_time<T>(answer: oneshot::Receiver<T>) -> Result<T, Refusal> {
+    let patience = Duration::from_millis(Tuning::default().request_ms) + STALE_STATUS;
+    let answer = timeout(patience, answer).await.ok().and_then(Result::ok);
+    answer.ok_or(BusyReason::QueueFull.retry_after(250))
 }
 
 /// A handle to a running validator or observer. It shows only what is already synced to disk.
@@ -62,9 +67,9 @@ impl Handle {
             loan,
             answer,
         });
-        let answers = answers
+        let answers = in_time(answers)
             .await
-            .unwrap_or_else(|_| vec![Err(queue_full()); count]);
+            .unwrap_or_else(|busy| vec![Err(busy); count]);
 
         let receipts = answers.iter().flatten().count();
         if receipts > 0 {
@@ -182,6 +187,6 @@ impl Handle {
             let found = question(machine);
             Box::new(move || drop(answer.send(found)))
         }));
-        answered.await.map_err(|_| queue_full())
+        in_time(answered).await
     }
 }

@@ -406,3 +406,22 @@ async fn a_request_on_a_new_connection_does_not_hold_its_loan_through_a_long_que
     tokio::spawn(request.body(json!(api.submission(0)).to_string()).send());
     assert_eq!(api.turn().await.calls[0].wait_ms, None);
 }
+
+/// The driver holds its answers until its disk has synced, and here it never gives them.
+#[tokio::test(start_paused = true)]
+async fn a_validator_whose_disk_hangs_says_busy_in_time() {
+    let api = Fixture::start();
+    let submit = api.handle.submit(
+        vec![api.submission(0)],
+        false,
+        ValidatorSet::EMPTY,
+        None,
+        None,
+    );
+    let both = async { tokio::join!(submit, api.handle.evidence()) };
+    let (answers, evidence) = tokio::time::timeout(Duration::from_secs(17), both)
+        .await
+        .unwrap();
+    assert_eq!(answers[0].as_ref().unwrap_err().code, RefusalCode::Busy);
+    assert_eq!(evidence.unwrap_err().code, RefusalCode::Busy);
+}
