@@ -136,7 +136,9 @@ impl Exchange {
             }
             let added = bytes.extend(&std::mem::take(&mut more));
             added.map_err(|_| BusyReason::QueueFull.retry_after(RETRY_MS))?;
-            arrived.store(length, Relaxed);
+            if arrived.swap(length, Relaxed) / BYTES_A_WAIT < length / BYTES_A_WAIT {
+                self.client.update_footprint(Footprint::made_progress);
+            }
             let Some(frame) = body.frame().await else {
                 self.client.update_footprint(|it| it.read_body(length));
                 return Ok(Bytes::from_owner(bytes));

@@ -139,8 +139,8 @@ impl Footprint {
         self.open_requests = self.open_requests.saturating_sub(1);
     }
 
-    /// Records that a request arrived or that the client took part of a response. Other bytes do
-    /// not count, or a client could keep a connection open by sending one byte at a time.
+    /// Records that a request or a mebibyte of its body arrived, or that the client took part of a response.
+    /// Other bytes do not count, or a client could keep a connection open by sending one byte at a time.
     pub fn made_progress(&mut self) {
         self.progress = Some(Instant::now());
     }

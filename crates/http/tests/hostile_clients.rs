@@ -475,3 +475,30 @@ async fn connections_that_have_long_waited_to_be_accepted_are_closed_and_the_nex
     assert_eq!(refusals + requests.load(Ordering::Relaxed), QUEUED);
     echo(&mut send(address, "").await).await;
 }
+
+/// The clock moves only when the test says, so the machine's speed does not matter.
+#[tokio::test]
+async fn an_upload_that_keeps_its_pace_is_not_taken_for_idle() {
+    const PIECE: usize = 8 << 20;
+    let limits = ServerLimits {
+        body_bytes: 6 * PIECE,
+        held_bytes: 64 * PIECE,
+        ..patient()
+    };
+    let pause = limits.idle_timeout * 2 / 5;
+    let head = format!(
+        "POST /echo HTTP/1.1\r\ncontent-length: {}\r\n\r\n",
+        6 * PIECE
+    );
+    let mut socket = send(start(limits).await, &head).await;
+    for _ in 0..5 {
+        socket.write_all(&vec![0; PIECE]).await.unwrap();
+        time::pause();
+        time::advance(pause).await;
+        time::resume();
+    }
+    socket.write_all(&vec![0; PIECE]).await.unwrap();
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+}
