@@ -76,7 +76,7 @@ pub struct Log {
     /// The number of this start's roll call.
     roll_call: Hash,
     stamp: Stamp,
-    folder: Folder,
+    pub folder: Folder,
 }
 
 struct LogWriter {

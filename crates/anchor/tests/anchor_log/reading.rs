@@ -316,3 +316,16 @@ async fn projects_are_listed_a_page_at_a_time() {
     let beyond = log.get::<ProjectsReply>("/v1/projects?from=100").await;
     assert!(beyond.unwrap_err().is(RefusalCode::UnknownProject));
 }
+
+#[tokio::test]
+async fn the_metrics_have_the_gauges_that_the_alert_for_a_filling_disk_reads() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let metrics = log.request("/metrics").await.unwrap().text().await.unwrap();
+    let [free, size] = ["free", "size"].map(|it| -> u64 {
+        let name = format!("tidemark_disk_{it}_bytes ");
+        let value = metrics.lines().find_map(|line| line.strip_prefix(&name));
+        value.unwrap().parse().unwrap()
+    });
+    assert!(0 < free && free <= size);
+}
