@@ -206,6 +206,26 @@ test("it gets past an endpoint that loses replies and quotes its URL, and shows 
   }
 });
 
+test("it waits out a rate limit that never lets a whole round through", async (context) => {
+  const { url, contract, relay } = await setUp(context);
+  let count = 0;
+  const proxy = createServer(async (request, response) => {
+    if (++count % 5 === 0) return response.writeHead(429).end("Too Many Requests");
+    const [headers, body] = [{ "content-type": "application/json" }, await text(request)];
+    const reply = fetch(url, { method: "POST", headers, body }).then((it) => it.text());
+    response.end(await reply.catch(String));
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  relay("", ash, `http://127.0.0.1:${proxy.address().port}`);
+  await untilPosted(contract, (await soFar()).slice(0, 3));
+});
+
+test("it refuses a delay after which no batch would be recent enough", async (context) => {
+  const { url, contract } = await setUp(context);
+  const command = `relay --rpc ${url} --contract ${contract.address} --key ${ash.file} --catch-up 5 --delay 5`;
+  assert.match(await devnet.run(command, { code: 1 }), /--catch-up must be more than --delay/);
+});
+
 test("it refuses a validator's key, and a contract that is not this network's", async (context) => {
   const { url, contract, deploy } = await setUp(context);
   const [hash, key] = constructorArguments((await contract.read("GENESIS")).slice(2), devnet.json("genesis.json"));

@@ -2,11 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use tidemark_client::Client;
 use tidemark_types::attestation::Statement;
 use tidemark_types::{Epoch, Genesis, Handover};
+
+/// An update begins no more reads in one direction after this long, so that posting has its turn.
+const TURN: Duration = Duration::from_secs(2);
+/// The most batches that are asked for at once, which happens only in a run of gaps.
+const WIDEST: usize = 64;
 
 /// The latest agreed batches. Gaps do not count, so however long an outage was, the batches that
 /// were open when it began are here when it ends.
@@ -25,7 +32,7 @@ impl Backlog {
         self.statements.values()
     }
 
-    /// Reads the new batches, and then older ones, until it has `size`.
+    /// Reads on in the new batches, and then in older ones, until it has `size`.
     pub async fn update(&mut self, client: &Client, size: usize) -> Result<()> {
         let rescue = client.eras().last_restart().map(|it| it.era);
         // A rescue may have replaced some of them.
@@ -33,32 +40,51 @@ impl Backlog {
             let Epoch(recent) = client.recent_epoch().await?;
             (self.statements, self.read, self.rescue) = (BTreeMap::new(), recent..recent, rescue);
         }
-        while self.add(client, Epoch(self.read.end)).await? {
+        let newer = self.read.end..;
+        read(client, newer, |statement| {
             self.read.end += 1;
+            self.statements.extend(statement.map(|it| (it.epoch, it)));
             if self.statements.len() > size {
                 self.statements.pop_first();
             }
-        }
-        while self.statements.len() < size
-            && let Some(older) = self.read.start.checked_sub(1)
-            && self.add(client, Epoch(older)).await?
-        {
-            self.read.start = older;
+            true
+        })
+        .await?;
+        if self.statements.len() < size {
+            let older = (0..self.read.start).rev();
+            read(client, older, |statement| {
+                self.read.start -= 1;
+                self.statements.extend(statement.map(|it| (it.epoch, it)));
+                self.statements.len() < size
+            })
+            .await?;
         }
         Ok(())
     }
+}
 
-    /// Returns whether the epoch is final.
-    async fn add(&mut self, client: &Client, epoch: Epoch) -> Result<bool> {
-        let Some(header) = client.batch(epoch).await?.map(|it| it.batch.header) else {
-            return Ok(false);
-        };
-        if !header.is_gap() {
-            let statement = Statement::of(&client.eras(), &header)?;
-            self.statements.insert(epoch, statement);
+/// Hands over each epoch's statement, or none for a gap, until one is not final, `take` wants no more
+/// or the turn is over.
+async fn read(
+    client: &Client,
+    epochs: impl Iterator<Item = u64>,
+    mut take: impl FnMut(Option<Statement>) -> bool,
+) -> Result<()> {
+    let (begun, mut epochs, mut gaps) = (Instant::now(), epochs.peekable(), 0);
+    while begun.elapsed() < TURN && epochs.peek().is_some() {
+        let next = epochs.by_ref().take(WIDEST.min(gaps + 1));
+        for reply in join_all(next.map(|it| client.batch(Epoch(it)))).await {
+            let Some(header) = reply?.map(|it| it.batch.header) else {
+                return Ok(());
+            };
+            gaps = if header.is_gap() { gaps + 1 } else { 0 };
+            let statement = (gaps == 0).then(|| Statement::of(&client.eras(), &header));
+            if !take(statement.transpose()?) {
+                return Ok(());
+            }
         }
-        Ok(true)
     }
+    Ok(())
 }
 
 /// The handovers to another key, oldest first.

@@ -128,7 +128,7 @@ impl<'a> Contract<'a> {
 
     async fn read<C: SolCall>(&self, call: C) -> Result<C::Return> {
         let call = json!({ "to": self.address, "data": Bytes::from(call.abi_encode()) });
-        let output: Bytes = (self.endpoint.call("eth_call", (call, self.block.number))).await?;
+        let output: Bytes = (self.endpoint.call("eth_call", (call, self.block.by_hash()))).await?;
         let output = C::abi_decode_returns(&output).ok();
         output.with_context(|| format!("this chain has no Tidemark contract at {}", self.address))
     }

@@ -5,21 +5,26 @@ use std::time::Duration;
 
 use alloy::primitives::{B256, U64};
 use alloy::rpc::json_rpc::{Id, Request, Response, ResponsePayload, RpcRecv, RpcSend};
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Error, Result, anyhow};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::Uri;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, USER_AGENT};
+use hyper::{StatusCode, Uri};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
+use serde_json::{Value, json};
 use tidemark_client::{Route, connector, in_plain_words, printable};
 use tidemark_types::api::Url;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How long to leave a call that was over the provider's limit, unless it asks for longer.
+const PAUSE: Duration = Duration::from_secs(1);
+/// One call is given up after pauses of this much in all, which outlasts a limit for each minute.
+const MOST_PAUSED: Duration = Duration::from_secs(90);
 /// The largest reply is a block, with the hashes of its transactions.
 const MOST_BYTES: usize = 16 << 20;
 /// A word of the URL that is this long is hidden even inside a longer word.
@@ -32,6 +37,18 @@ pub struct Block {
     pub hash: B256,
     pub parent_hash: B256,
     pub base_fee_per_gas: U64,
+}
+
+impl Block {
+    /// Names it as EIP-1898 does. Behind one URL there may be nodes that give its number to another.
+    pub fn by_hash(&self) -> Value {
+        json!({ "blockHash": self.hash })
+    }
+}
+
+enum Reply<T> {
+    Answer(T),
+    OverTheLimit(Error, Duration),
 }
 
 pub struct Endpoint {
@@ -73,14 +90,30 @@ impl Endpoint {
 
     pub async fn call<T: RpcRecv>(&self, method: &'static str, params: impl RpcSend) -> Result<T> {
         let request = Request::new(method, Id::Number(1), params);
-        let reply = timeout(PATIENCE, self.exchange(serde_json::to_vec(&request)?)).await;
-        reply.context("it timed out").flatten().map_err(|error| {
+        let reply = self.insist(serde_json::to_vec(&request)?.into()).await;
+        reply.map_err(|error| {
             let why = printable(&self.without_secrets(&format!("{error:#}")));
             anyhow!("the endpoint failed {method}: {why}")
         })
     }
 
-    async fn exchange<T: RpcRecv>(&self, body: Vec<u8>) -> Result<T> {
+    /// Waits out a rate limit. Failing would begin the round again, with the same burst of calls.
+    async fn insist<T: RpcRecv>(&self, body: Bytes) -> Result<T> {
+        let mut left = MOST_PAUSED;
+        loop {
+            let reply = timeout(PATIENCE, self.exchange(body.clone())).await;
+            match reply.context("it timed out")?? {
+                Reply::Answer(value) => return Ok(value),
+                Reply::OverTheLimit(error, _) if left.is_zero() => return Err(error),
+                Reply::OverTheLimit(_, pause) => {
+                    sleep(pause.min(left)).await;
+                    left = left.saturating_sub(pause);
+                }
+            }
+        }
+    }
+
+    async fn exchange<T: RpcRecv>(&self, body: Bytes) -> Result<Reply<T>> {
         let mut request = hyper::Request::post(&self.uri)
             .header(CONTENT_TYPE, "application/json")
             .header(USER_AGENT, "tidemark");
@@ -89,13 +122,25 @@ impl Endpoint {
         }
         let reply = self.http.request(request.body(body.into())?).await;
         let reply = reply.map_err(|it| anyhow!(in_plain_words(&it)))?;
+        let asked = reply.headers().get(RETRY_AFTER);
+        let asked = asked.and_then(|it| it.to_str().ok()?.parse().ok());
+        let pause = PAUSE.max(Duration::from_secs(asked.unwrap_or(0)));
         let (status, body) = (reply.status(), Limited::new(reply.into_body(), MOST_BYTES));
         let body = body.collect().await.map_err(|it| anyhow!(it))?.to_bytes();
-        match serde_json::from_slice(&body).map(|it: Response<T>| it.payload) {
-            Ok(ResponsePayload::Success(value)) => Ok(value),
-            Ok(ResponsePayload::Failure(error)) => bail!("{}", error.message),
-            Err(error) if status.is_success() => bail!("its reply is malformed: {error}"),
-            Err(_) => bail!("it answered {status}"),
+        let mut is_limited = status == StatusCode::TOO_MANY_REQUESTS;
+        let error = match serde_json::from_slice(&body).map(|it: Response<T>| it.payload) {
+            Ok(ResponsePayload::Success(value)) => return Ok(Reply::Answer(value)),
+            Ok(ResponsePayload::Failure(error)) => {
+                is_limited |= error.is_retry_err();
+                anyhow!("{}", error.message)
+            }
+            Err(error) if status.is_success() => anyhow!("its reply is malformed: {error}"),
+            Err(_) => anyhow!("it answered {status}"),
+        };
+        if is_limited {
+            Ok(Reply::OverTheLimit(error, pause))
+        } else {
+            Err(error)
         }
     }
 

@@ -10,25 +10,35 @@ pub struct Fees {
 
 impl Fees {
     /// A first bid, which still holds if the base fee doubles. It takes only half of what the `cap`
-    /// leaves above the present price, since a bid at the cap could never be replaced.
+    /// leaves above the present price, since a bid near the cap could never be replaced.
     pub fn first(base: u128, tip: u128, cap: u128) -> Self {
-        let price = cap.min(base + tip);
-        let max = (2 * base + tip).min(price.midpoint(cap));
-        let tip = tip.min(max);
-        Self { tip, max }
+        let price = base + tip;
+        let highest = price.midpoint(cap).min(highest_replaceable(cap));
+        let max = (2 * base + tip).min(highest).max(price);
+        Self { tip, max }.within(cap)
     }
 
-    /// The bid that replaces this one, or this one if the `cap` leaves no room. Nodes take a
-    /// replacement only if both of its fees are a tenth higher.
+    /// The bid that replaces this one, or this one if it is the last. Nodes take a replacement only
+    /// if both of its fees are a tenth higher.
     pub fn raised(self, first: Self, cap: u128) -> Self {
-        let raise = |fee: u128, least: u128| cap.min(least.max(fee + fee / 4 + 1));
-        let (tip, max) = (raise(self.tip, first.tip), raise(self.max, first.max));
-        if max > self.max + self.max / 10 {
-            Self { tip, max }
-        } else {
+        let tip = first.tip.max(self.tip + self.tip / 4 + 1);
+        let step = (self.max / 10 + 1).max(tip - self.tip);
+        let max = first.max.max(self.max + step);
+        Self { tip, max }.within(cap)
+    }
+
+    /// A bid that nothing could replace must win any block that the `cap` can pay for, so it offers all.
+    fn within(self, cap: u128) -> Self {
+        if self.max <= highest_replaceable(cap) {
             self
+        } else {
+            Self { tip: cap, max: cap }
         }
     }
+}
+
+fn highest_replaceable(cap: u128) -> u128 {
+    cap / 11 * 10
 }
 
 #[cfg(test)]
@@ -50,6 +60,21 @@ mod tests {
                 assert!(10 * new.tip >= 11 * old.tip && 10 * new.max >= 11 * old.max);
             }
             assert!(bids[bids.len() - 1].max > CAP * 9 / 10);
+        }
+    }
+
+    #[test]
+    fn bids_reach_any_tip_that_the_cap_leaves_room_for_however_the_base_fee_has_moved() {
+        const CAP: u128 = 1000;
+        for earlier in 0..=CAP {
+            for base in (0..CAP).step_by(37) {
+                let [mut bid, first] = [earlier, base].map(|it| Fees::first(it, 1, CAP));
+                while bid != bid.raised(first, CAP) {
+                    bid = bid.raised(first, CAP);
+                }
+                let offered = bid.tip.min(bid.max.saturating_sub(base));
+                assert_eq!(offered, CAP - base, "from {earlier} to {base}");
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 pub use alloy::primitives::Address;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::Client;
 use tidemark_types::Epoch;
 use tidemark_types::attestation::Statement;
@@ -77,6 +77,10 @@ pub async fn run(
     address: Address,
     choice: &Choice,
 ) -> Result<Infallible> {
+    ensure!(
+        choice.delay < choice.catch_up as u64,
+        "--catch-up must be more than --delay, or every batch is too old before it is due"
+    );
     let (endpoint, eras) = (&Endpoint::new(&chain.rpc)?, client.eras());
     let mut relay = Relay {
         wallet: Wallet::open(endpoint, chain, &eras).await?,

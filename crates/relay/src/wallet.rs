@@ -1,7 +1,7 @@
 //! The account that pays, and its transactions that are not yet in a block.
 //!
 //! Nonces are counted from the latest block, and never from a node's pool. So whatever an earlier
-//! run left in the pool is either mined or outbid, and no node's error has to be understood.
+//! run left in the pool is either mined or outbid.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -11,11 +11,11 @@ use alloy::consensus::crypto::secp256k1::{recover_signer, sign_message};
 use alloy::consensus::{SignableTransaction, TxEip1559};
 use alloy::eips::Encodable2718;
 use alloy::primitives::{Address, B256, Bytes, TxKind, U64, U256};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use serde_json::json;
 use tidemark_types::api::Url;
 use tidemark_types::{Epoch, Genesis, files};
-use tracing::{debug, info};
+use tracing::{debug, info, warn};
 
 use crate::endpoint::{Block, Endpoint};
 use crate::fees::Fees;
@@ -50,7 +50,9 @@ struct Waiting {
     call: Call,
     gas: u64,
     fees: Fees,
-    /// The latest block when those were bid.
+    /// The last bid that a node took, or found too low. Only such a bid is ever outbid.
+    weighed: Option<Fees>,
+    /// The latest block when `fees` were bid, or first weighed.
     bid_at: U64,
     sent_at: Instant,
 }
@@ -103,7 +105,7 @@ impl<'a> Wallet<'a> {
 
     /// Forgets the transactions whose nonces are used in this block, and presses the rest.
     pub async fn tend(&mut self, block: &Block) -> Result<()> {
-        let account = (self.address, block.number);
+        let account = (self.address, block.by_hash());
         let nonce: U64 = self
             .endpoint
             .call("eth_getTransactionCount", account)
@@ -123,52 +125,74 @@ impl<'a> Wallet<'a> {
         for place in 0..self.waiting.len() {
             let passed = block.number.saturating_sub(self.waiting[place].bid_at);
             if passed.to::<u64>() >= STUCK_BLOCKS {
-                let (first, stuck) = (self.first_bid(block).await?, &self.waiting[place]);
-                let fees = stuck.fees.raised(first, self.max_fee);
-                self.check_funds(block, stuck.gas, fees).await?;
-                (self.waiting[place].fees, self.waiting[place].bid_at) = (fees, block.number);
-                info!(
-                    nonce = self.nonce_of(place),
-                    fees.max, "a transaction is stuck"
-                );
+                self.bid_again(block, place).await?;
             } else if self.waiting[place].sent_at.elapsed() < RESEND_AFTER {
                 continue;
             }
-            // A node refuses what it has already.
-            if let Err(error) = self.broadcast(place).await {
-                debug!("{error:#}");
+            match self.broadcast(block, place).await {
+                Err(error) if was_weighed(&error) => debug!("{error:#}"),
+                Err(error) => warn!(nonce = self.nonce_of(place), "{error:#}"),
+                Ok(_) => {}
             }
         }
+        Ok(())
+    }
+
+    async fn bid_again(&mut self, block: &Block, place: usize) -> Result<()> {
+        let (first, stuck) = (self.first_bid(block).await?, &self.waiting[place]);
+        // No block can take a transaction until it has those before it, whatever it bids.
+        let mut before = self.waiting.range(..place);
+        let is_held_up = before.any(|it| it.weighed != Some(it.fees));
+        let (gas, wanted) = match stuck.weighed {
+            Some(weighed) if is_held_up => (stuck.gas, weighed),
+            Some(weighed) => (stuck.gas, weighed.raised(first, self.max_fee)),
+            // If it would revert by now, its nonce must still be used.
+            None => (
+                self.gas(block, &stuck.call).await.unwrap_or(stuck.gas),
+                first,
+            ),
+        };
+        let bids = [wanted, stuck.fees, first];
+        let fees = self.affordable(block, place, gas, &bids).await?;
+        let stuck = &mut self.waiting[place];
+        (stuck.gas, stuck.fees, stuck.bid_at) = (gas, fees, block.number);
+        let nonce = self.nonce_of(place);
+        info!(nonce, fees.max, fees.tip, "a transaction is stuck");
         Ok(())
     }
 
     /// Sends a transaction, unless it would revert, and returns its nonce. Once it is signed it counts as
     /// waiting, since an endpoint that fails may have taken it.
     pub async fn send(&mut self, block: &Block, call: Call) -> Result<u64> {
-        // Left to itself, a node may try it after its pool, where an earlier run's copy makes it revert.
-        let trial = json!({ "from": self.address, "to": call.to, "data": call.input });
-        let gas: u64 = (self
-            .endpoint
-            .call::<U64>("eth_estimateGas", (trial, block.number))
-            .await?)
-            .to();
-        let (gas, fees) = (gas.saturating_add(gas / 4), self.first_bid(block).await?);
-        self.check_funds(block, gas, fees).await?;
         let (place, epoch) = (self.waiting.len(), call.epoch.map(|it| it.0));
+        let (gas, first) = (self.gas(block, &call).await?, self.first_bid(block).await?);
+        let fees = self.affordable(block, place, gas, &[first]).await?;
         self.waiting.push_back(Waiting {
             call,
             gas,
             fees,
+            weighed: None,
             bid_at: block.number,
             sent_at: Instant::now(),
         });
-        let (transaction, nonce) = (self.broadcast(place).await?, self.nonce_of(place));
+        let (transaction, nonce) = (self.broadcast(block, place).await?, self.nonce_of(place));
         info!(epoch, nonce, %transaction, "sent");
         Ok(nonce)
     }
 
     fn nonce_of(&self, place: usize) -> u64 {
         self.nonce.saturating_add(place as u64)
+    }
+
+    async fn gas(&self, block: &Block, call: &Call) -> Result<u64> {
+        // Left to itself, a node may try it after its pool, where an earlier run's copy makes it revert.
+        // EIP-1898 does not cover this method, so the block goes by its number.
+        let trial = json!({ "from": self.address, "to": call.to, "data": call.input });
+        let estimate = self
+            .endpoint
+            .call::<U64>("eth_estimateGas", (trial, block.number));
+        let gas: u64 = estimate.await?.to();
+        Ok(gas.saturating_add(gas / 4))
     }
 
     async fn first_bid(&self, block: &Block) -> Result<Fees> {
@@ -180,21 +204,24 @@ impl<'a> Wallet<'a> {
         ))
     }
 
-    /// Otherwise an empty account's transactions would look stuck, and be bid up to the limit.
-    async fn check_funds(&self, block: &Block, gas: u64, fees: Fees) -> Result<()> {
-        let account = (self.address, block.number);
+    /// The first of the `bids` that the account can pay for, after the transactions before `place`.
+    async fn affordable(
+        &self,
+        block: &Block,
+        place: usize,
+        gas: u64,
+        bids: &[Fees],
+    ) -> Result<Fees> {
+        let account = (self.address, block.by_hash());
         let balance: U256 = self.endpoint.call("eth_getBalance", account).await?;
-        let bids = self.waiting.iter().map(|it| (it.gas, it.fees));
-        let cost = |(gas, fees): (u64, Fees)| U256::from(gas) * U256::from(fees.max);
-        ensure!(
-            balance >= bids.chain([(gas, fees)]).map(cost).sum::<U256>(),
-            "the account {} needs more ether",
-            self.address
-        );
-        Ok(())
+        let cost = |gas: u64, fees: Fees| U256::from(gas) * U256::from(fees.max);
+        let before = self.waiting.range(..place);
+        let owed: U256 = before.map(|it| cost(it.gas, it.fees)).sum();
+        let found = bids.iter().find(|it| owed + cost(gas, **it) <= balance);
+        (found.copied()).with_context(|| format!("the account {} needs more ether", self.address))
     }
 
-    async fn broadcast(&mut self, place: usize) -> Result<B256> {
+    async fn broadcast(&mut self, block: &Block, place: usize) -> Result<B256> {
         self.waiting[place].sent_at = Instant::now();
         let Waiting {
             call, gas, fees, ..
@@ -211,6 +238,29 @@ impl<'a> Wallet<'a> {
         };
         let signature = sign_message(self.secret, transaction.signature_hash())?;
         let signed = Bytes::from(transaction.into_signed(signature).encoded_2718());
-        self.endpoint.call("eth_sendRawTransaction", [signed]).await
+        let sent = self.endpoint.call("eth_sendRawTransaction", [signed]).await;
+        let waiting = &mut self.waiting[place];
+        if sent.as_ref().err().is_none_or(was_weighed) && waiting.weighed != Some(waiting.fees) {
+            (waiting.weighed, waiting.bid_at) = (Some(waiting.fees), block.number);
+        }
+        sent
     }
+}
+
+/// Whether a node refused a transaction because it has it already, or wants a higher bid. Nodes have no
+/// codes for that, and each kind has its own words.
+fn was_weighed(refusal: &Error) -> bool {
+    const WORDS: [&str; 9] = [
+        "alreadyknown",
+        "alreadyimported",
+        ":knowntransaction",
+        "underpriced",
+        "replace",
+        "feetoolow",
+        "captoolow",
+        "pricetoolow",
+        "pricebelow",
+    ];
+    let refusal = refusal.to_string().to_lowercase().replace([' ', '_'], "");
+    WORDS.iter().any(|it| refusal.contains(it))
 }
