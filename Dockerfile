@@ -18,6 +18,8 @@ COPY --from=build /source/target/release/tidemark /usr/local/bin/tidemark
 USER 999
 WORKDIR /var/lib/tidemark
 VOLUME /var/lib/tidemark
+# What `submit` has signed must outlast its container.
+ENV XDG_DATA_HOME=/var/lib/tidemark/.local/share
 
 # Nothing outside a container can reach its loopback address, which is the program's default.
 ENV TIDEMARK_API_LISTEN=0.0.0.0:7401 TIDEMARK_LISTEN=0.0.0.0:7402

@@ -24,7 +24,7 @@ strip --strip-debug -o "$outside/wheel/tidemark/_native.abi3.so" "${TIDEMARK%/*}
 cd "$outside"
 "$tools/wheel" pack wheel >/dev/null
 "$tools/pip" install --quiet --disable-pip-version-check --no-index --target installed ./*.whl
-export PYTHONPATH=$outside/installed
+export PYTHONPATH=$outside/installed XDG_DATA_HOME=$outside/data
 
 "$tools/python" -m mypy.stubtest tidemark._native
 cc -shared -fPIC -o clock.so "$package/tests/clock.c"

@@ -19,7 +19,7 @@ pub async fn snapshot(
     block_time: SystemTime,
     content: &[u8],
 ) -> Result<Fate, Box<dyn Error>> {
-    let client = Client::open(&Directory::load(mesh)?)?;
+    let client = Client::open(&Directory::load(mesh)?)?.with_shared_record();
     let submitter = client.submitter(read_key(key)?).await?;
 
     // The epoch comes from the block, so that a slow snapshotter votes in the same one as a fast one.

@@ -3,11 +3,16 @@
 //! A submitter that sends two hashes for one project and epoch backs neither. That happens to an
 //! honest one when two blocks fall in one epoch, or when it computes a snapshot again.
 
+mod shared;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
 
 use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
-use crate::Client;
+use self::shared::SharedClaims;
+use crate::{Client, Error};
 
 /// How many claims are remembered, in about 6 MB. Those near the present are kept even if there
 /// are more, so a fleet's memory is bounded by what it signs in a few epochs.
@@ -41,9 +46,67 @@ pub(crate) struct Signed {
     forgotten: BTreeSet<Epoch>,
     /// When there are too many of those, the oldest give way to this. Every epoch before it is refused.
     floor: Epoch,
+    shared: Option<SharedClaims>,
 }
 
 impl Client {
+    /// Has its [submitters](crate::Submitter) keep what they sign under `tidemark` in the user's data
+    /// folder, so that they also hold to the hashes of that user's other and earlier processes.
+    ///
+    /// If that folder cannot be written, they sign all the same. So a caller that takes its epoch from
+    /// the clock, which makes a second hash likely, must [check](Self::check_shared_record) first.
+    #[must_use]
+    pub fn with_shared_record(self) -> Self {
+        let data = dirs::data_local_dir().unwrap_or_default();
+        let folder = data.join(format!("tidemark/signed/{}", self.genesis().hash()));
+        self.signed.lock().shared = Some(SharedClaims::new(folder));
+        self
+    }
+
+    /// Fails if [the shared record](Self::with_shared_record) of an epoch cannot be written.
+    pub fn check_shared_record(&self, epoch: Epoch) -> Result<(), Error> {
+        self.with_shared_file(epoch, |_| Ok(()))
+    }
+
+    /// The same, and makes what it holds outlast a power cut.
+    pub fn sync_shared_record(&self, epoch: Epoch) -> Result<(), Error> {
+        self.with_shared_file(epoch, File::sync_all)
+    }
+
+    fn with_shared_file(
+        &self,
+        epoch: Epoch,
+        then: fn(&File) -> io::Result<()>,
+    ) -> Result<(), Error> {
+        let Some(shared) = &self.signed.lock().shared else {
+            return Ok(());
+        };
+        let outcome = shared.append(epoch, &[]).and_then(|it| then(&it));
+        outcome.map_err(|why| Error::Unrecorded(shared.folder.clone(), why))
+    }
+
+    /// [Records](Self::record) an epoch's claims, in the shared record too.
+    pub(crate) fn record_all(
+        &self,
+        epoch: Epoch,
+        claims: &[Claim],
+    ) -> Vec<Result<Claim, SignError>> {
+        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
+        let mut signed = self.signed.lock();
+        let mut admitted = claims.to_vec();
+        admitted.retain(|it| signed.admit(it, now, late_window).is_ok());
+        if let Some(shared) = &mut signed.shared
+            && let Ok(news) = shared.exchange(epoch, &admitted, now)
+        {
+            for claim in news {
+                // Of two hashes for one vote, the first stays.
+                _ = signed.record(&claim, now, late_window);
+            }
+        }
+        let record = |it: &Claim| signed.record(it, now, late_window).and(Ok(*it));
+        claims.iter().map(record).collect()
+    }
+
     /// Records a claim that is about to be signed, unless it may contradict an earlier one.
     pub(crate) fn record(&self, claim: &Claim) -> Result<(), SignError> {
         let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
@@ -110,7 +173,7 @@ mod tests {
 
     const MANY: u64 = REMEMBERED_CLAIMS as u64;
 
-    fn claim(epoch: u64, project: u32, hash: u8) -> Claim {
+    pub fn claim(epoch: u64, project: u32, hash: u8) -> Claim {
         Claim {
             project: ProjectId(project),
             epoch: Epoch(epoch),

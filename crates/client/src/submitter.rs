@@ -68,7 +68,8 @@ impl Submitter {
     /// Signs a snapshot's hash for an epoch, which should be [its block's](Client::epoch_at).
     ///
     /// The same hash may be signed again. Another for the same project and epoch is refused, since
-    /// the submitter would then back neither. That holds across all the clones of one [`Client`].
+    /// the submitter would then back neither. That holds across all the clones of one [`Client`],
+    /// and all that have [the shared record](Client::with_shared_record).
     pub fn sign(
         &self,
         project: ProjectId,
@@ -94,10 +95,7 @@ impl Submitter {
         epoch: Epoch,
         hashes: &[(ProjectId, Hash)],
     ) -> Vec<Result<Submission, SignError>> {
-        let claims = hashes
-            .iter()
-            .map(|&(project, hash)| self.claim(project, epoch, hash));
-        let claims = Vec::from_iter(claims.map(|it| self.client.record(&it).and(Ok(it))));
+        let claims = self.client.record_all(epoch, &self.claims(epoch, hashes));
         let allowed = Vec::from_iter(claims.iter().flatten().copied());
         let mut signed = sign_bundles(&allowed, self.client.genesis(), &self.key).into_iter();
         let mut next = |_| signed.next().expect("each is signed");
@@ -106,21 +104,21 @@ impl Submitter {
 
     /// Like [`sign_all`](Self::sign_all), by the rule of [`sign_another`](Self::sign_another).
     pub fn sign_others(&self, epoch: Epoch, hashes: &[(ProjectId, Hash)]) -> Vec<Submission> {
-        let claims = hashes
-            .iter()
-            .map(|&(project, hash)| self.claim(project, epoch, hash));
+        let claims = self.claims(epoch, hashes);
         // The caller has overruled any objection, but a first hash must still be remembered.
-        let claims = Vec::from_iter(claims.inspect(|it| _ = self.client.record(it)));
+        self.client.record_all(epoch, &claims);
         sign_bundles(&claims, self.client.genesis(), &self.key)
     }
 
-    fn claim(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Claim {
-        Claim {
+    fn claims(&self, epoch: Epoch, hashes: &[(ProjectId, Hash)]) -> Vec<Claim> {
+        let submitter = self.id();
+        let claim = |&(project, hash): &_| Claim {
             project,
             epoch,
-            submitter: self.id(),
+            submitter,
             hash,
-        }
+        };
+        hashes.iter().map(claim).collect()
     }
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.

@@ -60,7 +60,7 @@ pub struct Client(Mutex<Local<Running>>);
 impl Client {
     fn around(client: rust::Client, preferred: Option<ValidatorId>) -> Self {
         Self(Mutex::new(Running::new(
-            Session::new(client, preferred),
+            Session::new(client.with_shared_record(), preferred),
             false,
         )))
     }
@@ -195,6 +195,10 @@ impl Client {
             .client
             .epoch_at(std::time::UNIX_EPOCH + block_time.0);
         Ok(epoch.map_err(raised)?.0)
+    }
+
+    fn check_shared_record(&self, epoch: u64) -> PyResult<()> {
+        (self.session().client.check_shared_record(Epoch(epoch))).map_err(raised)
     }
 
     fn index(&self, key: &SecretKey) -> PyResult<u32> {

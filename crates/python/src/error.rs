@@ -40,6 +40,7 @@ fn exception(error: &Error) -> PyErr {
             path.as_os_str().to_owned(),
         )),
         Error::Store(why) => PyOSError::new_err(why.to_string()),
+        Error::Unrecorded(..) => PyOSError::new_err(error.to_string()),
         Error::UnknownProject(_) => refused(RefusalCode::UnknownProject),
         Error::Unregistered(_) => refused(RefusalCode::UnknownSubmitter),
         Error::Replaced(epoch) => Replaced::new_err(epoch.0),

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use tidemark_types::Epoch;
 use tidemark_types::files::read_genesis;
 
+use crate::desk::error_of;
 use crate::network::Network;
 
 #[test]
@@ -31,12 +32,33 @@ fn a_hash_is_signed_for_the_epoch_of_its_block() {
     desk.refuses(&format!("{sign} 21000000"), "before the network began");
 }
 
-/// See journal/bugs/clients/epoch-from-the-clock-makes-conflicts.md.
 #[test]
-#[should_panic(expected = "the clock chose the epoch")]
-fn a_hash_is_not_signed_without_its_blocks_time_or_epoch() {
+fn a_later_run_signs_no_second_hash_unless_that_is_allowed() {
     let network = Network::founded();
-    let sign = "submit --sign-only --key 0.key --project 0 --file mesh.json";
-    let signed = network.outsider.command(sign).output().unwrap();
-    assert!(!signed.status.success(), "the clock chose the epoch");
+    let desk = &network.outsider;
+    let sign = "submit --sign-only --key 0.key --project 0";
+    let first = desk.json(&format!("{sign} --file mesh.json"));
+    let again = format!("{sign} --epoch {}", first["claim"]["epoch"]);
+    desk.refuses(&format!("{again} --file genesis.json"), "would cancel both");
+    assert_ne!(
+        desk.json(&format!("{again} --file genesis.json --allow-second-hash")),
+        first
+    );
+    assert_eq!(desk.json(&format!("{again} --file mesh.json")), first);
+}
+
+#[test]
+fn the_clock_chooses_no_epoch_for_a_hash_that_cannot_be_recorded() {
+    let network = Network::founded();
+    let desk = &network.outsider;
+    let mut sign = desk.command("submit --sign-only --key 0.key --project 0 --file mesh.json");
+    sign.env("XDG_DATA_HOME", desk.folder.join("mesh.json"));
+    assert!(error_of(&mut sign).contains("XDG_DATA_HOME"));
+    assert!(
+        sign.args(["--epoch", "7"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
 }

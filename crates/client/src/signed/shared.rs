@@ -1,0 +1,121 @@
+//! The claims that one user's processes have signed, so that a new process knows what the last one did.
+//!
+//! Each epoch has a file, with a line for each claim. A process appends its claims before it signs them,
+//! and then reads all that is new to it. The first line for a vote wins, so no lock is needed.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::PathBuf;
+
+use tidemark_types::{Claim, Epoch};
+
+/// How many ended epochs keep their files. They are counted, so that a wrong clock cannot delete them all.
+const KEPT_EPOCHS: usize = 16;
+
+pub(super) struct SharedClaims {
+    pub folder: PathBuf,
+    /// How many bytes we have read of each epoch's file.
+    read: BTreeMap<Epoch, u64>,
+}
+
+impl SharedClaims {
+    pub fn new(folder: PathBuf) -> Self {
+        let read = BTreeMap::new();
+        Self { folder, read }
+    }
+
+    /// Adds an epoch's claims, and returns all that have been added since the last call, in order.
+    pub fn exchange(
+        &mut self,
+        epoch: Epoch,
+        claims: &[Claim],
+        now: Epoch,
+    ) -> io::Result<Vec<Claim>> {
+        let mut file = self.append(epoch, claims)?;
+        if !self.read.contains_key(&epoch) {
+            self.delete_old(epoch.min(now))?;
+        }
+        let (read, mut bytes) = (self.read.entry(epoch).or_default(), Vec::new());
+        file.seek(SeekFrom::Start(*read))?;
+        file.read_to_end(&mut bytes)?;
+        // Another process may be in the middle of a line.
+        let whole = bytes.iter().rposition(|&it| it == b'\n').unwrap_or(0);
+        *read += whole as u64;
+        let text = String::from_utf8_lossy(&bytes[..whole]);
+        Ok(text.lines().filter_map(|it| claim_in(it, epoch)).collect())
+    }
+
+    pub fn append(&self, epoch: Epoch, claims: &[Claim]) -> io::Result<File> {
+        fs::create_dir_all(&self.folder)?;
+        let path = self.folder.join(epoch.to_string());
+        let mut file = File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(path)?;
+        // Each begins a new line, since a full disk may have cut the last one short.
+        let line = |it: &Claim| format!("\n{} {} {}", it.submitter, it.project, it.hash);
+        file.write_all((String::from_iter(claims.iter().map(line)) + "\n").as_bytes())?;
+        Ok(file)
+    }
+
+    fn delete_old(&mut self, before: Epoch) -> io::Result<()> {
+        let files = fs::read_dir(&self.folder)?.flatten();
+        let files =
+            files.filter_map(|it| Some((it.file_name().to_str()?.parse().ok()?, it.path())));
+        let files = BTreeMap::<Epoch, _>::from_iter(files);
+        for (_, path) in files.range(..before).rev().skip(KEPT_EPOCHS) {
+            // Another process may have been quicker.
+            _ = fs::remove_file(path);
+        }
+        self.read.retain(|epoch, _| files.contains_key(epoch));
+        Ok(())
+    }
+}
+
+fn claim_in(line: &str, epoch: Epoch) -> Option<Claim> {
+    let mut fields = line.split(' ');
+    Some(Claim {
+        submitter: fields.next()?.parse().ok()?,
+        project: fields.next()?.parse().ok()?,
+        hash: fields.next()?.parse().ok()?,
+        epoch,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::Hash;
+
+    use super::*;
+    use crate::signed::tests::claim;
+
+    #[test]
+    fn processes_that_sign_at_once_agree_on_the_first_hash_even_after_a_torn_line() {
+        let (folder, epoch) = (tempfile::tempdir().unwrap(), Epoch(7));
+        fs::write(folder.path().join("7"), b"\0\xff\n0 0 abc").unwrap();
+        let first = |hash| {
+            let mut shared = SharedClaims::new(folder.path().into());
+            shared.exchange(epoch, &[claim(7, 0, hash)], epoch).unwrap()[0].hash
+        };
+        let firsts: Vec<Hash> = std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..16).map(|hash| scope.spawn(move || first(hash))));
+            threads.into_iter().map(|it| it.join().unwrap()).collect()
+        });
+        assert_eq!(firsts, [firsts[0]; 16]);
+    }
+
+    #[test]
+    fn old_files_are_deleted_but_a_clock_that_leaps_ahead_spares_the_present() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut shared = SharedClaims::new(folder.path().into());
+        for epoch in (0..100).chain([5000]).map(Epoch) {
+            shared
+                .exchange(epoch, &[claim(epoch.0, 0, 1)], epoch)
+                .unwrap();
+        }
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), KEPT_EPOCHS + 1);
+        assert!(folder.path().join("99").exists());
+    }
+}
