@@ -8,6 +8,8 @@
 
 **Fix.** The store's floor stays behind a verified header from the anchor log. The client refuses only the epochs whose claims it has forgotten. A resumed vote that is far ahead ends with an error.
 
-**Cost.** Nothing is deleted while the log is down. A floor that is in the future already stays there, since the store cannot tell what it deleted.
+**Cost.** Nothing is deleted while the log is down.
 
-**Tests.** `a_clock_that_is_ahead_of_the_anchor_log_makes_the_store_forget_no_open_epoch`, `a_clock_that_was_ahead_bars_only_the_epochs_whose_claims_are_forgotten`.
+**A store that is locked already** has its floor lowered at opening, to the first epoch that began after the file was last written, or else to the next one. No validator could have taken a vote for that.
+
+**Tests.** `a_store_that_a_fast_clock_locked_takes_every_epoch_that_began_after_its_last_use`, `a_clock_that_is_ahead_of_the_anchor_log_makes_the_store_forget_no_open_epoch`, `a_clock_that_was_ahead_bars_only_the_epochs_whose_claims_are_forgotten`.

@@ -141,7 +141,7 @@ impl Fleet {
         let shared = Arc::new(Shared {
             client: client.clone(),
             keys: keys.into_iter().map(|it| (it.public(), it)).collect(),
-            store: Store::open(store, client.genesis().hash()).await?,
+            store: Store::open(store, client.genesis().clone()).await?,
             has_delivered: Notify::new(),
             unnumbered: Mutex::default(),
             to_look_up,

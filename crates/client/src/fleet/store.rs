@@ -21,8 +21,8 @@ use tidemark_types::{
 use tokio::sync::Notify;
 
 use super::Vote;
-use crate::SignError;
 use crate::timers::POLL;
+use crate::{SignError, unix_ms};
 
 /// A vote's place in the outbox, in the order of arrival.
 pub(super) type Row = u64;
@@ -42,6 +42,8 @@ const NETWORK: TableDefinition<&str, [u8; 32]> = TableDefinition::new("network")
 const FORMAT: &str = "fleet 1";
 /// Votes may have been deleted before this epoch, so nothing new is signed there.
 const FLOOR: TableDefinition<(), u64> = TableDefinition::new("floor");
+/// How much of the floor the anchor log bore out. An earlier release raised it by the clock alone.
+const SURE_FLOOR: TableDefinition<(), u64> = TableDefinition::new("sure floor");
 /// Each vote's hash, and the public key that signs it. A key and its replacement share a place, so
 /// that they cannot sign two hashes. The row names the one that got the receipt.
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
@@ -113,7 +115,7 @@ pub(super) struct Store {
 
 impl Store {
     /// Opens or creates the store of one network. No other process can open it meanwhile.
-    pub async fn open(path: &Path, network: Hash) -> Result<Self, StoreError> {
+    pub async fn open(path: &Path, genesis: Arc<Genesis>) -> Result<Self, StoreError> {
         let mut store = Self {
             path: path.into(),
             database: Arc::default(),
@@ -122,8 +124,12 @@ impl Store {
             descriptor: -1,
         };
         let open = move |store: &Self| {
+            let unused_from = first_epoch_after_use(&store.path, &genesis);
             let (database, descriptor) = open_file(&store.path)?;
-            let next_row = store.commit(&database, |it| prepare(it, network))?;
+            let next_row = store.commit(&database, |it| {
+                let next_row = prepare(it, genesis.hash())?;
+                lower_floor(it, unused_from).and(Ok(next_row))
+            })?;
             store.outbox.next_row.store(next_row, Relaxed);
             *store.database.write() = Some(database);
             Ok(descriptor)
@@ -498,10 +504,30 @@ fn forget_before(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
 }
 
 fn raise_floor(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
+    for table in [FLOOR, SURE_FLOOR] {
+        let mut table = transaction.open_table(table)?;
+        let Epoch(floor) = floor(&table)?.max(epoch);
+        table.insert((), floor)?;
+    }
+    Ok(())
+}
+
+/// Takes back what a clock that was ahead added to the floor.
+fn lower_floor(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
+    let sure = floor(&transaction.open_table(SURE_FLOOR)?)?;
     let mut table = transaction.open_table(FLOOR)?;
-    let Epoch(floor) = floor(&table)?.max(epoch);
+    let Epoch(floor) = floor(&table)?.min(epoch).max(sure);
     table.insert((), floor)?;
     Ok(())
+}
+
+/// Validators refuse an epoch that has not begun, so no deleted vote from this one on can have counted.
+fn first_epoch_after_use(path: &Path, genesis: &Genesis) -> Epoch {
+    let written = path.metadata().and_then(|it| it.modified()).ok();
+    let idle = written.and_then(|it| it.elapsed().ok()).unwrap_or_default();
+    genesis
+        .epoch_at(unix_ms().saturating_sub(idle.as_millis() as u64))
+        .next()
 }
 
 fn places_in(epoch: Epoch) -> RangeInclusive<Place> {

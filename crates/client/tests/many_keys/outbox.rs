@@ -139,6 +139,31 @@ async fn a_clock_that_is_ahead_of_the_anchor_log_makes_the_store_forget_no_open_
     cast(&fleet, Epoch(9), vote(0, 1)).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_store_that_a_fast_clock_locked_takes_every_epoch_that_began_after_its_last_use() {
+    let (mesh, folder) = healthy();
+    drop(open(&mesh, &folder).await.unwrap());
+    let store = folder.path().join("store");
+    let database = redb::Database::open(&store).unwrap();
+    let (change, floor) = (
+        database.begin_write().unwrap(),
+        redb::TableDefinition::<(), u64>::new("floor"),
+    );
+    change.open_table(floor).unwrap().insert((), 9000).unwrap();
+    change.commit().unwrap();
+    database.close().unwrap();
+    let an_epoch_ago = std::time::SystemTime::now() - std::time::Duration::from_mins(10);
+    std::fs::File::open(&store)
+        .unwrap()
+        .set_modified(an_epoch_ago)
+        .unwrap();
+
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    cast(&fleet, NOW, vote(0, 1)).await.unwrap();
+    let refusal = cast(&fleet, NOW.minus(1), vote(0, 1)).await.unwrap_err();
+    assert!(refusal.to_string().contains("forgotten"), "{refusal}");
+}
+
 /// The release of `30db6329` wrote this store, and was killed. Its vote on project 0 has a receipt,
 /// that on project 1 has none, and that on `later` was still to be looked up.
 #[tokio::test]
