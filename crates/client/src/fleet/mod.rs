@@ -3,8 +3,9 @@
 //! A vote is on the disk before it is signed, and a receipt is before it is reported. The vote stays in
 //! the store's *outbox*, as it was given, until the caller has been told how it ended. So after a crash
 //! the fleet knows all that it may have signed, and takes up each vote in the outbox as if it were new.
-//! Saving waits for no server.
+//! Saving a vote that can still be listed waits for no server.
 
+mod expiry;
 mod keys;
 mod reporting;
 mod sending;
@@ -114,6 +115,7 @@ struct Shared {
     unnumbered: Mutex<BTreeSet<(Epoch, Row)>>,
     /// Some votes have ended, so the store is probably idle.
     has_delivered: Notify,
+    expiry: tokio::sync::Mutex<expiry::Expiry>,
 }
 
 impl Fleet {
@@ -143,6 +145,7 @@ impl Fleet {
             keys: keys.into_iter().map(|it| (it.public(), it)).collect(),
             store: Store::open(store, client.genesis().clone()).await?,
             has_delivered: Notify::new(),
+            expiry: Default::default(),
             unnumbered: Mutex::default(),
             to_look_up,
         });
@@ -194,9 +197,11 @@ impl Fleet {
             let given = Given { vote, epoch, ended };
             match shared.mistake_in(&given) {
                 Some(why) => given.end(Err(why), None),
-                None => taken.push((shared.store.new_row(), given)),
+                None => taken.push(given),
             }
         }
+        let taken = shared.unexpired(epoch, taken).await?.into_iter();
+        let taken = Vec::from_iter(taken.map(|it| (shared.store.new_row(), it)));
         let new = Vec::from_iter(taken.iter().map(|(row, it)| (*row, epoch, it.vote.clone())));
         let (numbered, unnumbered) = shared.number(taken);
         // In a task, what has been saved is sent even if the caller stops waiting.

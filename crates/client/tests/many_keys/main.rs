@@ -2,6 +2,7 @@
 
 mod fleet;
 mod history;
+mod in_the_way;
 mod look_ups;
 mod merging;
 #[expect(dead_code, reason = "these tests need only a few kinds of server")]

@@ -1,0 +1,30 @@
+//! What a client does besides voting costs its timely votes nothing.
+
+use tempfile::tempdir;
+use tidemark_client::{Failure, VoteError};
+use tidemark_types::*;
+
+use crate::fleet::{cast, honest, open, vote};
+use crate::history::{batch, serve};
+use crate::mesh::{Mesh, NOW, Network};
+
+/// The clock says that it is epoch 105, but the batches end with epoch 8.
+#[tokio::test]
+async fn a_vote_is_neither_saved_nor_sent_once_a_header_shows_its_window_closed() {
+    let network = Network::new(4, 300_000).later_by(100);
+    let batches = Vec::from_iter((0..9).map(|it| batch(&network, it, vec![]).to_bytes()));
+    let mesh = Mesh::start(network, &[], move |network, asked| match &*asked.route {
+        "submissions" => honest(network, asked),
+        "status" => Reply::Body(200, r#"{"next":9}"#.into()),
+        _ => serve(&batches, asked),
+    });
+    let folder = tempdir().unwrap();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let dead = cast(&fleet, Epoch(4), vote(0, 1)).await;
+    assert!(
+        matches!(dead, Err(VoteError::NoReceipt(Failure::Refused(it))) if it.code == RefusalCode::TooLate)
+    );
+    assert_eq!(fleet.saved(Epoch(4)).await.unwrap(), []);
+    assert!(mesh.log().iter().all(|it| it.route != "submissions"));
+    cast(&fleet, NOW, vote(0, 1)).await.unwrap();
+}
