@@ -1,7 +1,6 @@
 //! Sends one request, reads its reply within a size and a time, and turns any failure into an [`Error`].
 
 use std::fmt::Display;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -121,7 +120,7 @@ impl Server {
         // The server may have moved, and left a proxy or a hung process behind. A client keeps its
         // connections even so: it has other servers, and under a flood a new one may have to wait.
         if is_useless && self.0.known.is_none() {
-            self.0.connections.iter().for_each(Connection::renew);
+            self.0.lines.renew();
         }
         reply
     }
@@ -168,12 +167,12 @@ impl Server {
     }
 
     pub(super) async fn send(&self, request: Request<Bytes>) -> Result<Response<Body>, Error> {
-        let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
-        self.send_on(
-            &self.0.connections[turn % self.0.connections.len()],
-            request,
-        )
-        .await
+        let is_clients_read = self.0.known.is_some() && *request.uri() != self.0.submissions;
+        let (connection, _place) = match is_clients_read {
+            true => self.0.lines.for_a_read(),
+            false => (self.0.lines.main(), None),
+        };
+        self.send_on(connection, request).await
     }
 
     pub(super) async fn send_on(

@@ -8,6 +8,7 @@
 
 mod batches;
 mod exchange;
+mod lines;
 mod news;
 mod pace;
 mod routes;
@@ -17,7 +18,6 @@ mod unfinished;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 
 use hyper::Uri;
 use hyper::header::HeaderValue;
@@ -30,7 +30,6 @@ use tokio::time::Instant;
 pub(crate) use self::pace::usual_time;
 pub use self::stream::BatchStream;
 use crate::Error;
-use crate::connection::Connection;
 use crate::eras::KnownEras;
 
 /// The largest reply that is read, which bounds the memory that a hostile server can make us use. A
@@ -54,8 +53,7 @@ struct ServerInner {
     url: String,
     authorization: Option<HeaderValue>,
     submissions: Uri,
-    connections: Vec<Connection>,
-    turn: AtomicUsize,
+    lines: lines::Lines,
     unfinished: unfinished::Unfinished,
     unconfirmed: bool,
     /// The eras that the owning client knows. `None` for a server that is used without a client.
@@ -109,15 +107,13 @@ impl Server {
             header.set_sensitive(true);
             header
         });
-        let connections = (0..connections.get()).map(|_| Connection::new()).collect();
-        let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(None));
+        let (known, learning) = (known.cloned(), Mutex::new(None));
         Ok(Self(Arc::new(ServerInner {
             given,
             url,
             authorization,
             submissions,
-            connections,
-            turn,
+            lines: lines::Lines::new(connections),
             unfinished: Default::default(),
             unconfirmed: false,
             known,

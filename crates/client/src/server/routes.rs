@@ -251,6 +251,7 @@ impl Server {
             .headers_mut()
             .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
         let reply = async {
+            let _turn = self.0.lines.waits.acquire().await;
             self.read_all(self.exchange(request).await?, MAX_PROOF_BYTES)
                 .await
         };

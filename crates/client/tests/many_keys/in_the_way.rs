@@ -1,12 +1,14 @@
 //! What a client does besides voting costs its timely votes nothing.
 
+use std::time::Duration;
+
 use tempfile::tempdir;
 use tidemark_client::{Failure, VoteError};
 use tidemark_types::*;
 
 use crate::fleet::{cast, honest, open, vote};
 use crate::history::{batch, serve};
-use crate::mesh::{Mesh, NOW, Network};
+use crate::mesh::{Mesh, NOW, Network, Reply};
 
 /// The clock says that it is epoch 105, but the batches end with epoch 8.
 #[tokio::test]
@@ -27,4 +29,25 @@ async fn a_vote_is_neither_saved_nor_sent_once_a_header_shows_its_window_closed(
     assert_eq!(fleet.saved(Epoch(4)).await.unwrap(), []);
     assert!(mesh.log().iter().all(|it| it.route != "submissions"));
     cast(&fleet, NOW, vote(0, 1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_client_that_awaits_thousands_of_fates_can_still_vote() {
+    let mesh = Mesh::start(
+        Network::new(4, 10_000),
+        &[],
+        |network, asked| match &*asked.route {
+            "submissions" => honest(network, asked),
+            _ => Reply::Hang,
+        },
+    );
+    let submitter = mesh.submitter();
+    let submission = submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap();
+    for client in vec![mesh.client.clone(); 5000] {
+        tokio::spawn(async move { client.outcomes(&[submission.claim], ValidatorId(0)).await });
+    }
+    while mesh.log().len() < 100 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    submitter.submit(&[submission]).await.remove(0).unwrap();
 }
