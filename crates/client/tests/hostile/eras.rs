@@ -422,6 +422,36 @@ async fn a_new_client_does_not_spend_its_retries_on_founders_who_have_left() {
     assert_eq!(newest(&client), 1);
 }
 
+#[tokio::test]
+async fn a_client_that_was_quiet_during_a_handover_does_not_wait_the_leavers_out() {
+    let mut network = network();
+    let founding = network.genesis.clone();
+    let submission = RECENT.sign(&founding, &submitter_key());
+    let receipt = network.receipts(&[submission], RECENT.epoch).remove(0);
+    network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
+    let has_left = Arc::new(AtomicBool::new(false));
+    let flag = has_left.clone();
+    let mesh = Mesh::start(network, &[], move |network, asked| {
+        match (flag.load(Ordering::SeqCst), asked.server) {
+            (false, ANCHOR) => Reply::Body(200, "[]".into()),
+            (false, _) => Reply::answers([Ok(receipt.clone())]),
+            (true, ANCHOR) => Reply::json(&[&network.genesis.newest().handover]),
+            (true, _) => Reply::Hang,
+        }
+    });
+    let client = knowing_only(founding, &mesh).with_patience(Duration::from_mins(10));
+    let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
+    submitter.submit(&[submission]).await.remove(0).unwrap();
+    has_left.store(true, Ordering::SeqCst);
+    tokio::spawn(async move { submitter.submit(&[submission]).await });
+    let learning = async {
+        while newest(&client) == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), learning).await.unwrap();
+}
+
 /// The founders' machines have been switched off, and the log tells of the handover but gives no batch.
 #[tokio::test]
 async fn a_follower_turns_to_validators_that_it_learns_of_while_it_waits() {
