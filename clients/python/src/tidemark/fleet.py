@@ -2,10 +2,11 @@
 
 import os
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 from . import _native, _rows
 from ._native import SecretKey
@@ -58,6 +59,7 @@ class _BaseFleet:
         self._names = {key: name for name, key in self.keys.items()}
 
     def _open(self) -> "_native.Call[tuple[_native.Fleet, _native.Voting]]":
+        _OPENING[self] = os.path.abspath(self._store)
         return _native.Fleet.open(
             self._client._informed(), self._store, self._secrets, self._keep_votes
         )
@@ -65,6 +67,7 @@ class _BaseFleet:
     def _opened(self, parts: "tuple[_native.Fleet, _native.Voting]") -> Self:
         self._fleet, self._resumed = parts
         _OPEN.add(self)
+        _OPENING.pop(self, None)
         return self
 
     def _close(self) -> None:
@@ -112,12 +115,21 @@ def _receipts(rows: _rows.AnswerRows) -> list[Receipt]:
 
 
 _OPEN = WeakSet[_BaseFleet]()
+# The stores that another thread may have locked, although we have yet to learn their descriptors.
+_OPENING = WeakKeyDictionary[_BaseFleet, str]()
 
 
 def _leave_stores_to_the_parent() -> None:
     """Otherwise a child that outlives a crash would keep the store locked against the next run."""
     while _OPEN:
         os.close(_OPEN.pop()._fleet.fileno())
+    while _OPENING:
+        _, store = _OPENING.popitem()
+        for descriptor in map(int, os.listdir("/dev/fd")):
+            # The store may not exist yet, and the listing's own descriptor is closed already.
+            with suppress(OSError):
+                if os.path.samestat(os.fstat(descriptor), os.stat(store)):
+                    os.close(descriptor)
 
 
 os.register_at_fork(after_in_child=_leave_stores_to_the_parent)
