@@ -1,10 +1,11 @@
 //! `tidemark submit --keys`: votes with many keys, as the lines on standard input say.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::path::Path;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::StreamExt;
@@ -13,21 +14,13 @@ use serde_json::{Value, json};
 use tidemark_client::{Client, Fleet, Vote, Voted, Voting, printable, read_keys};
 use tidemark_types::files::without_secrets;
 use tidemark_types::{Epoch, Fate, PublicKey};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use super::vote_lines::{self, Line};
+use super::intake::{Intake, Saved};
 use crate::output::OutputArgs;
 
-/// The most lines that are saved together.
-const LINES_AT_ONCE: usize = 8192;
-/// No more lines are read while so many votes await their answers.
-const MOST_UNANSWERED: usize = 1 << 17;
-
 struct FleetRun<'a> {
-    client: Client,
-    fleet: Fleet,
-    /// Each key, by its file's name and by the forms in which it is printed.
-    keys: HashMap<String, PublicKey>,
+    fleet: Arc<Fleet>,
     names: HashMap<PublicKey, String>,
     settings: Settings<'a>,
     has_failed: Cell<bool>,
@@ -57,78 +50,63 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         settings.keep_votes,
     )
     .await?;
+    let (fleet, folder) = (Arc::new(fleet), settings.keys.into());
     let run = FleetRun {
-        client,
-        fleet,
-        keys,
+        fleet: fleet.clone(),
         names,
         settings,
         has_failed: Cell::new(false),
     };
-
-    let room = tokio::sync::Semaphore::new(MOST_UNANSWERED);
-    let (started, mut votings) = mpsc::unbounded_channel();
-    let voting = async {
-        let (started, mut input) = (started, vote_lines::from_stdin(LINES_AT_ONCE));
-        let mut lines = Vec::new();
-        while input.recv_many(&mut lines, LINES_AT_ONCE).await > 0 {
-            let room = room.acquire_many(lines.len() as u32).await?;
-            let votings = run.vote(std::mem::take(&mut lines)).await?;
-            _ = started.send((votings, Some(room)));
+    let (to_report, mut arriving) = mpsc::unbounded_channel();
+    let intake = tokio::spawn(
+        Intake {
+            client,
+            fleet,
+            keys,
+            folder,
         }
-        anyhow::Ok(())
-    };
+        .run(to_report),
+    );
+
+    let mut reports = FuturesUnordered::from_iter([run.report(resumed, None)]);
     let reporting = async {
-        let report = async |(votings, _room): (Vec<Voting>, _)| {
-            futures_util::future::try_join_all(votings.into_iter().map(|it| run.report(it))).await
-        };
-        let mut reports = FuturesUnordered::from_iter([report((vec![resumed], None))]);
         loop {
             tokio::select! {
-                Some(started) = votings.recv() => reports.push(report(started)),
-                Some(reported) = reports.next() => drop(reported?),
-                else => return anyhow::Ok(()),
+                Some(saved) = arriving.recv() => {
+                    let saved = saved?;
+                    run.announce(&saved)?;
+                    let room = Some(Arc::new(saved.room));
+                    reports.extend(saved.votings.into_iter().map(|it| run.report(it, room.clone())));
+                }
+                Some(reported) = reports.next() => reported?,
+                else => return anyhow::Ok(intake.await?),
             }
         }
     };
-    tokio::try_join!(voting, reporting)?;
-    Ok(u8::from(run.has_failed.get()).into())
+    let outcome = reporting.await;
+    // It is closed before the reports are dropped, so that the next run makes those that we have not.
+    run.fleet.close();
+    outcome.map(|()| u8::from(run.has_failed.get()).into())
 }
 
 impl FleetRun<'_> {
-    /// Reports the lines that cannot be used, and hands the rest to the fleet.
-    async fn vote(&self, lines: Vec<(u64, Result<Line>)>) -> Result<Vec<Voting>> {
-        let (client, last) = (&self.client, lines.last().map_or(0, |it| it.0));
-        let mut by_epoch = BTreeMap::<Epoch, Vec<Vote>>::new();
-        for (number, line) in lines {
-            let vote = line.and_then(|line| {
-                let (project, hash) = (line.project, line.hash);
-                let Some(&key) = self.keys.get(&line.key) else {
-                    anyhow::bail!(
-                        "{} has no such key: give its file's name without .key, or its public key",
-                        self.settings.keys.display()
-                    );
-                };
-                Ok((client.epoch_at(line.time)?, Vote { key, project, hash }))
-            });
-            match vote {
-                Ok((epoch, vote)) => by_epoch.entry(epoch).or_default().push(vote),
-                Err(why) => {
-                    self.fail((json!({ "line": number }), format!("line {number}")), why)?
-                }
-            }
+    fn announce(&self, saved: &Saved) -> Result<()> {
+        for (number, why) in &saved.bad_lines {
+            self.fail((json!({ "line": number }), format!("line {number}")), why)?;
         }
-        let mut votings = Vec::new();
-        for (epoch, votes) in by_epoch.into_iter().rev() {
-            votings.push(self.fleet.vote_in(epoch, &votes).await?);
-        }
-        let words = format!("saved up to line {last}");
-        self.show(&json!({ "saved": last }), words)?;
-        Ok(votings)
+        let last = saved.last_line;
+        self.show(
+            &json!({ "saved": last }),
+            format!("saved up to line {last}"),
+        )
     }
 
     /// Prints how each vote ends, and then its fate if that is wanted.
-    async fn report(&self, mut voting: Voting) -> Result<()> {
+    async fn report(
+        &self,
+        mut voting: Voting,
+        room: Option<Arc<OwnedSemaphorePermit>>,
+    ) -> Result<()> {
         let (mut votes, mut claims) = (Vec::new(), Vec::new());
         while let Some(Voted {
             vote,
@@ -150,6 +128,8 @@ impl FleetRun<'_> {
                 Err(why) => self.fail(subject, why)?,
             }
         }
+        // The next block's votes must not wait for this one's batch.
+        drop(room);
         if self.settings.wait {
             let fates = self.fleet.fates(&claims).await;
             for (place, (vote, epoch)) in votes.into_iter().enumerate() {
