@@ -23,6 +23,8 @@ pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
 
 /// How long a connection attempt, a keep-alive ping or a read may go unanswered.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a ping may go unanswered before a new connection is tried.
+pub(crate) const PONG: Duration = Duration::from_secs(1);
 /// The longest that a download may take, however steadily it comes.
 pub(crate) const LONGEST_DOWNLOAD: Duration = Duration::from_mins(10);
 /// How long a client that starts from one URL keeps asking, while that server says it is busy.

@@ -65,7 +65,7 @@ impl Body {
             }
         };
         if let Some(piece) = &piece {
-            self.pulse.was_heard.store(true, Relaxed);
+            self.pulse.heard.fetch_add(1, Relaxed);
             self.window.release_capacity(piece.len())?;
         }
         Ok(piece)

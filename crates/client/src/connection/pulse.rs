@@ -1,0 +1,107 @@
+//! Finds out when a connection is dead.
+//!
+//! A firewall that has forgotten a connection drops all that is sent on it, and the server then looks
+//! like one that is overloaded. Such a server must not be sent its requests again. So a silent connection
+//! is given up early only if the server answers on a new one.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use h2::{Ping, PingPong};
+use hyper::Uri;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::handshake;
+use crate::timers::{POLL, PONG, TIMEOUT};
+
+/// A ping may be queued behind our requests, which are taken to leave at this pace at least.
+const SENT_BYTES_A_MS: usize = 128;
+
+/// Whether a connection is alive. Its task holds this, and so does each request that is under way.
+#[derive(Default)]
+pub(super) struct Pulse {
+    /// How many replies, and pieces of them, have come.
+    pub heard: AtomicUsize,
+    /// A request is overdue, and nothing has come since it was sent.
+    pub has_doubt: Notify,
+    pub has_ended: AtomicBool,
+    /// How many requests have had no reply, those that were cancelled included.
+    pub unanswered: AtomicUsize,
+    /// How many bytes of requests may have yet to leave.
+    unsent_bytes: AtomicUsize,
+}
+
+impl Pulse {
+    /// Pings a server that owes us a reply and sends nothing. Resolves if it stays silent, or once
+    /// nobody has a use for the connection.
+    pub async fn until_useless(self: &Arc<Self>, mut pings: PingPong, uri: &Uri) {
+        let is_awaited = || Arc::strong_count(self) > 1;
+        while Arc::weak_count(self) > 0 || is_awaited() {
+            let before = self.heard.load(Relaxed);
+            let has_doubt = timeout(TIMEOUT / 2, self.has_doubt.notified())
+                .await
+                .is_ok();
+            if (has_doubt || self.heard.load(Relaxed) == before) && is_awaited() {
+                tokio::select! {
+                    biased;
+                    _ = pings.ping(Ping::opaque()) => {}
+                    () = self.until_silent_for(|| TIMEOUT) => return,
+                    () = Box::pin(self.until_forgotten(uri)) => return,
+                }
+            }
+        }
+    }
+
+    async fn until_silent_for(&self, time: impl Fn() -> Duration) {
+        loop {
+            let before = self.heard.load(Relaxed);
+            sleep(time()).await;
+            if self.heard.load(Relaxed) == before {
+                return;
+            }
+        }
+    }
+
+    async fn until_forgotten(&self, uri: &Uri) {
+        let queue_ms = || (self.unsent_bytes.load(Relaxed) / SENT_BYTES_A_MS) as u64;
+        self.until_silent_for(|| PONG + Duration::from_millis(queue_ms()))
+            .await;
+        let before = self.heard.load(Relaxed);
+        if answers_afresh(uri).await {
+            // A server that has just woken answers on both, in either order.
+            sleep(POLL).await;
+            if self.heard.load(Relaxed) == before {
+                return;
+            }
+        }
+        pending().await
+    }
+
+    /// Counts a request's bytes as unsent, until the result is dropped.
+    pub fn sending(&self, bytes: usize) -> Sending<'_> {
+        self.unsent_bytes.fetch_add(bytes, Relaxed);
+        Sending(self, bytes)
+    }
+}
+
+pub(super) struct Sending<'a>(&'a Pulse, usize);
+
+impl Drop for Sending<'_> {
+    fn drop(&mut self) {
+        self.0.unsent_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// Whether a server answers a ping on a new connection.
+async fn answers_afresh(uri: &Uri) -> bool {
+    let Ok((_sender, mut pings, connection)) = handshake(uri.clone()).await else {
+        return false;
+    };
+    tokio::select! {
+        _ = connection => false,
+        pong = pings.ping(Ping::opaque()) => pong.is_ok(),
+    }
+}
