@@ -34,6 +34,7 @@ won, and our wrong guesses.
 | [ceremony-by-proposal.md](ceremony-by-proposal.md) | a ceremony that runs by itself, without f of its operators |
 | [freshness.md](freshness.md) | one rule for when a server may say "not final" |
 | [history.md](history.md) | voting before the history is there, keeping less, and observers |
+| [keeping.md](keeping.md) | what may be deleted, and when: outlines, attestations and retired shares |
 | [backfill-pace.md](backfill-pace.md) | how fast an empty disk fetches the history |
 | [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
 | [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
@@ -93,6 +94,7 @@ won, and our wrong guesses.
 | [operators-trial.md](operators-trial.md) | a new operator's trial of every drill, from the guides alone |
 | [starting.md](starting.md) | how clients start in a large network, on a slow link or behind a proxy |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
+| [fleet-outbox.md](fleet-outbox.md) | a fleet stores what it was given, until its end is reported |
 | [scores.md](scores.md) | a key's score that no server can change |
 | [last-agreed.md](last-agreed.md) | finding a project's last agreed hash |
 | [python-binding.md](python-binding.md) | Python on the Rust client |
@@ -110,6 +112,7 @@ won, and our wrong guesses.
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [simulated-costs.md](simulated-costs.md) | charging for work and bytes in the simulator, and searching for the worst attack |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side |
+| [changed-tests.md](changed-tests.md) | each test that changed with a fix, and whether it is as strict |
 | [links.md](links.md) | delays, cuts and processes without root |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [waves.md](waves.md) | waves and fleets in the benchmark |
@@ -121,7 +124,8 @@ won, and our wrong guesses.
 
 ## Open bugs
 
-Each has a test that is expected to fail, but for the replays, whose test passes narrowly. [The README](../README.md#known-issues) has those that a user is likely to meet.
+[The README](../README.md#known-issues) describes every open bug. [`tests/known`](../tests/known/bugs.toml) has those that a script shows on real processes.
+Each one below has a page, and a test that is expected to fail, but for the replays, whose test passes narrowly.
 
 | bug | found by |
 |---|---|
@@ -135,8 +139,6 @@ Each has a test that is expected to fail, but for the replays, whose test passes
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | the simulator |
 | [Receipts can resume a moment too late after many faults at once](bugs/stalls/receipts-resume-just-too-late.md) | the simulator, in one seed of 200,000 |
 | [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | the simulator |
-| [A process that is starting afresh after a rescue can die of a broken pipe](bugs/operating/restart-dies-of-a-broken-pipe.md) | a review |
-| [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](bugs/operating/sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | the simulator |
 | [When every link slows down at once, every validator is busy for a moment](bugs/load/slower-links-look-like-a-queue.md) | the second outside checker |
 | [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | a review |
@@ -152,19 +154,23 @@ These have no test yet:
 - A submitter, or a liar that has clients, can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
 - On very slow links, a failover [waits for the first validator's copy](bugs/load/slow-links-multiply-copies.md), so a liar there can make that vote late.
 - A scheduled upgrade can lose a few votes of older clients, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
-- With syncs of a second or more, [clients get `no_quorum`](syncs-in-a-row.md#what-is-left).
 - A server's first search for [a last agreed hash](last-agreed.md) after a start reads back through every quiet epoch.
 - A client's first start from a URL on a slow link can make a vote late: see [what is left](starting.md#what-is-left).
 - The first wave after a start [has its first signatures checked by everyone](checks-under-load.md#left-open).
 - On machines that have just booted, [the first wave is slow](field.md#the-final-figures).
 - A fleet with a full store [downloads every batch](fleet.md), and its store grows if no server keeps those that it needs.
 - A name that was registered after the genesis cannot be looked up while the validators and the anchor log are all down.
-- An emptied anchor log [takes no amendment](bugs/registry/unsigned-amendment-from-peers.md) whose signatures nobody has kept.
-- Only `rescue submit` checks that [a quorum has copied](bugs/rescues/one-copy-is-not-enough-in-a-rescue.md) each signer's parcels, and a slow liar can hold up `rescue sign` for about half a minute.
+- A slow liar can hold up `rescue sign` for about half a minute.
+- After more than f faults: [entries in pieces are not rebuilt](bugs/rescues/last-entries-lost-in-a-rescue.md), [a restored quorum makes second batches](bugs/disks/quorum-from-backups.md),
+  [a rescue can happen twice](bugs/rescues/rescue-signed-twice-on-old-log.md), [a submission can be listed twice](bugs/rescues/survivor-listed-twice.md),
+  and [newcomers that lose their disks stop the mesh](bugs/handovers/stranger-submits-held-back-handover.md).
+- A flood of the peer port [drops peers' packets](transport.md#what-it-costs-and-what-is-left). By reading, a liar [may pin much memory](bugs/bounds/peer-port-keeps-whole-datagrams.md) in the QUIC library.
 
 ## Limits
 
-Each page proves that no fix can keep the five promises, so [promises.md](../docs/promises.md#what-is-not-promised) states these as limits. Their tests are kept, and are expected to fail.
+Each page argues that no fix can keep the five promises, so [promises.md](../docs/promises.md#what-is-not-promised) states these as limits. Their tests are kept, and are expected to fail.
+A later review found that the first three arguments claim too much, so those count as open bugs. Nobody has tried suspending the late window in a rescue,
+asking the newcomers' consent to one, or keys for each era that are erased.
 
 | limit | found by |
 |---|---|

@@ -9,8 +9,15 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`tidemark batch --project` showed a result for a project that does not exist](batch-invents-a-project.md) | a tester on real processes |
 | [One liar could crash the Python client with a reply that broke half way](broken-reply-crashes-python.md) | a tester on real processes |
 | [Validators that were not yet upgraded refused every request that named its crowd](crowd-refused-by-older-validators.md) | a tester on real processes |
+| [A fleet believed a damaged store](damaged-store-is-believed.md) | a tester on real processes |
+| [A decimal comma and an empty cell moved a vote to another key](empty-cell-moves-a-vote.md) | a tester on real processes |
 | [Honest snapshotters cancelled their own votes](epoch-from-the-clock-makes-conflicts.md) | a review, on real processes |
+| [The example contract could be moved back to an older epoch](example-rolls-back.md) | a tester on real processes |
+| [Saved votes vanished after a minute's downtime](expired-vote-vanishes.md) | a tester on real processes |
+| [After one failed write, `outcomes` hung](failed-write-hangs-outcomes.md) | a tester on real processes |
+| [A clock that was briefly ahead locked a fleet's store](fast-clock-locks-the-store.md) | a tester on real processes |
 | [A client that started from an observer's URL never read from it](first-observer-is-never-asked.md) | a tester on real processes |
+| [A fleet gave saved votes up at their cutoff](fleet-gives-up-at-the-cutoff.md) | a tester on real processes |
 | [`batch --follow` skipped batches if it was started during an outage](follow-begun-in-an-outage-skips-batches.md) | a tester on real processes |
 | [`batch --follow` ended if every server was down for a moment](follow-ends-in-an-outage.md) | a tester on real processes |
 | [`batch --follow` skipped batches if the anchor log was down too](follow-skips-if-the-log-is-down-too.md) | a tester on real processes |
@@ -20,6 +27,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A name could not be looked up in the first epochs of an outage](names-fail-in-a-short-outage.md) | a tester on real processes |
 | [A client that started from an observer's URL did not ask it for batches](observer-is-not-asked-for-batches.md) | a tester on real processes |
 | [The Rust client stopped waiting for a fate when every validator was `recovering` for a moment](outcomes-gives-up-at-once.md) | a test on a busy machine |
+| [One liar could freeze a fleet with a padded parcel](padded-parcel-stalls-a-fleet.md) | a tester on real processes |
 | [An odd list of URLs crashed the Python client](python-crashes-on-odd-urls.md) | a tester on real processes |
 | [After a rescue, a running Python client sent one project's votes to another](python-keeps-a-replaced-name.md) | a tester on real processes |
 | [The Python package had a name that is a stranger's on PyPI](python-name-is-a-strangers.md) | a review |
@@ -28,11 +36,29 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Python's `result` failed while the validators were down, although the anchor log had it](python-result-ignores-the-log.md) | a tester on real processes |
 | [In Python one unknown name lost every vote of a `submit_many`](python-unknown-name-loses-votes.md) | a tester on real processes |
 | [Python's `result` waited 15 s for silent validators before it asked the anchor log](python-waits-before-asking-the-log.md) | a tester on real processes |
+| [A relay posted nothing while it read old gaps](relay-blocked-by-old-gaps.md) | a tester on real processes |
+| [A relay whose delay outlasted its window posted only handovers](relay-delay-over-catch-up.md) | a review |
+| [A key file was refused without saying which form was wanted](relay-key-refusal-names-no-cause.md) | a tester on real processes |
+| [A relay never posted again what a reorganisation had taken](relay-skips-after-reorg.md) | a tester on real processes |
+| [A relay stopped for good after its endpoint had refused transactions](relay-stalls-after-refused-sends.md) | a tester on real processes |
+| [A relay posted nothing under a provider's limit for each second](relay-starved-by-rate-limit.md) | a tester on real processes |
+| [A relay's tip froze far below its limit](relay-tip-frozen-at-cap.md) | a tester on real processes |
+| [A replaced key overwrote the saved vote of the key in force](replaced-key-overwrites-a-saved-vote.md) | a tester on real processes |
+| [After a rescue, a fleet reported another key's receipts](rescue-gives-anothers-receipt.md) | a tester on real processes |
 | [Python's `result("latest", …)` hung](result-of-latest-hangs.md) | a review |
+| [A client signed a second hash for a vote that its fleet had resumed](resumed-vote-gets-a-second-hash.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](rust-keeps-a-replaced-number.md) | a review |
 | [A slow anchor log moved a hash into the next epoch](slow-log-moves-a-hash.md) | a review |
+| [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
+| [TypeScript's `follow` hung at a batch that it could never get](ts-follow-hangs-on-large-batch.md) | a tester on real processes |
+| [One reply could freeze a TypeScript client for over a minute](ts-frozen-by-one-reply.md) | a tester on real processes |
+| [A TypeScript submitter on a slow link could never vote](ts-hedging-floods-slow-link.md) | a tester on real processes |
+| [TypeScript's `lastAgreed` confirmed an old hash once `maxLagMs` was raised](ts-stale-hash-confirmed.md) | a tester on real processes |
+| [The TypeScript client stayed with a liar that made every vote late](ts-stays-with-a-liar.md) | a review |
+| [The TypeScript client trusted its clock too far](ts-trusts-its-clock.md) | a review, after the same bugs in Rust |
 | [Replies that were left unread stalled all of a client's other requests to that server](unread-replies-stall-a-client.md) | a review |
 | [`verify` spoke of a bad proof when no validator could tell, and `--wait` gave up in an outage](verify-blames-the-proof.md) | a tester on real processes |
 | [`verify` exited with 1 on a good receipt when no validator answered](verify-fails-when-no-validator-answers.md) | a tester on real processes |
+| [After a rescue, a fleet answered with a void receipt](void-receipt-is-reported.md) | a tester on real processes |
 | [`--wait` failed on a kept receipt while validators had yet to fetch its batch](wait-gives-up-on-validators-that-lag.md) | a tester on real processes |

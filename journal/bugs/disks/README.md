@@ -12,9 +12,11 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One damaged batch hid the good ones before it from a stream](damage-hides-a-streams-batches.md) | a tester on real processes |
 | [One damaged batch near the end of the archive took the sound ones after it](damage-takes-sound-batches.md) | a tester on real processes |
 | [A damaged batch in the anchor log was never mended](damaged-batch-in-the-log.md) | the outside check |
+| [A validator found its disk damaged, and was ready without reading it back](damaged-disk-is-not-read-back.md) | a tester on real processes |
 | [Proof that the write-ahead log was damaged was thrown away](damaged-wal-taken-for-torn.md) | a review |
 | [A failed write in the key folder was only a warning](failed-records-were-only-warnings.md) | a tester on real processes |
 | [One flipped bit in the archive made a read take gigabytes](flipped-length-reads-gigabytes.md) | a review |
+| [A validator whose disk hung never answered submissions](hung-disk-never-answers.md) | a tester on real processes |
 | [An anchor log whose disk hung said that it was ready](hung-log-says-ready.md) | a tester on real processes |
 | [`init` passed off lost disks as new ones, so their validators could sign twice](init-after-lost-disks.md) | a review |
 | [A backup of a running validator's key folder failed now and then](key-folder-backup-fails.md) | a tester on real processes |
@@ -28,6 +30,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A key folder from an old backup revived an era that was over](old-key-folder-revives-an-era.md) | a review |
 | [A quorum that went back to its backups signed second batches for anchored epochs](quorum-from-backups.md) | the outside check |
 | [One failed read at a start deleted sound final batches](read-error-cuts-archive.md) | a tester on real processes |
+| [A second run published a secret that was not on disk](rerun-trusts-an-unsynced-secret.md) | a tester on real processes |
 | [A restart made a validator with a damaged archive say that it was ready](restart-forgets-damage.md) | a review |
 | [A key backup that was copied over the key folder could stop a rescued mesh for good](second-final-record.md) | a tester on real processes |
 | [A validator that keeps little could not restart after a long outage of the anchor log](too-many-open-files.md) | a review |

@@ -11,7 +11,7 @@ deleted any batch.
 if the next batch names its hash, so not even a quorum's keys can swap it.
 
 **Cost.** Each validator asks the log for its status once more every 2 s. The log's folder has a new store, `patches`. Damage that nobody
-reads is not found.
+reads is not found, but [can now be mended](../history/rot-in-the-log-outlasts-the-copies.md) however late.
 
 **Test.** `rot_in_the_anchor_logs_old_batches_is_mended_for_good`, in `crates/tidemark/tests/disks/damage.rs`, and
 `a_damaged_batch_is_never_served_and_the_log_goes_on`, in `crates/anchor/tests/anchor_log/durability.rs`.

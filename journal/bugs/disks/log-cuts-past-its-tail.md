@@ -15,7 +15,7 @@ the damaged one's hash, so validators can then mend it. No format has changed.
 
 **Cost.** Until that next batch comes, the log takes [no rescue](../rescues/damaged-last-batch-blocks-a-rescue.md) and no copy of the damaged batch. It cannot check that one batch's link, so if a quorum has signed
 a rival history, which takes more than f faults, the log may go on with it. It records the rival once the copies reach back to a sound batch. The damaged
-batches themselves are still lost if no server has kept them: in the run above, anchoring now goes on, and 13 to 15 stay `unreadable`.
+batches themselves were still lost if no server had kept them, until validators came to [keep every header and its results](../history/rot-in-the-log-outlasts-the-copies.md).
 
 **Test.** `one_bad_block_never_takes_the_log_back_further_than_validators_keep_batches_for_it` and
 `a_rival_history_that_follows_a_damaged_last_batch_is_recorded_and_mends_nothing`, in `crates/anchor/tests/anchor_log/durability.rs`, and

@@ -7,9 +7,13 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | bug | found by |
 |---|---|
 | [Behind a cache, an anchored batch was "not final yet"](caches-keep-refusals.md) | a tester on real processes |
+| [A counted vote, sent again, was refused for good](counted-vote-is-refused.md) | a tester on real processes |
+| [An anchor log that no validator could reach answered as if it were current](cut-off-log-answers-as-current.md) | a tester on real processes |
 | [An observer that had fetched nothing called its history complete](empty-history-called-complete.md) | a review |
 | [A validator without a quorum denied final batches on the word of a peer that had lost its disk](empty-peer-shows-a-pause.md) | a tester on real processes |
+| [Honest servers denied a batch that a reader had just seen](final-batch-is-denied.md) | a review |
 | [An observer that started from a liar's URL was ready, and denied anchored batches](first-url-holds-an-observer-back.md) | a tester on real processes |
+| [One liar made every read of a client that started from its URL fail for good](first-url-says-not-kept.md) | a tester on real processes |
 | [A log that lagged and f validators could call a final batch not final](lagging-log-counts-as-a-witness.md) | a tester on real processes |
 | [An anchor log that was cut off vouched for validators that had left](lagging-log-hides-a-handover.md) | a review |
 | [An old batch passed for the latest on the word of an anchor log that lagged](lagging-log-names-the-latest-batch.md) | a review |
@@ -22,6 +26,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An emptied anchor log was ready on the word of newcomers who had signed nothing, and denied anchored batches](log-ready-on-newcomers-word.md) | a tester on real processes |
 | [Newcomers that had missed the old committee's last batches said that they were ready, and denied them](newcomers-deny-old-batches.md) | a tester on real processes |
 | [Before their era began, newcomers that were cut off denied anchored batches](newcomers-vouch-for-each-other.md) | a tester on real processes |
+| [While the log restarted, an old agreed hash read as "none"](not-kept-is-final.md) | a tester on real processes |
 | [Answers that waited out a pause could show a batch that a rescue had replaced](old-answers-outlast-a-pause.md) | a review |
 | [A validator without a quorum took a slow peer's old heartbeats for proof that the mesh had paused](old-heartbeats-show-a-pause.md) | a tester on real processes |
 | [A validator that was cut off across one cutoff denied that batch as it rejoined](one-batch-behind.md) | a tester on real processes |
@@ -30,6 +35,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After a power cut, a server with nobody in reach withholds anchored batches](power-cut-loses-the-anchored-mark.md) | a tester on real processes |
 | [Python called a submission's batch not final, if f + 1 validators lacked its entries](python-waits-at-hollow-validators.md) | a review |
 | [A validator with a quorum denied an anchored batch that it had signed itself](ready-signer-denies-a-batch.md) | a tester on real processes |
+| [A validator was `ready` while it refused every vote](ready-while-refusing-all.md) | a tester on real processes |
 | [A validator that had once replaced its disk said `recovering` after every restart, while any peer was down](recovering-again-after-a-restart.md) | a tester on real processes |
 | [A refilled anchor log said for a few seconds that it had no amendment which its batches named](refilled-log-denies-an-amendment.md) | a tester on real processes |
 | [A restart made a validator forget that it had signed a batch, which it then denied](restart-forgets-a-signature.md) | a tester on real processes |
@@ -41,7 +47,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Sleepers and observers served batches that a rescue had replaced](sleepers-serve-replaced-batches.md) | the outside check |
 | [A validator with slow links to its peers denied anchored batches](slow-peers-word-is-old.md) | a tester on real processes |
 | [A validator with slow links denied final batches, if the anchor log was on its side of them](slow-quorum-and-a-lagging-log.md) | a tester on real processes |
+| [Slow syncs passed for a missing quorum](slow-syncs-pass-for-no-quorum.md) | a tester on real processes |
 | [A wiped or restored anchor log denied anchored batches, and said that it was ready](stale-anchor-log.md) | the outside check |
+| [A server that might be behind gave an old attestation as the latest](stale-latest-attestation.md) | a tester on real processes |
 | [An observer that was cut off denied anchored batches](stale-observer-denies-batches.md) | a review |
 | [A validator that was paused, cut off or restored denied anchored batches, and said that it was ready](stale-validator-denies-batches.md) | the outside check |
 | [A stream kept its reader waiting at a server that was behind](stream-beats-while-behind.md) | a review |

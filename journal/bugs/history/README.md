@@ -7,6 +7,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | bug | found by |
 |---|---|
 | [Entries were lost when each disk was replaced as soon as the one before it said `voting`](disks-replaced-in-turn.md) | a review |
+| [One lost disk destroyed anchored batches, and ended anchoring](emptied-log-never-resumes.md) | a review, and then a tester on real processes |
 | [Entries that only an observer or a long-retired validator had never came back](entries-only-at-an-observer.md) | the outside check |
 | [One failed announcement sent an observer back to its largest offers](failed-announcement-resets-offers.md) | a review |
 | [Strangers who kept an observer out for half an hour made a validator give up the entries that it had](flood-outlasts-the-wait-for-entries.md) | a review |
@@ -23,7 +24,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator could go on lacking an old batch that a peer had](old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
 | [One hollow batch at an honest peer let a liar have the entries of others given up](one-hollow-batch-excuses-others.md) | a review |
 | [Validators that had been paused gave up entries that an observer was offering](pause-counts-as-the-wait-for-entries.md) | a tester on real processes |
+| [Batches were deleted before they were signed](pruned-before-signed.md) | a tester on real processes |
 | [A new disk could not get a retired committee's batches from one peer while the anchor log was down](retired-history-waits-for-log.md) | a tester on real processes |
+| [Validators deleted the last sound copies of a batch that had rotted in the log](rot-in-the-log-outlasts-the-copies.md) | a review, and then a tester on real processes |
+| [A short `keep_epochs` slowed the return from a long outage](short-keep-slows-resuming.md) | a tester on real processes |
 | [Validators gave entries up while the observer that had them was sending them over a narrow link](slow-observer-loses-its-entries.md) | a tester on real processes |
 | [A stranger could keep an observer's copy from a validator until the entries were given up](strangers-crowd-out-offers.md) | a review |
 | [Batches were deleted on the word of whatever answered at the anchor log's URL](wrong-anchor-log.md) | a tester on real processes |

@@ -10,7 +10,7 @@ validator logged a line, and `tidemark status` showed nothing amiss.
 **Fix.** The timer is reset only when the log has moved or needs nothing. The warning names the epoch, and so does `tidemark
 status`. The log's advice for a damaged record says to keep the old folder.
 
-**Cost.** None.
+**Cost.** None. The loss itself [was fixed later](../history/emptied-log-never-resumes.md).
 
 **Test.** `validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody_keeps`, in
 `crates/tidemark/tests/disks/logs.rs`.

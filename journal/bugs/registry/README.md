@@ -13,18 +13,25 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`amend show` did not list an address that an amendment dropped](amend-show-hides-a-dropped-address.md) | a tester on real processes |
 | [`amend sign` failed if its validator had just stalled](amend-sign-fails-at-a-hiccup.md) | a run of the tests |
 | [`amend submit` failed when it was run again](amend-submit-cannot-be-run-again.md) | a review |
+| [A command waited for an amendment that no running validator had](amendment-handed-in-once.md) | a tester on real processes |
+| [No validator took an amendment during an outage](amendment-refused-in-an-outage.md) | a test |
+| [`registry submit` called a revocation applied that never was](draft-passes-for-applied.md) | a tester on real processes |
 | [A liar could have a validator keep an amendment without its signature](fetched-amendment-is-unsigned.md) | a review |
 | [The amendment of an interrupted `registry apply` could undo what the next run reported](interrupted-amendment-undoes-a-revocation.md) | a tester on real processes |
+| [The anchor log kept an amendment with too few signatures](log-keeps-stripped-amendment.md) | a tester on real processes |
 | [`registry apply` reported success for orders that it had not read](orders-behind-a-comment.md) | a review, on real processes |
 | [`registry apply` could not be run again](orders-cannot-be-run-again.md) | a review |
 | [The README did not say that one registrar's key can decide every result](readme-hides-whom-to-trust.md) | a review |
 | [The registry's commands failed at once if no server called its last batch the latest](registry-unreadable-in-an-outage.md) | a review |
+| [A key that a file of orders had replaced could be registered again](replaced-key-registers-again.md) | a tester on real processes |
 | [A rerun of `registry apply` made an amendment that nobody had ordered](rerun-sends-an-empty-amendment.md) | the outside check |
 | [A key that one file brought in and revoked could be added later](revoked-key-can-be-added.md) | a tester on real processes |
 | [`registry apply` said that a key was revoked while it was alive](revoked-key-is-alive.md) | a review |
 | [Two amendments at once blocked every change of committee for a day](rival-amendments.md) | a tester on real processes |
 | [The registrar's copy of a large amendment could not be handed to a validator](saved-amendment-is-too-large.md) | a tester on real processes |
+| [A second copy of the registrar's key undid a confirmed revocation](second-key-copy-undoes-a-revocation.md) | a tester on real processes |
 | [Short answers ended the search for a signed copy of an amendment](short-answers-end-the-search-for-signatures.md) | a review |
+| [A signed draft undid a revocation that `registry apply` had confirmed](sign-leaves-note-stale.md) | a tester on real processes |
 | [A stranger could replace the signatures on the anchor log's amendments](stranger-rewrites-amendments.md) | a tester on real processes |
 | [If only peers had an unsigned amendment, new disks and a rescued mesh still halted](unsigned-amendment-from-peers.md) | a tester on real processes |
 | [If no copy of an amendment had its signature, new disks never caught up](unsigned-amendments-halt-an-upgrade.md) | a tester on real processes |

@@ -8,6 +8,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A validator that came back soon after a rescue dropped the submissions that only its disk held](absent-disk-breaks-receipts.md) | the outside check |
 | [A disk that was away for two rescues dropped its submissions, although it came back within their window](absent-disk-misses-two-rescues.md) | a review |
+| [A backup copied over the data folder still brought replaced batches back](backup-hides-replaced-batches.md) | a tester on real processes |
 | [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
 | [A rescue that was called off could be given to an anchor log that was being refilled](called-off-rescue.md) | a review |
 | [Damage to a disk brought back two things that a rescue had voided](damage-revives-what-a-rescue-voided.md) | a review |
@@ -41,6 +42,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescued mesh was stuck for want of an amendment](rescue-lacks-amendment.md) | a review |
 | [A rescue replaced final batches in silence, though a copy was left](rescue-replaces-final-batches.md) | a review |
 | [Operators could sign a rescue again after it had happened, if the log was put back to before it](rescue-signed-twice-on-old-log.md) | a review |
+| [The log anchored a batch before it had the amendment](rescue-without-the-amendment-halts.md) | a review, and then a tester on real processes |
 | [A submission that was sent again after a rescue was listed twice](resent-after-a-rescue.md) | the outside check |
 | [Just after a rescue, each restart waited an epoch for an anchor log that was down](restart-waits-for-the-logs-parcels.md) | a tester on real processes |
 | [A liar could break its own receipt in a rescue, if the one disk that kept it signed but did not start](rival-parcel-at-the-log.md) | a review |

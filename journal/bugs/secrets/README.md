@@ -10,5 +10,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One in sixteen old key files passed for a public key](old-key-file-passes-for-a-public-key.md) | a review |
 | [A password in a URL was shown everywhere, and sent nowhere](password-in-a-url.md) | a review, with the anchor log behind a proxy that wanted a password |
 | [A key could be registered although its secret had been published by mistake](published-secret-is-registered.md) | a review |
+| [Root ran a file of the validator's user before it was refused](root-runs-the-users-copy.md) | a tester on real processes |
 | [A secret that was given in the wrong place was printed](secret-is-printed.md) | a review |
 | [A secret key was taken for a public one, and published](secret-taken-for-public-key.md) | a review |

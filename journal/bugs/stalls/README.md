@@ -13,3 +13,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A mesh did not heal while DNS was down](dns-outage.md) | a review |
 | [Anchoring stopped for as long as a moved log's old address kept its connections](moved-anchor-log.md) | a tester on real processes |
 | [A backlog never got through a slow link to the anchor log](narrow-link-to-log.md) | a tester on real processes |
+| [A batch whose upload took over a minute was never anchored](slow-upload-is-cut-at-a-minute.md) | a tester on real processes |

@@ -1,0 +1,53 @@
+# Tests that changed with their fixes
+
+When a test fails, we fix the system. A test may change only if it was wrong, and its successor must be as strict.
+A review that wrote none of these changes read each one since `30db6329`. It compared the code, and did not run the old tests.
+
+## Tests
+
+| test | change | why | checked by: a review |
+|---|---|---|---|
+| `a_vote_outlasts_the_clients_patience_until_its_cutoff` | Now `…_until_its_late_window_ends`, at four ages. | It demanded [the bug](bugs/clients/fleet-gives-up-at-the-cutoff.md). | Stricter: it tries both sides of the limit. |
+| `nothing_is_signed_for_a_forgotten_epoch_and_open_epochs_are_not_forgotten` | Its log serves headers. | The store's floor now needs one. | The same assertions. |
+| `a_liars_words_cannot_steer_a_terminal_or_fill_a_log` | The liar's words go in a URL's path too. | A fragment is now refused. | Stricter: four errors for three. |
+| `orders_that_undo_each_other_do_nothing_the_second_time` | Replacing a key twice moved to the test of refusals. | It demanded [the bug](bugs/registry/replaced-key-registers-again.md). | Stricter: three more refusals. |
+| `registry_apply_can_be_run_again_after_it_was_interrupted`, `a_file_of_orders_that_has_been_carried_out_does_nothing_the_second_time`, and the outside check of amendments | A second run may add one amendment, which must be empty. | Sending nothing [let a draft undo a revocation](bugs/registry/sign-leaves-note-stale.md). | The old count was wrong. As strict about what the registry says. |
+| Two tests of when a share is finished, in `attesting/tests.rs` | Every attestation must be whole, with no time limit. | They demanded [the early erasure](bugs/handovers/handover-attestation-lost.md). | As strict. One still demands that the share is finished in the end. |
+| `a_signer_that_keeps_little_refills_an_emptied_log_from_an_observer`, `validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody_keeps` | They delete the outlines first. | Pruning no longer causes the loss that they need. | The same assertions. |
+| `a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_route` | 100 are missing, not 18. | Outlines count. | As exact. |
+| `an_amendment_is_taken_only_with_its_registrars_signature`, `a_refilled_log_does_not_deny_an_amendment_that_its_batches_name` | Moved to `amendments.rs`. The second, renamed, deletes the log's copy. | A batch now [waits for its amendment](bugs/rescues/rescue-without-the-amendment-halts.md). | The same verdicts. |
+| The anchor log's fixture | Its network starts in 2096. | From 1970, every batch would be [overdue](bugs/freshness/cut-off-log-answers-as-current.md). | The same assertions. `overdue.rs` has the other case. |
+| `hand_over_to_absentees`, in `disks/successors.rs` | Stand-ins give the dead newcomers' statuses until the handover. | Validators [now ask](bugs/handovers/stranger-submits-held-back-handover.md). | As strict: the newcomers still miss the handover. |
+| The outside scenes `handover-newcomers-down-*` | They demand no handover while the newcomers are down, and kill them again after it. | They demanded that same bug. | The old ones were wrong. Only `successors.rs` now has newcomers that miss the handover. |
+| `long_replies_pass_whole_through_a_narrow_socket_and_little_is_gathered` | Exactly 32 KiB for short replies, and 16 to 32 for long ones. | Long writes are [no longer gathered](bugs/bounds/unsent-replies-escape-the-budget.md). | The same upper bound. |
+| The simulator's `NoStaleDenial`, and the outside checks of denials and last agreed hashes | No time is excused. | They excused [the bug](bugs/freshness/final-batch-is-denied.md). | Stricter. |
+| The simulator's mark `LongBehind` | Now `Behind`, by any time at all. | It shared the excuse's limit. | **Weaker:** the sweep no longer shows that processes fall seconds behind. |
+| `is_up_to_date`, in the tests of eras | It reads `is_confirmed`. | That is the old rule's new name. | **Weaker:** denials now go by another rule, which these tests do not read. |
+| The tests of a lost SIGTERM and a broken pipe, in `process.rs` | No longer expected to fail. | Both are fixed. | Stricter. |
+| `releases` and `stored` | The label is `validator 5`, and folders of format 4 are tried too. | Outlines are a new file. | Stricter. |
+| Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
+
+## The testers' scripts
+
+Those in `tests/known` were compared with the scripts that first showed each bug. No verdict's condition changed.
+They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over them.
+
+| script | change | why | checked by: a review |
+|---|---|---|---|
+| `collector-skips-the-check-of-copies`, `ts-follow-hangs-on-large-batch` | Epochs of 6 s. | The set-up must fit in one on a busy machine. | The same trigger. |
+| Five scripts of upgrades | The switch is six epochs ahead, not three or four. | The same. | The same trigger. |
+| `fork-while-opening-locks-store`, `full-disk-hangs-outcomes`, `last-endorsement-stays-home`, `broken-chain-replaces-good-one`, `relay-tip-frozen-at-cap` | Longer waits in the set-up. | The fault must not come too soon. | As strict. |
+| `relay-skips-after-reorg` | The slow node lags for 5 s, not 1. | The relay must meet it. | Stricter. |
+| `relay-blocked-by-old-gaps` | The relay has 60 s to catch up, not 230. | Time. | Stricter for a fixed relay. |
+
+## The promises
+
+The same review found nothing dropped or narrowed in [promises.md](../docs/promises.md). These figures in the guides gave way to a fix:
+
+| what the guides said | now |
+|---|---|
+| `keep_epochs` keeps up to an eighth more. | Or [1,024 epochs after an outage](bugs/history/short-keep-slows-resuming.md), and [every header with its results](keeping.md). |
+| A retired share is erased within about a day. | Only once [a quorum holds its attestations](keeping.md). |
+| Without a quorum, votes are refused after 1.5 s. | [Up to 6 s later](bugs/freshness/slow-syncs-pass-for-no-quorum.md) if hung disks are the cause. |
+| `--allow-benching` goes on regardless. | The validators [wait for a quorum](bugs/handovers/stranger-submits-held-back-handover.md) of the next committee. |
+| A TypeScript read tries for 30 s. | [Up to five times that](bugs/clients/ts-hedging-floods-slow-link.md) while a long reply keeps arriving. |
