@@ -56,9 +56,12 @@ export class Client {
     return new Client({ ...options, genesis });
   }
 
-  /** The number of the project with this name or number. */
-  project(project: number | string, options: ReadOptions = {}): Promise<number> {
-    return this.#registry.project(project, options);
+  /** The number of the project with this name or number. To read a past `epoch`, give it: that works in an outage too. */
+  async project(project: number | string, options: ReadOptions & { epoch?: number | "latest" } = {}): Promise<number> {
+    const now = this.network.epochAt();
+    const epoch = options.epoch === "latest" ? now : (options.epoch ?? now);
+    checkEpoch(epoch);
+    return this.#registry.project(project, { ...options, epoch: Math.min(epoch, now) });
   }
 
   /** Every project, with how many submitters may vote on it, as of the latest batch. */
@@ -85,11 +88,12 @@ export class Client {
     epoch: number | "latest" = "latest",
     options: ReadOptions = {},
   ): Promise<ProvedResult> {
-    const number = await this.project(project, options);
+    const lookUp = () => this.project(project, { ...options, epoch });
+    const number = await lookUp();
     const verify = (json: unknown) => this.network.verifyResult(number, json);
     const result = await this.#readBatch(epoch, `/results/${number}`, verify, options);
     // The reply may have brought news of a rescue that gave the name another number.
-    return (await this.project(project, options)) === number ? result : this.result(project, epoch, options);
+    return (await lookUp()) === number ? result : this.result(project, epoch, options);
   }
 
   /** What became of a submission. This waits for the batches that decide it. */
@@ -125,12 +129,12 @@ export class Client {
 
   /** The same, with only one project's result from each batch. */
   async *followProject(project: number | string, options: FollowOptions = {}): AsyncGenerator<ProvedResult, void> {
-    const lookUp = () => this.project(project, { signal: options.signal });
-    const number = await lookUp();
+    const lookUp = (epoch?: number) => this.project(project, { signal: options.signal, epoch });
+    const number = await lookUp(options.from);
     const verify = (json: unknown) => this.network.verifyResult(number, json);
     let { eras } = this.network;
     for await (const result of follow(this.#mesh, `&project=${number}`, verify, options)) {
-      if (eras !== this.network.eras && (await lookUp()) !== number) {
+      if (eras !== this.network.eras && (await lookUp(result.epoch)) !== number) {
         throw new TidemarkError("replaced", `A rescue has given ${project} another number.`, { epoch: result.epoch });
       }
       eras = this.network.eras;

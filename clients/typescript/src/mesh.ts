@@ -212,18 +212,28 @@ export class Mesh {
   }
 
   /** The verified header that one server gives as its latest. */
-  async latestHeader(url: string, signal: AbortSignal): Promise<BatchHeader> {
-    const json = field(await this.get(url, LATEST_HEADER, signal), "batch");
+  latestHeader(url: string, signal: AbortSignal): Promise<BatchHeader> {
+    return this.#header(url, LATEST_HEADER, signal);
+  }
+
+  async #header(url: string, route: string, signal: AbortSignal): Promise<BatchHeader> {
+    const json = field(await this.get(url, route, signal), "batch");
     return this.unlessReplaced(
       () => this.network.verifyHeader(json).header,
       (it) => it.epoch,
     );
   }
 
-  /** Some server's latest header that passes a check. */
-  headerThat(check: (header: BatchHeader) => void, options: ReadOptions): Promise<BatchHeader> {
+  /**
+   * Some server's latest header that passes a check. Without a quorum a validator refuses to call any its latest,
+   * and is then asked for that of `orEpoch`, if that epoch has ended.
+   */
+  headerThat(check: (header: BatchHeader) => void, options: ReadOptions, orEpoch = Infinity): Promise<BatchHeader> {
     const ask = async (url: string, signal: AbortSignal) => {
-      const header = await this.latestHeader(url, signal);
+      const header = await this.latestHeader(url, signal).catch((error) => {
+        if (!(error instanceof Problem) || orEpoch >= this.network.epochAt()) throw error;
+        return this.#header(url, `batches/${orEpoch}?results=false`, signal);
+      });
       check(header);
       return header;
     };

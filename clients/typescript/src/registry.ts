@@ -74,10 +74,10 @@ export class Registry {
     // A rescue can undo an amendment and give its numbers to others, but not before the header's last open epoch.
     const holds = (it: BatchHeader) =>
       epoch < it.epoch + mesh.network.genesis.limits.window && mesh.network.eras.replacedFrom(it) === undefined;
-    const headerThat = (what: string, check: (it: BatchHeader) => void) =>
-      this.#shared(this.#headers, what, options, (options) => mesh.headerThat(check, options));
+    const headerThat = (what: string, check: (it: BatchHeader) => void, orEpoch?: number) =>
+      this.#shared(this.#headers, what, options, (options) => mesh.headerThat(check, options, orEpoch));
     if (!this.#header || !holds(this.#header)) {
-      this.#header = await headerThat(`for ${epoch}`, (it) => holds(it) || mesh.checkLatest(it, startMs));
+      this.#header = await headerThat(`for ${epoch}`, (it) => holds(it) || mesh.checkLatest(it, startMs), epoch);
     }
     const known = await this.#findUnder(this.#header, find, options);
     if (known !== undefined) return known;

@@ -102,3 +102,22 @@ test("in an outage, the last hash that any server shows is given unconfirmed", a
   const client = new Client({ genesis, anchor, validators, maxLagMs: Infinity });
   expect(await client.lastAgreed(1)).toMatchObject({ agreed: { epoch: 1 }, confirmed: false });
 });
+
+test.each([
+  ["a log whose latest batch is old", (handler: Handler) => handler],
+  [
+    "a validator that calls no batch its latest",
+    (handler: Handler): Handler =>
+      (request, response) =>
+        (request.path.startsWith("batches/latest") ? refusing("recovering") : handler)(request, response),
+  ],
+])("in an outage, a project that an amendment added is read from %s", async (_, serving) => {
+  const stalled = new History(charter({ now: 100 }))
+    .amend({ projects: [{ project: 3, name: "new", access: "open" }], submitters: [] })
+    .add([{ project: 3, hash: HASH, backers: 1, submitters: 1 }]);
+  const servers = urls(await serveAll(serving(telling(stalled))));
+  const client = () => new Client({ genesis: stalled.network.genesis, servers, patienceMs: 2000 });
+  const agreed = { project: 3, epoch: 0, hash: HASH };
+  for (const project of ["new", 3]) expect(await client().result(project, 0, { wait: false })).toMatchObject(agreed);
+  expect((await client().followProject("new", { from: 0, to: 0 }).next()).value).toMatchObject(agreed);
+});
