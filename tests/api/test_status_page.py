@@ -152,6 +152,30 @@ def test_evidence_of_an_earlier_era_accuses_nobody_who_has_that_number_now(
     expect(page.locator("#evidence")).to_contain_text(f"Number {lane} of an earlier committee")
 
 
+def test_a_rescue_takes_back_the_chosen_batch_and_the_answer(page: Page, devnet: Devnet) -> None:
+    """This mesh is not rescued, so its answers are altered on their way to the page."""
+    epoch = devnet.busy_epoch()
+    batch = devnet.get(f"/v1/batches/{epoch}")
+    page.get_by_role("button", name=f"Epoch {epoch}: ").click()
+    expect(page.locator("#batch-note")).to_contain_text(batch["hash"][:12])
+    expect(look_up(page, project=0, epoch=epoch)).to_contain_text("Verified")
+
+    gap = batch | {"hash": "f" * 64, "results": []}
+    status = devnet.get("/v1/status") | {"era": 1, "era_from": epoch}
+    page.route(f"**/v1/batches/{epoch}", lambda route: route.fulfill(json=gap))
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    expect(page.locator("#batch-note")).to_contain_text("f" * 12)
+    expect(page.locator("#results")).to_have_text("None.")
+    expect(page.locator("#answer")).to_contain_text("Look it up again")
+
+
+def test_the_page_works_at_a_url_with_a_password(browser: Browser, devnet: Devnet) -> None:
+    with browser.new_page() as page:
+        page.goto(devnet.validators[0].replace("://", "://reader:secret@"))
+        expect(page.locator("#state")).to_have_text("ready")
+        expect(look_up(page, project=0)).to_contain_text("Verified")
+
+
 def test_the_page_says_when_its_validator_stops_answering_and_when_it_is_back(page: Page) -> None:
     page.context.set_offline(True)
     expect(page.get_by_role("alert")).to_contain_text("not answering")

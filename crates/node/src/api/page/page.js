@@ -5,6 +5,8 @@ const CHART_EPOCHS = 40;
 const DIGEST_EPOCHS = 20;
 const TABLE_ROWS = 6;
 const AT_ONCE = { wait: false };
+// The page's own address may hold a password, which `fetch` refuses.
+const SERVER = location.origin + location.pathname;
 
 const STATES = {
   ready: ["good", ""],
@@ -54,7 +56,7 @@ function make(description, ...children) {
 }
 
 async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(8000) });
+  const response = await fetch(new URL(path, SERVER), { signal: AbortSignal.timeout(8000) });
   const body = await response.json();
   if (!response.ok) throw new Error(body.message);
   return body;
@@ -215,16 +217,38 @@ function drawResults() {
   $("follow").hidden = view.chosen == null;
 }
 
+/** Names the history that a status belongs to. Within one history, an epoch's batch never changes. */
+function historyOf({ genesis, era, era_from }) {
+  return `${genesis} ${era} ${era_from}`;
+}
+
+/** Takes back all that was read before a new era, since a rescue may have replaced it. */
+function forgetHistory() {
+  if (view.asked) $("answer").replaceChildren(note("The committee has changed, or the mesh was rescued. Look it up again."));
+  Object.assign(view, { client: null, asked: null });
+  dropBatch("Loading…");
+}
+
+function dropBatch(why) {
+  view.batch = null;
+  $("batch-title").textContent = "Results";
+  $("batch-note").textContent = $("range").textContent = "";
+  $("results").replaceChildren(emptyRow(why));
+  $("previous").disabled = $("next").disabled = true;
+  $("follow").hidden = view.chosen == null;
+}
+
 async function loadBatch() {
-  const epoch = shownEpoch();
+  const [epoch, history] = [shownEpoch(), historyOf(view.status)];
   if (epoch == null) return;
+  const isWanted = () => epoch === shownEpoch() && history === historyOf(view.status);
   try {
     const batch = epoch === view.batch?.epoch ? view.batch : await get(`v1/batches/${epoch}`);
-    if (epoch !== shownEpoch()) return;
+    if (!isWanted()) return;
     view.batch = batch;
     drawResults();
   } catch (error) {
-    $("results").replaceChildren(emptyRow(error.message));
+    if (isWanted() && epoch !== view.batch?.epoch) dropBatch(error.message);
   }
 }
 
@@ -239,7 +263,7 @@ async function connect() {
   const { Client } = await import("./tidemark.js");
   return Client.connect({
     genesisHash: view.status.genesis,
-    servers: [location.origin + location.pathname],
+    servers: [SERVER],
     // The page is most wanted during an outage, when even the latest batch is old.
     maxLagMs: Infinity,
     maxReplyBytes: 64 << 20,
@@ -283,7 +307,7 @@ async function lookUp({ project, epoch, submitter, hash: content }) {
   if (!view.status) throw new Error("This validator has not answered yet.");
   view.client ??= await connect();
   epoch = Number(epoch || Math.max(0, view.status.next - 1));
-  project = await view.client.project(project.trim(), AT_ONCE);
+  project = await view.client.project(project.trim(), { ...AT_ONCE, epoch });
   return submitter ? lookUpFate({ project, epoch, submitter: Number(submitter), hash: content }) : lookUpResult(project, epoch);
 }
 
@@ -292,6 +316,7 @@ async function refresh() {
     const status = await get("v1/status");
     // Drawing takes the focus and tooltips away, so it is done only when something has changed.
     const changed = JSON.stringify(status) !== JSON.stringify(view.status);
+    if (view.status && historyOf(status) !== historyOf(view.status)) forgetHistory();
     view.status = status;
     drawState(status.state);
     if (changed) {
