@@ -10,8 +10,7 @@ A release with a new peers' format used to stop the mesh from the ninth operator
 - **The validator keeps copies of both programs,** since a package replaces the file. They are in the data folder, and their hashes beside the key.
   A hard link by the package would have served no container. A copy at every first start would write gigabytes in our tests, so only the unit asks for that.
 - **The switch is an eighth into the epoch,** and not at its start, when the last batch is being agreed. It was a quarter at first, which left clients less time to retry.
-- **A validator goes back and forth until it sees a batch made.** Going back just once stops the mesh for good if 9 to 16 see the first new batch and the rest don't.
-- **A batch counts only if its epoch ended during unbroken contact with a quorum,** or after a first contact if it has the validator's own digest. A validator also fetches batches over HTTP, in any format.
+- **A validator goes back and forth until it finds a quorum,** and [settles only with every member](reversible-upgrades.md). Going back just once stops the mesh for good if 9 to 16 see the first new batch and the rest don't.
 - **Validators don't count who is ready.** Eight may lie about that, so they must be able to go back anyway. Operators count, in `tidemark status`.
 - **The tests' second release is the real program, with the names of its formats rewritten in its file.** That needs no second build and no switch.
 
@@ -60,11 +59,11 @@ On real processes the test then passed five runs of five. **That proves little:*
 with rounds turned off passed four of four. The two upgrades that go back each gave 144 receipts of 144, against 73 to 135 in the trials above, on a busier machine.
 
 **Going back had two causes.** We found the first by reading, and a scripted test shows it. With a bare quorum, one peer that is silent for a moment breaks the contact, so a
-validator could help to make two batches, count neither, and go back, leaving 16 who could not. Its own digest in a batch now settles the matter. The second stays: a validator
+validator could help to make two batches, count neither, and go back, leaving 16 who could not. A brief break no longer counts. The second stays: a validator
 that takes a whole epoch to start is a ninth fault, and the others are meant to go back then.
 
 So the real test is still not in the suite. It needs each of 17 processes to restart within 5 s, which a busy machine can deny. The suite has the two scripted ones:
-`after_a_brief_outage_eight_that_stay_away_cost_no_vote_its_epoch` and `a_batch_with_its_own_digest_settles_the_matter_although_its_quorum_faltered`.
+`after_a_brief_outage_eight_that_stay_away_cost_no_vote_its_epoch` and `batches_keep_it_although_its_quorum_falters_at_each`.
 
 ## All four cases again
 
@@ -83,8 +82,5 @@ The second stays out although it passed, since one slow restart of 17 would stil
 
 - The last release's client still retries one validator at a time.
 - Most of a restart passes between the new program's start and its first contact with a quorum. We have not found out why.
-- Liars can help 9 to 16 honest validators to one batch, and then leave. Those cannot go back, so the mesh waits until the other operators run `upgrade --now`.
-- A few that see a new batch which the others miss can be left alone in the new format, until the others upgrade again.
 - The check reads the folder's label, and not its records. Only the label is held back by code. A release that adds a kind of record must itself wait for the label.
-- A validator with no seat has no peers, so it keeps the new program whatever the others do.
 - A program that cannot even read the plan cannot hand over. Install the earlier package again.

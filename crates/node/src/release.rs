@@ -9,7 +9,7 @@ pub const PEER_FORMAT: &str = "tidemark/8";
 /// record or file, and any change of encoding.
 /// `crates/tidemark/tests/stored` notices the encodings.
 ///
-/// A validator may go back to the release before, until a batch has been made with this one. So
+/// A validator may go back to the release before, until its upgrade to this one is complete. So
 /// while its folder has an earlier label, it must write nothing that that release would misread.
 pub const FORMAT: &str = "validator 5";
 /// The formats that hold nothing which [`FORMAT`] does not.

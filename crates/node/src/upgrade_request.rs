@@ -10,8 +10,8 @@ use tidemark_types::Epoch;
 
 use crate::identity::Identity;
 use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
+use crate::upgrade::plan::{Plan, Stage};
 use crate::upgrade::programs::{Shelf, this_release};
-use crate::upgrade::rule::{Plan, Stage};
 use crate::{Config, preflight};
 
 /// Checks that this program can use a validator's settings, keys and data folder. It changes
@@ -40,6 +40,15 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
         "the validator is not running: start it, so that it can check this program"
     );
     let switch_ms = shelf.change(|programs| {
+        // The last upgrade may still wait for a member that is gone. There is room for only one way back.
+        if let Some(last) = programs.next.take_if(|it| it.has_worked()) {
+            let release = &last.program.release;
+            ensure!(
+                !programs.is_current(&me),
+                "the validator has upgraded from {me} to {release}"
+            );
+            programs.adopt(last.program);
+        }
         ensure!(!programs.is_current(&me), "the validator runs {me} already");
         let epoch_ms = genesis.charter().epoch_ms;
         let plan = Plan::new(
@@ -79,5 +88,15 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
 /// Withdraws the plan, and returns its epoch if there was one.
 pub fn cancel(config: &Config) -> Result<Option<Epoch>> {
     Identity::read(config)?;
-    Shelf::of(config).change(|programs| Ok(programs.next.as_mut().and_then(Plan::withdraw)))
+    Shelf::of(config).change(|programs| {
+        let Some(plan) = &mut programs.next else {
+            return Ok(None);
+        };
+        ensure!(
+            !plan.has_worked(),
+            "it is too late to withdraw: the validator votes with {}, as a quorum does",
+            plan.program.release
+        );
+        Ok(plan.withdraw())
+    })
 }

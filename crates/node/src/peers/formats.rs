@@ -1,16 +1,21 @@
 //! Lets a validator that a peer turns away ask which format that peer speaks. The peer answers by
 //! hanging up, with its format as the reason. This must stay the same in every release.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use quinn::{Connection, ConnectionError};
 use tidemark_client::printable;
-use tidemark_types::ValidatorId;
-use tokio::time::timeout;
+use tidemark_types::{Committee, ValidatorId};
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::quic::{self, Port};
 use super::tls::WHICH_FORMAT;
 use crate::release::PEER_FORMAT;
-use crate::timers::HANDSHAKE;
+use crate::timers::{HANDSHAKE, KNOCKING};
 
 /// Answers a call, and returns true, if it is that question.
 pub fn answer(call: &Connection) -> bool {
@@ -24,15 +29,40 @@ pub fn answer(call: &Connection) -> bool {
 /// Warns, and returns true, if whoever is at a peer's address names another format than ours.
 pub async fn warn_if_other(port: &Port, peer: ValidatorId, address: &str) -> bool {
     let theirs = timeout(HANDSHAKE, ask(port, address)).await.ok().flatten();
-    let is_ours = |format: &str| port.protocol().starts_with(format!("{format}/").as_bytes());
-    let Some(theirs) = theirs.filter(|it| !is_ours(it)) else {
+    let theirs = theirs.map(|(_, format)| format);
+    let Some(theirs) = theirs.filter(|it| !is_ours(port, it)) else {
         return false;
     };
     warn!(%peer, address, theirs, ours = PEER_FORMAT, "a peer speaks another format: run the release that most validators do, as `tidemark status` shows");
     true
 }
 
-async fn ask(port: &Port, address: &str) -> Option<String> {
+/// Whether the peers that prove their keys and name our format would make a quorum with us.
+pub async fn quorum_speaks_ours(
+    port: &Port,
+    addresses: &BTreeMap<ValidatorId, Vec<String>>,
+    committee: Committee,
+) -> bool {
+    let calls = addresses.values().flatten().map(|it| ask(port, it));
+    let mut answers = pin!(FuturesUnordered::from_iter(calls).take_until(sleep(KNOCKING)));
+    let (mut ours, mut others) = (BTreeSet::new(), BTreeSet::new());
+    while ours.len() + 1 < committee.quorum() && others.len() <= committee.faults() {
+        match answers.next().await {
+            Some(Some((Some(peer), format))) if is_ours(port, &format) => ours.insert(peer),
+            Some(Some((Some(peer), _))) => others.insert(peer),
+            Some(_) => continue,
+            None => break,
+        };
+    }
+    ours.len() + 1 >= committee.quorum()
+}
+
+fn is_ours(port: &Port, format: &str) -> bool {
+    port.protocol().starts_with(format!("{format}/").as_bytes())
+}
+
+/// The validator at an address, unless it is a stranger, and the format that it names.
+async fn ask(port: &Port, address: &str) -> Option<(Option<ValidatorId>, String)> {
     let address = quic::look_up(&port.endpoint, address, 0).await.ok()?;
     let call = quic::call(&port.endpoint, &port.format_asker, address)
         .await
@@ -40,5 +70,6 @@ async fn ask(port: &Port, address: &str) -> Option<String> {
     let ConnectionError::ApplicationClosed(answer) = call.closed().await else {
         return None;
     };
-    Some(printable(str::from_utf8(&answer.reason).ok()?)).filter(|it| !it.is_empty())
+    let format = printable(str::from_utf8(&answer.reason).ok()?);
+    (!format.is_empty()).then(|| (port.other_side(&call), format))
 }

@@ -8,8 +8,11 @@
 //! hands the process to the program that should run. So a crash is no special case, and it does not
 //! matter which of the two is installed. See journal/scheduled-upgrades.md.
 
+mod contact;
 pub mod exec;
+mod following;
+pub mod plan;
 pub mod programs;
 mod quorum;
-pub mod rule;
+mod rule;
 pub mod upgrader;

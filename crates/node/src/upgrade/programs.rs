@@ -13,7 +13,7 @@ use tidemark_store::failed;
 use tidemark_types::Hash;
 use tidemark_types::files::{read_text, sync_folder_of, write_whole};
 
-use super::rule::{Program, Programs, Release, Stage};
+use super::plan::{Program, Programs, Release, Stage};
 use crate::owner::refuse_root;
 use crate::{Config, release};
 
@@ -68,7 +68,7 @@ impl Shelf {
             write_whole(&self.record, &serde_json::to_vec_pretty(&programs)?)?;
             Ok(outcome)
         });
-        let Programs { current, next } = self.read()?;
+        let Programs { current, next, .. } = self.read()?;
         // The validator has yet to say which copy is of its own program.
         if outcome.is_ok() && next.as_ref().is_some_and(|it| it.stage == Stage::Asked) {
             return outcome;
@@ -115,6 +115,11 @@ impl Shelf {
         fs::set_permissions(&copy, Permissions::from_mode(0o755))
             .map_err(failed("set the mode of", &copy))?;
         Ok(copy)
+    }
+
+    /// Whether there is a copy of a program, which may yet prove damaged.
+    pub fn has_copy(&self, program: &Program) -> bool {
+        self.path(program.hash).exists()
     }
 
     /// Whether this process runs one of the copies, and not the installed program.

@@ -1,5 +1,8 @@
 //! Finds out whether a quorum speaks this program's formats.
 
+use std::collections::BTreeSet;
+use std::future::ready;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidemark_client::Server;
@@ -7,18 +10,24 @@ use tidemark_types::api::{State, Status, UpgradeStage};
 use tidemark_types::{Committee, Genesis};
 use tokio::time::sleep;
 
+use super::contact::Reach;
 use crate::release;
 use crate::timers::FILE_POLL;
 use crate::urls::validator_urls;
 
 pub fn has_seat(status: &Status) -> bool {
-    !matches!(status.state, State::Observing | State::Benched)
+    status.validator.is_some()
 }
 
 /// A validator with a seat can tell from its links, since other formats do not connect.
-pub fn is_linked(status: &Status) -> bool {
+pub fn linked(status: &Status) -> Reach {
     let reached = 1 + status.peers.iter().filter(|it| it.reachable).count();
-    Committee::new(1 + status.peers.len()).is_some_and(|it| reached >= it.quorum())
+    let members = 1 + status.peers.len();
+    match Committee::new(members).filter(|_| reached > 1) {
+        Some(_) if reached == members => Reach::All,
+        Some(committee) if reached >= committee.quorum() => Reach::Quorum,
+        _ => Reach::Few,
+    }
 }
 
 /// One without a seat fetches batches whichever program made them. So it needs the word of an honest
@@ -29,15 +38,15 @@ pub async fn is_reported(genesis: &Genesis, founders: &[String]) -> bool {
         let stage = status.upgrade.map(|it| it.stage);
         let may_switch = matches!(stage, Some(UpgradeStage::Ready | UpgradeStage::Trying));
         let votes = status.genesis == genesis.hash() && status.state == State::Ready;
-        (votes && !may_switch && status.formats == release::formats()).then_some(())
+        let member = genesis.newest().membership.validator_with(&status.key?)?;
+        let is_alike = release::speak_alike(&status.formats, &release::formats());
+        (votes && !may_switch && is_alike).then_some(member)
     };
     let enough = genesis.newest().membership.committee().faults() + 1;
     let urls = validator_urls(genesis, founders).into_iter();
     let answers = FuturesUnordered::from_iter(urls.map(settled)).take_until(sleep(2 * FILE_POLL));
-    answers
-        .filter_map(std::future::ready)
-        .take(enough)
-        .count()
-        .await
-        == enough
+    // Several URLs may lead to one validator.
+    let mut members = BTreeSet::new();
+    let is_enough = |member| ready(members.insert(member) && members.len() == enough);
+    answers.filter_map(ready).any(is_enough).await
 }

@@ -6,19 +6,26 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Instant;
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use parking_lot::Mutex;
 use tidemark_client::{printable, unix_ms};
 use tidemark_store::Folder;
+use tidemark_types::api::UpgradeStage;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use super::contact::{Contact, Look, Reach};
 use super::exec::exec;
+use super::following::follow_peers;
+use super::plan::{Plan, Program, Programs, Stage};
 use super::programs::{Shelf, this_release};
 use super::quorum;
-use super::rule::{Contact, Plan, Program, Programs, Stage, Step, decide};
+use super::rule::{Step, decide};
 use crate::owner::refuse_root;
+use crate::signals::holding_hangups;
 use crate::timers::{FILE_POLL, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::{Config, Handle};
 
@@ -26,18 +33,26 @@ use crate::{Config, Handle};
 pub struct Upgrader {
     shelf: Shelf,
     keeps_program: bool,
+    /// What the run had seen when it began.
+    unlinked: Contact,
+    /// When the next program last failed its check at a switch.
+    failed_check: Mutex<Option<Instant>>,
 }
 
 impl Upgrader {
     /// Hands the process to the program that should run, and returns if that is this one.
     pub fn start(config: &Config) -> Result<Self> {
+        let (shelf, began_ms) = (Shelf::of(config), unix_ms());
+        follow_peers(config, &shelf)?;
         let this = Self {
-            shelf: Shelf::of(config),
+            unlinked: Contact::new(shelf.runs_copy(), began_ms),
+            shelf,
             keeps_program: config.keep_program,
+            failed_check: Mutex::default(),
         };
         let (shelf, me) = (&this.shelf, this_release());
         let programs = shelf.read()?;
-        let step = decide(&programs, &me, unix_ms(), Contact::new(shelf.runs_copy()));
+        let step = decide(&programs, &me, unix_ms(), this.unlinked);
         if let Step::Run(program) = step {
             refuse_root(&config.key)?;
             let Err(error) = this.hand_over(&program, &programs);
@@ -77,7 +92,11 @@ impl Upgrader {
             shelf.change(|programs| self.take(Step::Adopt, programs))?;
         }
         info!(program = %program.release, "handing over to another program");
-        Err(exec(copy).into())
+        // A release without short turns would never unblock the signal either.
+        Err(Error::from(match programs.has_short_turns {
+            true => holding_hangups(|| exec(copy)),
+            false => exec(copy),
+        }))
     }
 
     /// Records that the switch to this program cannot be made.
@@ -95,29 +114,25 @@ impl Upgrader {
     /// write has failed.
     pub async fn watch(self, handle: &Handle, folder: &Folder, founders: &[String]) -> Result<()> {
         let report = &handle.report;
-        let mut contact = Contact::new(self.shelf.runs_copy());
+        let mut contact = self.unlinked;
         let (this, me) = (Arc::new(self), this_release());
         let (mut is_first, mut was_read, mut is_due) = (true, true, false);
         loop {
             let status = report.status();
-            let has_quorum = if quorum::has_seat(&status) {
-                report.is_awake() && quorum::is_linked(&status)
+            let (has_seat, genesis) = (quorum::has_seat(&status), handle.history.genesis());
+            let reach = if has_seat && report.is_awake() {
+                quorum::linked(&status)
+            } else if !has_seat && is_due && quorum::is_reported(&genesis, founders).await {
+                Reach::Quorum
             } else {
-                is_due && quorum::is_reported(&handle.history.genesis(), founders).await
+                Reach::Few
             };
-            contact.note(unix_ms(), has_quorum, status.epoch, status.next);
-            for batch in status
-                .recent
-                .iter()
-                .filter(|it| it.epoch >= status.era_from)
-            {
-                if status
-                    .validator
-                    .is_some_and(|it| batch.digests.contains(it))
-                {
-                    contact.note_own_digest(batch.epoch);
-                }
-            }
+            contact.note(Look {
+                ms: unix_ms(),
+                reach,
+                epoch: status.epoch,
+                next: status.next,
+            });
 
             let upgrader = this.clone();
             let step = spawn_blocking(move || {
@@ -132,7 +147,14 @@ impl Upgrader {
                     if programs.is_current(&me) {
                         folder.raise_label()?;
                     }
-                    report.upgrading(programs.status(&me));
+                    let mut shown = programs.status(&me);
+                    if let Some(shown) = shown
+                        .as_mut()
+                        .filter(|_| this.failed_check.lock().is_some())
+                    {
+                        shown.stage = UpgradeStage::WentBack;
+                    }
+                    report.upgrading(shown);
                     is_due = programs.is_due_at(unix_ms() + FILE_POLL.as_millis() as u64);
                     (is_first, was_read) = (false, true);
                 }
@@ -144,7 +166,7 @@ impl Upgrader {
                 }
                 Err(_) => {}
             }
-            let is_urgent = is_due && quorum::has_seat(&status);
+            let is_urgent = is_due && has_seat;
             sleep(if is_urgent { SWITCH_POLL } else { FILE_POLL }).await;
         }
     }
@@ -175,13 +197,22 @@ impl Upgrader {
         {
             programs = self.call_off(&plan.program, why)?;
         }
+        if !programs.is_due_at(unix_ms()) {
+            *self.failed_check.lock() = None;
+        }
         match due(&programs) {
-            // The first check may be months old, and the settings may have broken since.
-            Step::Run(next) if programs.is_current(&me) => {
-                let why = shelf.copy_of(&next).and_then(run_check).err();
-                return why.map(|why| self.call_off(&next, why)).transpose();
+            Step::Run(next) if programs.is_current(&me) && !self.passes_check(&next) => {
+                return Ok(Some(programs));
             }
-            Step::Run(_) => return Ok(None),
+            Step::Run(_) => {
+                if programs.next.is_some_and(|it| it.findings.in_use.is_some()) {
+                    shelf.change(|programs| {
+                        programs.leave(unix_ms());
+                        Ok(())
+                    })?;
+                }
+                return Ok(None);
+            }
             Step::Stay => return Ok(Some(programs)),
             _ => {}
         }
@@ -192,21 +223,39 @@ impl Upgrader {
         })
     }
 
+    /// The first check may be months old, and the settings may have broken since. A failure may pass,
+    /// so it ends no plan.
+    fn passes_check(&self, next: &Program) -> bool {
+        let failed = *self.failed_check.lock();
+        if failed.is_some_and(|it| it.elapsed() < FILE_POLL) {
+            return false;
+        }
+        let Err(why) = self.shelf.copy_of(next).and_then(run_check) else {
+            return true;
+        };
+        if self.failed_check.lock().replace(Instant::now()).is_none() {
+            warn!(program = %next.release, "cannot switch to the next program: {why:#}");
+        }
+        false
+    }
+
     fn take(&self, step: Step, programs: &mut Programs) -> Result<()> {
         match (step, &mut programs.next) {
-            (Step::Adopt, next) => {
-                let me = self.shelf.keep(this_release())?;
-                if next
-                    .take_if(|it| it.program.release == me.release)
-                    .is_some()
-                {
-                    info!(program = %me.release, "the upgrade is complete");
+            (Step::Adopt, _) => {
+                let is_complete = programs.adopt(self.shelf.keep(this_release())?);
+                if is_complete {
+                    info!(program = %this_release(), "the upgrade is complete");
                 }
-                programs.current = Some(me);
+            }
+            (Step::Note(findings), Some(plan)) => {
+                if plan.findings.in_use.is_none() && findings.in_use.is_some() {
+                    info!(program = %this_release(), "the mesh goes on with this program: the other is kept until every validator runs this one");
+                }
+                plan.findings = findings;
             }
             (Step::Check, Some(plan)) => {
                 let checked = self.shelf.keep(this_release()).and_then(|me| {
-                    programs.current = Some(me);
+                    (programs.current, programs.has_short_turns) = (Some(me), true);
                     run_check(self.shelf.copy_of(&plan.program)?)
                 });
                 plan.stage = match checked {

@@ -2,6 +2,7 @@
 //! That release is this program, with the names of its formats rewritten.
 
 mod mishaps;
+mod splits;
 mod stage;
 
 use std::fs;
@@ -107,13 +108,14 @@ async fn a_crash_at_each_step_leaves_the_right_program_running() {
     stage.mesh.kill(&[Node::Validator(0)]);
     stage.assert_label(0..1, FORMAT);
     stage.crash(0);
-    stage.until_upgraded(0..3).await;
-    assert_eq!(copies(), 1);
+    stage.until_switched(0..3).await;
+    stage.assert_label(0..3, FORMAT);
+    assert_eq!(copies(), 2);
 
     // A container that is restarted has its old image still.
     stage.install("old");
     stage.crash(0);
-    stage.until_upgraded(0..1).await;
+    stage.until_switched(0..1).await;
 
     // Validator 0 calls and 3 is called, and each is told why that fails.
     for (index, theirs) in [(0, PEER_FORMAT), (3, NEXT_PEER_FORMAT)] {
@@ -128,6 +130,10 @@ async fn a_crash_at_each_step_leaves_the_right_program_running() {
     refuses(&stage, 3, &format!("--at {epoch}"), "give --now");
     stage.upgrade(3..4, "--now");
     stage.until_upgraded(0..4).await;
+    assert_eq!(copies(), 1);
+    stage.install("old");
+    stage.crash(0);
+    stage.until_upgraded(0..1).await;
     stage.clear_away();
 }
 

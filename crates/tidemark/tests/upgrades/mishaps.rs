@@ -172,7 +172,11 @@ async fn a_validator_without_a_seat_upgrades_only_if_those_who_vote_do() {
     let mut table: toml::Table = fs::read_to_string(&settings).unwrap().parse().unwrap();
     table.insert("newcomer".into(), true.into());
     fs::write(&settings, table.to_string()).unwrap();
-    fs::remove_file(settings.with_file_name("coin.share")).unwrap();
+    let (share, aside) = (
+        settings.with_file_name("coin.share"),
+        stage.installed().with_file_name("aside"),
+    );
+    fs::rename(&share, &aside).unwrap();
     stage.crash(0);
     stage.until(0..1, |it| it.state == State::Benched).await;
 
@@ -181,12 +185,13 @@ async fn a_validator_without_a_seat_upgrades_only_if_those_who_vote_do() {
     stage.assert_label(0..1, FORMAT);
 
     stage.schedule(0..4).await;
-    stage.until_upgraded(1..4).await;
+    stage.until_switched(1..4).await;
     stage
         .until(0..1, |it| {
-            let label = fs::read_to_string(stage.data(0).join("LABEL")).unwrap();
-            it.upgrade.is_none() && label.contains(NEXT_FORMAT)
+            it.upgrade.is_none() && it.formats.ends_with(NEXT_FORMAT)
         })
         .await;
+    fs::rename(aside, share).unwrap();
+    stage.until_upgraded(0..4).await;
     stage.clear_away();
 }

@@ -65,6 +65,15 @@ impl Stage {
         version
     }
 
+    /// Makes the release `third`, which follows `new` and has another format for its peers.
+    pub fn make_third(&self) {
+        derive(
+            &self.folder,
+            "third",
+            &[(PEER_FORMAT, "tidemark/Y"), NEXT[1], NEXT[2]],
+        );
+    }
+
     pub fn installed(&self) -> PathBuf {
         self.folder.join("installed")
     }
@@ -196,14 +205,23 @@ impl Stage {
         }
     }
 
-    /// Waits until these validators vote with `new` for good, and checks their folders' labels.
-    pub async fn until_upgraded(&self, who: Range<usize>) {
+    /// Waits until these validators have made a batch with `new`, and vote on with it.
+    pub async fn until_switched(&self, who: Range<usize>) {
         let is_new = |it: &Status| it.formats.starts_with(NEXT_PEER_FORMAT);
-        self.until(who.clone(), |it| {
+        self.until(who, |it| {
             is_new(it) && it.upgrade.is_none() && it.state == State::Ready
         })
         .await;
-        self.assert_label(who, NEXT_FORMAT);
+    }
+
+    /// Waits until they do so for good, and their folders' labels say so.
+    pub async fn until_upgraded(&self, who: Range<usize>) {
+        self.until_switched(who.clone()).await;
+        for index in who {
+            let label = || fs::read_to_string(self.data(index).join("LABEL")).unwrap();
+            self.until(index..index + 1, |_| label().contains(NEXT_FORMAT))
+                .await;
+        }
     }
 
     #[track_caller]

@@ -1,8 +1,13 @@
-use super::*;
+use tidemark_types::api::UpgradeStage;
+use tidemark_types::{Epoch, Hash};
 
-const EPOCH: u64 = 12_000;
+use super::*;
+use crate::upgrade::contact::Look;
+use crate::upgrade::contact::Reach::{self, All, Few, Quorum};
+
+pub const EPOCH: u64 = 12_000;
 /// An eighth into epoch 10.
-const SWITCH: u64 = 121_500;
+pub const SWITCH: u64 = 121_500;
 
 fn program(version: &str, formats: &str) -> Program {
     let release = Release {
@@ -15,19 +20,32 @@ fn program(version: &str, formats: &str) -> Program {
     }
 }
 
-fn old() -> Program {
+pub fn old() -> Program {
     program("1", "a")
 }
 
-fn new() -> Program {
+pub fn new() -> Program {
     program("2", "b")
 }
 
 fn planned(stage: Option<Stage>) -> Programs {
-    let plan = Plan::new(new(), Epoch(10), 10 * EPOCH, EPOCH as u32);
+    let mut plan = Plan::new(new(), Epoch(10), 10 * EPOCH, EPOCH as u32);
     Programs {
         current: Some(old()),
-        next: stage.map(|stage| Plan { stage, ..plan }),
+        next: stage.map(|stage| {
+            plan.stage = stage;
+            plan
+        }),
+        has_short_turns: false,
+    }
+}
+
+fn look(ms: u64, reach: Reach, next: u64) -> Look {
+    Look {
+        ms,
+        reach,
+        epoch: Epoch(ms / EPOCH),
+        next: Epoch(next),
     }
 }
 
@@ -35,9 +53,43 @@ fn planned(stage: Option<Stage>) -> Programs {
 fn step(me: Program, now_ms: u64, quorum: Option<(u64, u64)>) -> Step {
     let mut contact = Contact::default();
     if let Some((ms, next)) = quorum {
-        contact.note(ms, true, Epoch(ms / EPOCH), Epoch(next));
+        contact = Contact::new(false, ms);
+        for ms in (ms..now_ms).step_by(500) {
+            contact.note(look(ms, Quorum, next));
+        }
+        contact.note(look(now_ms, Quorum, next));
     }
     decide(&planned(Some(Stage::Ready)), &me.release, now_ms, contact)
+}
+
+fn ready() -> Programs {
+    Programs {
+        has_short_turns: true,
+        ..planned(Some(Stage::Ready))
+    }
+}
+
+/// Plays one run for up to 100 epochs, and returns when and how it ends. `sees` gives its reach and
+/// its next epoch at each time.
+fn run(
+    programs: &mut Programs,
+    me: Program,
+    from_ms: u64,
+    sees: impl Fn(u64) -> Option<(Reach, u64)>,
+) -> Option<(u64, Step)> {
+    let mut contact = Contact::new(false, from_ms);
+    (from_ms..from_ms + 100 * EPOCH)
+        .step_by(500)
+        .find_map(|ms| {
+            let (reach, next) = sees(ms)?;
+            contact.note(look(ms, reach, next));
+            match decide(programs, &me.release, ms, contact) {
+                Step::Stay => {}
+                Step::Note(findings) => programs.next.as_mut()?.findings = findings,
+                step => return Some((ms, step)),
+            }
+            None
+        })
 }
 
 #[test]
@@ -102,13 +154,83 @@ fn without_a_quorum_it_goes_back_after_an_epoch_and_later_tries_again() {
 }
 
 #[test]
-fn only_a_batch_from_after_it_found_its_quorum_settles_the_matter() {
-    let later = SWITCH + 4 * EPOCH;
-    assert_eq!(step(new(), later, Some((later, 14))), Step::Stay);
-    assert_eq!(step(new(), later + EPOCH, Some((later, 15))), Step::Adopt);
-    let back = SWITCH + EPOCH;
-    assert_eq!(step(old(), back, Some((back, 11))), Step::Stay);
-    assert_eq!(step(old(), back + EPOCH, Some((back, 12))), Step::GiveUp);
+fn only_three_batches_from_after_it_linked_with_everyone_settle_the_matter() {
+    for (me, from, step) in [(new(), 14, Step::Adopt), (old(), 11, Step::GiveUp)] {
+        let end = run(&mut ready(), me, from * EPOCH + 2_000, |ms| {
+            Some((All, ms / EPOCH))
+        });
+        assert_eq!(end, Some(((from + 3) * EPOCH, step)));
+    }
+}
+
+#[test]
+fn with_a_mere_quorum_it_stays_for_good_and_restarts_with_that_program() {
+    for (me, from, stage) in [(new(), 0, None), (old(), 1, Some(UpgradeStage::WentBack))] {
+        let (mut programs, from) = (ready(), SWITCH + from * EPOCH);
+        assert_eq!(
+            run(&mut programs, me.clone(), from, |ms| Some((
+                Quorum,
+                ms / EPOCH
+            ))),
+            None
+        );
+        assert_eq!(programs.status(&me.release).map(|it| it.stage), stage);
+        for epoch in 200..206 {
+            assert_eq!(
+                decide(&programs, &me.release, epoch * EPOCH, Contact::default()),
+                Step::Stay
+            );
+        }
+    }
+}
+
+#[test]
+fn it_goes_back_when_that_quorum_ends_however_late() {
+    let sees = |ms| {
+        Some(if ms < 60 * EPOCH {
+            (Quorum, ms / EPOCH)
+        } else {
+            (Few, 59)
+        })
+    };
+    let end = run(&mut ready(), new(), SWITCH, sees);
+    assert_eq!(end, Some((SWITCH + 51 * EPOCH, Step::Run(old()))));
+}
+
+/// On waking, its peers seem to be there for a moment, and it fetches what the other program has made.
+#[test]
+fn a_pause_settles_nothing() {
+    for (me, other, from) in [(old(), new(), SWITCH - 9_000), (new(), old(), SWITCH)] {
+        for wake in (SWITCH + EPOCH..SWITCH + 12 * EPOCH).step_by(3_000) {
+            let sees = |ms| {
+                let reach = if ms < wake + 1_500 { All } else { Few };
+                (ms < from + 8_000 || ms >= wake).then_some((reach, ms / EPOCH))
+            };
+            let (ms, step) = run(&mut ready(), me.clone(), from, sees).unwrap();
+            assert_eq!(step, Step::Run(other.clone()));
+            assert!(
+                ms <= wake + EPOCH + 2 * MEETING_MS,
+                "{ms} after waking at {wake}"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_that_was_down_at_the_switch_has_tried_both_programs_an_epoch_after_its_start() {
+    for start in (SWITCH + 4 * EPOCH..SWITCH + 16 * EPOCH).step_by(500) {
+        let is_new = ready().turn_at(start, 1) == Some(Side::Next);
+        let (me, other) = if is_new {
+            (new(), old())
+        } else {
+            (old(), new())
+        };
+        let (ms, step) = run(&mut ready(), me, start, |ms| Some((Few, ms / EPOCH))).unwrap();
+        assert!(
+            step == Step::Run(other) && ms <= start + EPOCH,
+            "{ms} after {start}"
+        );
+    }
 }
 
 #[test]
@@ -120,40 +242,29 @@ fn liars_who_connect_in_the_new_format_and_never_vote_hold_it_for_two_epochs() {
 
 #[test]
 fn a_quorum_that_falters_neither_sends_it_back_at_once_nor_holds_it_longer() {
-    let (ready, mut contact) = (planned(Some(Stage::Ready)), Contact::default());
-    let mut look = |now_ms, has_quorum, next| {
-        contact.note(now_ms, has_quorum, Epoch(now_ms / EPOCH), Epoch(next));
-        decide(&ready, &new().release, now_ms, contact)
-    };
-    assert_eq!(look(SWITCH, true, 10), Step::Stay);
-    assert_eq!(look(SWITCH + EPOCH, false, 10), Step::Stay);
-    assert_eq!(look(SWITCH + EPOCH + 1, true, 11), Step::Stay);
-    assert_eq!(look(SWITCH + 2 * EPOCH, true, 11), Step::Run(old()));
+    let sees = |ms| Some((if ms == SWITCH + EPOCH { Few } else { Quorum }, 10));
+    let end = run(&mut planned(Some(Stage::Ready)), new(), SWITCH, sees);
+    assert_eq!(end, Some((SWITCH + 2 * EPOCH, Step::Run(old()))));
 }
 
 /// With a bare quorum, one slow peer breaks the contact. The others would stay, and lack this one.
 #[test]
-fn a_batch_with_its_own_digest_settles_the_matter_although_its_quorum_faltered() {
-    let (ready, end) = (planned(Some(Stage::Ready)), SWITCH + 2 * EPOCH);
-    let after = |had_quorum, own| {
-        let mut contact = Contact::default();
-        contact.note(SWITCH, had_quorum, Epoch(10), Epoch(10));
-        contact.note(end, false, Epoch(12), Epoch(12));
-        contact.note_own_digest(Epoch(own));
-        decide(&ready, &new().release, end, contact)
-    };
-    assert_eq!(after(true, 10), Step::Adopt);
-    assert_eq!(after(true, 9), Step::Run(old()));
-    assert_eq!(after(false, 10), Step::Run(old()));
+fn batches_keep_it_although_its_quorum_falters_at_each() {
+    let sees = |ms| Some((if ms % EPOCH < 1_000 { Few } else { Quorum }, ms / EPOCH));
+    assert_eq!(run(&mut ready(), new(), SWITCH, sees), None);
 }
 
 #[test]
 fn a_clock_that_is_ahead_does_not_call_the_upgrade_off() {
-    let now = SWITCH + 2 * EPOCH;
-    let mut contact = Contact::default();
-    contact.note(now - EPOCH, true, Epoch(5), Epoch(6));
-    let ready = planned(Some(Stage::Ready));
-    assert_eq!(decide(&ready, &old().release, now, contact), Step::Stay);
+    let mut contact = Contact::new(false, SWITCH + EPOCH);
+    for ms in (SWITCH + EPOCH..SWITCH + 4 * EPOCH).step_by(500) {
+        let epoch = Epoch(ms / EPOCH - 6);
+        contact.note(Look {
+            epoch,
+            ..look(ms, All, epoch.0)
+        });
+        assert_eq!(decide(&ready(), &old().release, ms, contact), Step::Stay);
+    }
 }
 
 #[test]
@@ -184,10 +295,20 @@ fn a_trial_whose_plan_is_no_longer_ready_goes_back_whatever_it_has_seen() {
         ];
         for (next, is_copy) in cases {
             let current = Some(old());
-            let (programs, mut contact) = (Programs { current, next }, Contact::new(is_copy));
+            let (programs, mut contact) = (
+                Programs {
+                    current,
+                    next,
+                    ..ready()
+                },
+                Contact::new(is_copy, 0),
+            );
             for now_ms in (SWITCH - EPOCH..SWITCH + 8 * EPOCH).step_by(500) {
-                let epoch = Epoch(now_ms / EPOCH);
-                contact.note(now_ms, now_ms > SWITCH, epoch, epoch);
+                contact.note(look(
+                    now_ms,
+                    if now_ms > SWITCH { All } else { Few },
+                    now_ms / EPOCH,
+                ));
                 let step = decide(&programs, &me.release, now_ms, contact);
                 assert_eq!(step, Step::Run(old()), "{programs:?} at {now_ms}");
             }
