@@ -33,6 +33,7 @@ mod inbox;
 mod keys;
 mod memory;
 mod metrics;
+mod names;
 mod observer;
 mod offering;
 mod outbox;

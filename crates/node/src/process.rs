@@ -111,6 +111,7 @@ impl Process {
             threads,
             async { _ = stop_serving.await },
         ));
+        network.spawn(crate::names::keep(folder.path()));
         network.spawn(offer_history(
             handle.clone(),
             setup.history.founders.clone(),

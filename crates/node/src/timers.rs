@@ -53,8 +53,6 @@ pub const API_SHUTDOWN: Duration = Duration::from_secs(1);
 
 // Calling a peer.
 
-/// How long a call waits for a name's lookup, if it could go where the peer last answered.
-pub const LOOKUP_PATIENCE: Duration = Duration::from_millis(500);
 /// The pause after a lookup has failed.
 pub const LOOKUP_RETRY: Duration = Duration::from_secs(1);
 /// The least time between two calls, or two connections, on one link.

@@ -3,7 +3,8 @@
 //! Only `https` URLs go through it. Few proxies pass HTTP/2 without TLS, and such URLs are mostly
 //! those of a private network. See journal/starting.md.
 
-use std::net::IpAddr;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
@@ -11,6 +12,7 @@ use futures_util::future::BoxFuture;
 use hyper::Uri;
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
@@ -20,6 +22,7 @@ use tokio::net::TcpStream;
 use tower_service::Service;
 
 use super::{SendError, in_plain_words, trust};
+use crate::names::NAMES;
 use crate::timers::TIMEOUT;
 
 static FROM_ENVIRONMENT: LazyLock<Route> = LazyLock::new(|| Route {
@@ -59,7 +62,10 @@ impl Route {
                 .into()
             });
         }
-        match tune(HttpConnector::new()).call(server).await {
+        match tune(HttpConnector::new_with_resolver(Resolver))
+            .call(server)
+            .await
+        {
             Ok(socket) => Ok(MaybeHttpsStream::Http(socket)),
             Err(error) if proxy.is_some() => {
                 let why = in_plain_words(&error);
@@ -70,7 +76,8 @@ impl Route {
     }
 
     async fn tunnel(self, proxy: &Intercept, server: Uri) -> Result<Stream, SendError> {
-        let to_proxy = HttpsConnector::from((tune(HttpConnector::new()), self.tls));
+        let to_proxy =
+            HttpsConnector::from((tune(HttpConnector::new_with_resolver(Resolver)), self.tls));
         let mut tunnel = Tunnel::new(proxy.uri().clone(), to_proxy);
         if let Some(password) = proxy.basic_auth() {
             tunnel = tunnel.with_auth(password.clone());
@@ -95,6 +102,26 @@ impl Service<Uri> for Route {
 
     fn call(&mut self, server: Uri) -> Self::Future {
         Box::pin(self.clone().open(server))
+    }
+}
+
+#[derive(Clone)]
+struct Resolver;
+
+impl Service<Name> for Resolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
+        Box::pin(async move {
+            let found = NAMES.find(name.as_str()).await?.into_iter();
+            Ok(Vec::from_iter(found.map(|it| SocketAddr::new(it, 0))).into_iter())
+        })
     }
 }
 

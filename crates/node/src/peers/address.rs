@@ -4,15 +4,17 @@
 use std::io;
 use std::net::SocketAddr;
 
+use tidemark_client::names::or_last;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::timers::{LOOKUP_PATIENCE, LOOKUP_RETRY};
+use crate::timers::LOOKUP_RETRY;
 
 pub struct Address {
     pub name: String,
     answered: parking_lot::Mutex<Option<SocketAddr>>,
+    found: parking_lot::Mutex<Option<SocketAddr>>,
     lookups: tokio::sync::Mutex<Lookups>,
 }
 
@@ -28,6 +30,7 @@ impl From<&String> for Address {
         Self {
             name: name.clone(),
             answered: Default::default(),
+            found: Default::default(),
             lookups: Default::default(),
         }
     }
@@ -38,16 +41,18 @@ impl Address {
         *self.answered.lock() = Some(address);
     }
 
+    /// Notes where the name last led, which serves until the peer has answered somewhere.
+    pub fn found_at(&self, address: Option<SocketAddr>) {
+        *self.found.lock() = address;
+    }
+
     /// Where to call. `lookup` is run unless an earlier one is still running.
     pub async fn resolve(
         &self,
         lookup: impl Future<Output = io::Result<SocketAddr>> + Send + 'static,
     ) -> io::Result<SocketAddr> {
-        let Some(answered) = *self.answered.lock() else {
-            return self.look_up(lookup).await;
-        };
-        let found = timeout(LOOKUP_PATIENCE, self.look_up(lookup)).await;
-        Ok(found.ok().and_then(Result::ok).unwrap_or(answered))
+        let last = self.answered.lock().or(*self.found.lock());
+        or_last(self.look_up(lookup), last).await
     }
 
     async fn look_up(
@@ -113,11 +118,11 @@ mod tests {
         let address = Address::from(&"ash:1".into());
         address.answered_at(at(1));
         let slow = async {
-            sleep(20 * LOOKUP_PATIENCE).await;
+            sleep(10 * LOOKUP_RETRY).await;
             Ok(at(2))
         };
         assert_eq!(address.resolve(slow).await.unwrap(), at(1));
-        sleep(20 * LOOKUP_PATIENCE).await;
+        sleep(10 * LOOKUP_RETRY).await;
         assert_eq!(address.resolve(pending()).await.unwrap(), at(2));
         assert_eq!(address.resolve(ready(Ok(at(3)))).await.unwrap(), at(3));
     }

@@ -20,7 +20,7 @@ use tracing::{debug, warn};
 use super::address::Address;
 use super::formats::warn_if_other;
 use super::leash::Leashed;
-use super::quic::{Port, Session, look_up};
+use super::quic::{Port, Session, last_found, look_up};
 use crate::timers::{BRIEF_CALL, HANDSHAKE, HEAD_START, KNOCKING, REDIAL};
 
 /// How many calls may be turned away before we log a warning. Around a handover, validators take
@@ -169,6 +169,7 @@ impl Dialer {
         let (count, place) = (self.addresses.len(), self.place(attempt));
         let given = self.addresses.get(place).ok_or(io::ErrorKind::NotFound)?;
         let (endpoint, name) = (self.port.endpoint.clone(), given.name.clone());
+        given.found_at(last_found(&endpoint, &name, attempt / count));
         let lookup = async move { look_up(&endpoint, &name, attempt / count).await };
         let address = given.resolve(lookup).await?;
         let connection = timeout(patience, self.port.call(address, self.peer)).await??;

@@ -63,7 +63,7 @@ fn is_ours(port: &Port, format: &str) -> bool {
 
 /// The validator at an address, unless it is a stranger, and the format that it names.
 async fn ask(port: &Port, address: &str) -> Option<(Option<ValidatorId>, String)> {
-    let address = quic::look_up(&port.endpoint, address, 0).await.ok()?;
+    let address = quic::find(&port.endpoint, address, 0).await.ok()?;
     let call = quic::call(&port.endpoint, &port.format_asker, address)
         .await
         .ok()?;

@@ -82,7 +82,7 @@ impl Introductions {
     }
 
     async fn call(&self, to: &str, news_after: impl FnOnce(u64) -> Vec<u8>) -> io::Result<()> {
-        let address = quic::look_up(&self.endpoint, to, rand::random::<u8>().into()).await?;
+        let address = quic::find(&self.endpoint, to, rand::random::<u8>().into()).await?;
         let connection =
             timeout(RINGING, quic::call(&self.endpoint, &self.client, address)).await??;
         let introduction = async {

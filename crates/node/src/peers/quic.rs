@@ -13,9 +13,9 @@ use quinn::{
 };
 use quinn_proto::RandomConnectionIdGenerator;
 use socket2::SockRef;
+use tidemark_client::names::{NAMES, or_last};
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::lookup_host;
 
 use super::congestion;
 use super::crew::Crew;
@@ -102,9 +102,43 @@ pub(super) async fn look_up(
     address: &str,
     attempt: usize,
 ) -> io::Result<SocketAddr> {
+    if let Ok(literal) = address.parse() {
+        return choose(endpoint, [literal], attempt);
+    }
+    let (host, port) = host_and_port(address).ok_or(io::ErrorKind::InvalidInput)?;
+    let found = NAMES.look_up(host).await?.into_iter();
+    choose(endpoint, found.map(|ip| (ip, port).into()), attempt)
+}
+
+/// What [`look_up`] gave when it last succeeded, which may have been in an earlier run.
+pub(super) fn last_found(endpoint: &Endpoint, address: &str, attempt: usize) -> Option<SocketAddr> {
+    let (host, port) = host_and_port(address)?;
+    let found = NAMES.last_found(host)?.into_iter();
+    choose(endpoint, found.map(|ip| (ip, port).into()), attempt).ok()
+}
+
+/// Like [`look_up`], but falls back on [`last_found`].
+pub(super) async fn find(
+    endpoint: &Endpoint,
+    address: &str,
+    attempt: usize,
+) -> io::Result<SocketAddr> {
+    let last = last_found(endpoint, address, attempt);
+    or_last(look_up(endpoint, address, attempt), last).await
+}
+
+fn host_and_port(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    Some((host, port.parse().ok()?))
+}
+
+fn choose(
+    endpoint: &Endpoint,
+    found: impl IntoIterator<Item = SocketAddr>,
+    attempt: usize,
+) -> io::Result<SocketAddr> {
     let has_ipv6 = endpoint.local_addr()?.is_ipv6();
-    let found = lookup_host(address).await?;
-    let found = Vec::from_iter(found.filter(|address| has_ipv6 || address.is_ipv4()));
+    let found = Vec::from_iter(found.into_iter().filter(|it| has_ipv6 || it.is_ipv4()));
     let turn = attempt.checked_rem(found.len()).ok_or(io::Error::new(
         io::ErrorKind::InvalidData,
         "it has only IPv6 addresses, and `peer_listen` is an IPv4 one",
