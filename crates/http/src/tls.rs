@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustls::ServerConfig;
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::NoServerSessionStorage;
 use serde::{Deserialize, Serialize};
-use tidemark_types::files::{FileError, read_text};
+use tidemark_types::files::{FileError, read_certificates, read_text};
 
 /// The `[tls]` table of a server's settings, which opens a second port for the public.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,11 +33,15 @@ impl TlsSettings {
 
     /// Reads both files. The PEM parser's errors are not passed on, since they may quote the key.
     pub fn read(&self) -> Result<Arc<ServerConfig>> {
-        let (chain, key) = (read_pem(&self.certificate)?, read_pem(&self.key)?);
+        let is_key = |path: &Path| path.to_string_lossy().contains("PRIVATE KEY-");
+        ensure!(
+            !is_key(&self.certificate) && !is_key(&self.key),
+            FileError::NotAPath
+        );
+        let (chain, whole) = read_certificates(&self.certificate);
+        whole?;
+        let key = read_text(&self.key)?.into_bytes();
         let (chain_file, key_file) = (self.certificate.display(), self.key.display());
-        let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<Vec<_>, _>>();
-        let chain = (chain.ok().filter(|it| !it.is_empty()))
-            .with_context(|| format!("{chain_file} does not hold whole certificates in PEM"))?;
         let key = PrivateKeyDer::from_pem_slice(&key).ok().with_context(|| {
             format!("{key_file} does not hold a private key in PEM, without a passphrase")
         })?;
@@ -59,12 +63,4 @@ impl TlsSettings {
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
     }
-}
-
-fn read_pem(path: &Path) -> Result<Vec<u8>> {
-    ensure!(
-        !path.to_string_lossy().contains("PRIVATE KEY-"),
-        FileError::NotAPath
-    );
-    Ok(read_text(path)?.into_bytes())
 }

@@ -25,15 +25,13 @@ use super::{SendError, in_plain_words, trust};
 use crate::names::NAMES;
 use crate::timers::TIMEOUT;
 
-static FROM_ENVIRONMENT: LazyLock<Route> = LazyLock::new(|| Route {
-    proxies: Matcher::from_env().into(),
-    tls: trust::trusting(&trust::PRIVATE.certs).into(),
-});
+static PROXIES: LazyLock<Arc<Matcher>> = LazyLock::new(|| Matcher::from_env().into());
 
 /// A connector that heeds `HTTPS_PROXY`, `NO_PROXY` and `SSL_CERT_FILE`. Over TLS it asks for this
 /// protocol: `h2` or `http/1.1`.
 pub fn connector(protocol: &str) -> HttpsConnector<Route> {
-    FROM_ENVIRONMENT.connector(protocol)
+    let (proxies, tls) = (PROXIES.clone(), trust::TRUST.lock().tls());
+    Route { proxies, tls }.connector(protocol)
 }
 
 /// The part of a [`connector`] below TLS.

@@ -139,6 +139,64 @@ async fn a_proxy_that_refuses_is_named_without_its_password() {
     assert!(!why.contains("secret"), "{why}");
 }
 
+#[tokio::test]
+async fn the_file_of_authorities_counts_as_it_is_now_however_it_was_saved() {
+    let pem = |der: &[u8]| {
+        let text = data_encoding::BASE64_MIME.encode(der);
+        format!("-----BEGIN CERTIFICATE-----\n{text}-----END CERTIFICATE-----")
+    };
+    let (port, certificate) = tls_server(|_| {}).await;
+    let (ours, other) = (pem(&certificate), pem(&tls_server(|_| {}).await.1));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let (mut trust, mut saved) = (
+        trust::Trust::new(Some(file.path().into())),
+        std::time::UNIX_EPOCH,
+    );
+    let mut is_trusted_and_faulty = async |bytes: &[u8]| {
+        std::fs::write(&file, bytes).unwrap();
+        saved += std::time::Duration::from_secs(1);
+        file.as_file().set_modified(saved).unwrap();
+        let route = Route {
+            tls: trust.tls(),
+            ..route("", "", &[])
+        };
+        let outcome = call(&route, &format!("https://localhost:{port}"), "h2").await;
+        (outcome.is_ok(), trust.fault.is_some())
+    };
+    let marked = format!("\u{feff}{ours}");
+    let forms = [
+        marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        format!("{other}{ours}").into_bytes(),
+        format!("{other}{marked}").into_bytes(),
+        format!("# Ours\n{ours}").replace('\n', "\n  ").into_bytes(),
+        marked.into_bytes(),
+    ];
+    for form in forms {
+        assert_eq!(
+            is_trusted_and_faulty(other.as_bytes()).await,
+            (false, false)
+        );
+        assert_eq!(is_trusted_and_faulty(&form).await, (true, false));
+    }
+    let broken = [
+        pem(&certificate[..99]),
+        ours[..99].into(),
+        ours[99..].into(),
+        ours.replace("CERT", "TRUSTED CERT"),
+    ];
+    for form in broken
+        .map(|it| format!("{other}\n{it}"))
+        .into_iter()
+        .chain([String::new()])
+    {
+        assert_eq!(
+            is_trusted_and_faulty(form.as_bytes()).await,
+            (true, true),
+            "{form}"
+        );
+    }
+}
+
 #[test]
 fn a_private_authority_is_trusted_beside_the_public_ones() {
     let private = rcgen::generate_simple_self_signed([]).unwrap().cert;

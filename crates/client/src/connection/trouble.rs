@@ -6,7 +6,7 @@ use std::io;
 use rustls::{AlertDescription, CertificateError};
 use tokio::time::error::Elapsed;
 
-use super::trust::PRIVATE;
+use super::trust::TRUST;
 
 const NO_HTTP2: &str = "it does not speak HTTP/2: turn that on in any proxy in front of it";
 
@@ -44,7 +44,7 @@ fn about_tls(error: &rustls::Error) -> String {
 
 fn about_certificate(error: &CertificateError) -> String {
     use CertificateError as Is;
-    let advice = match PRIVATE.errors.first() {
+    let advice = match &TRUST.lock().fault {
         Some(why) => format!("SSL_CERT_FILE cannot be used ({why})"),
         None => "to trust a private one, name its file in SSL_CERT_FILE".into(),
     };

@@ -1,15 +1,73 @@
 //! Which certificate authorities are trusted.
 
-use std::sync::LazyLock;
+use std::env;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
 
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, RootCertStore};
-use rustls_native_certs::{CertificateResult, load_native_certs};
+use rustls_native_certs::load_certs_from_paths;
+use tidemark_types::files::read_certificates;
 
-/// The authorities in `SSL_CERT_FILE`, and what went wrong in reading them.
-pub(super) static PRIVATE: LazyLock<CertificateResult> = LazyLock::new(|| {
-    std::env::var_os("SSL_CERT_FILE").map_or_else(Default::default, |_| load_native_certs())
+/// The public authorities, and those in `SSL_CERT_FILE`.
+pub(super) static TRUST: LazyLock<Mutex<Trust>> = LazyLock::new(|| {
+    let file = env::var_os("SSL_CERT_FILE").filter(|it| !it.is_empty());
+    Trust::new(file.map(Into::into)).into()
 });
+
+pub(super) struct Trust {
+    file: Option<PathBuf>,
+    /// The file's length and times when it was last read.
+    stamp: Option<Stamp>,
+    /// The authorities of the last file that had no fault.
+    private: Vec<CertificateDer<'static>>,
+    tls: Arc<ClientConfig>,
+    /// What is wrong with the file.
+    pub fault: Option<String>,
+}
+
+type Stamp = (u64, [Option<std::time::SystemTime>; 2]);
+
+fn stamp(file: &Path) -> Option<Stamp> {
+    let it = file.metadata().ok()?;
+    Some((it.len(), [it.modified().ok(), it.created().ok()]))
+}
+
+impl Trust {
+    pub fn new(file: Option<PathBuf>) -> Self {
+        Self {
+            file,
+            stamp: None,
+            private: Vec::new(),
+            tls: trusting(&[]).into(),
+            fault: None,
+        }
+    }
+
+    /// The settings for a new connection, by the file as it is now. A broken file takes no authority away.
+    pub fn tls(&mut self) -> Arc<ClientConfig> {
+        if let Some(file) = &self.file {
+            let before = std::mem::replace(&mut self.stamp, stamp(file));
+            if before != self.stamp || before.is_none() && self.fault.is_none() {
+                let (mut private, whole) = read_certificates(file);
+                self.fault = whole.err().map(|it| it.to_string());
+                match self.fault {
+                    Some(_) => private.extend_from_slice(&self.private),
+                    None => self.private.clone_from(&private),
+                }
+                for folder in env::var_os("SSL_CERT_DIR")
+                    .iter()
+                    .flat_map(env::split_paths)
+                {
+                    private.extend(load_certs_from_paths(None, Some(&folder)).certs);
+                }
+                self.tls = trusting(&private).into();
+            }
+        }
+        self.tls.clone()
+    }
+}
 
 /// Trusts the built-in public authorities, which need no files, and these besides.
 pub(super) fn trusting(private: &[CertificateDer]) -> ClientConfig {
