@@ -16,7 +16,7 @@ printed. Such a URL never worked, since routes are appended to it, so it is now 
 
 **What the second missed.** `--help` still printed the variables that were not meant for a URL, such as `TIDEMARK_GENESIS`. It now prints no variable's value, in any
 command. Of 130 tries with odd passwords, 11 were quoted in an error, all in the wrong place: with a space and a quote, with a space after `HTTP://`, or so long that the
-error was cut before the `@`. Those are hidden now. One that begins with a digit and has a bare space can still be quoted, since it reads as a port and some prose.
+error was cut before the `@`. Those are hidden now. One that begins with a digit and has a bare space [was still quoted](error-quotes-a-password.md), since it read as a port and some prose.
 
 **Options.**
 

@@ -99,15 +99,15 @@ pub(crate) fn without_passwords(text: &str) -> String {
         .collect()
 }
 
-/// The text after a scheme, less a `user:password@` that could not be a host, its port and prose.
-/// Such a password may have spaces and quotes.
+/// The text after a scheme, less whatever could be a `user:password@`. A password may have spaces and
+/// quotes, and so may look just like a port and some prose.
 fn after_login(text: &str) -> &str {
     let after = || {
-        let (login, rest) = text.split_once('@')?;
-        let (user, password) = login.split_once(':')?;
-        let is_host = user.contains([' ', '/', '['])
-            || password.starts_with(|it: char| it.is_ascii_digit() || it == ' ');
-        (!is_host && !login.contains('\n')).then_some(rest)
+        let at = text.lines().next()?.rfind('@')?;
+        let (login, rest) = (&text[..at], &text[at + 1..]);
+        let (user, _) = login.split_once(':')?;
+        let is_host = user.contains([' ', '/', '[']);
+        (!is_host).then_some(rest)
     };
     after().unwrap_or(text)
 }
@@ -173,16 +173,26 @@ mod tests {
 
     #[test]
     fn an_error_keeps_its_words_between_a_url_and_an_unrelated_at_sign() {
-        for url in [
-            "host",
-            "host:",
-            "host:80",
-            "host/a:b",
-            "[::1]:80",
-            "host said:no",
-        ] {
+        for url in ["host", "host/a:b", "[::1]:80", "host said:no"] {
             let error = format!("error: http://{url} failed, so ask me@home");
             assert_eq!(without_passwords(&error), error);
+        }
+    }
+
+    #[test]
+    fn an_error_shows_no_password_that_looks_like_a_port_and_prose() {
+        for password in [
+            "1 hidden",
+            " hidden",
+            "80, hidden",
+            "80/a hidden",
+            "a@b hidden c",
+        ] {
+            let error = format!("cannot read HTTP://me:{password}@host:1: no such file");
+            assert_eq!(
+                without_passwords(&error),
+                "cannot read HTTP://host:1: no such file"
+            );
         }
     }
 
