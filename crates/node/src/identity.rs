@@ -145,6 +145,11 @@ impl Config {
                 "`{name}` is under `peers`, but is not a validator's host:port: correct it, or \
                  move it above `[peers]` if it is a setting"
             );
+            ensure!(
+                has_plain_host(address),
+                "the host of `{name}`, under `peers`, is neither a name nor an IP address: an IPv6 \
+                 one goes in brackets, before its port, as in [2001:db8::1]:7400"
+            );
         }
         Ok(())
     }
@@ -156,6 +161,16 @@ impl Config {
         self.coin_share
             .with_file_name(format!("coin-{}.share", &name[..8]))
     }
+}
+
+/// Whether a `host:port` has a host that could be called. Without brackets, the last part of an IPv6
+/// address would pass for a port.
+fn has_plain_host(address: &str) -> bool {
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || "._-".contains(it);
+    let is_named = address
+        .rsplit_once(':')
+        .is_some_and(|(host, _)| host.chars().all(is_plain));
+    is_named || address.parse::<std::net::SocketAddr>().is_ok()
 }
 
 /// Whether this has the form `host:port`.

@@ -130,9 +130,23 @@ fn discreet(command: clap::Command) -> clap::Command {
         .mut_subcommands(discreet)
 }
 
+/// Takes a variable that is set but empty, as a template leaves one, for unset. But an empty
+/// `TIDEMARK_NETWORK` stays an error, since without it a server's word is taken for the network.
+fn without_empty_variables(command: clap::Command) -> clap::Command {
+    let is_empty = |name: &std::ffi::OsStr| {
+        name != "TIDEMARK_NETWORK" && std::env::var_os(name).is_some_and(|it| it.is_empty())
+    };
+    command
+        .mut_args(|it| match it.get_env().is_some_and(is_empty) {
+            true => it.env(None),
+            false => it,
+        })
+        .mut_subcommands(without_empty_variables)
+}
+
 /// Parses the arguments, or exits. The parser's own error would quote the password in a URL.
 fn parse() -> Command {
-    let matches = discreet(Command::command()).try_get_matches();
+    let matches = without_empty_variables(discreet(Command::command())).try_get_matches();
     let command = matches.and_then(|it| Command::from_arg_matches(&it));
     command.unwrap_or_else(|error| {
         if !error.use_stderr() {

@@ -2,6 +2,7 @@
 //! That release is this program, with the names of its formats rewritten.
 
 mod mishaps;
+mod settings;
 mod splits;
 mod stage;
 
