@@ -1,15 +1,15 @@
 # Two validators that each have a wrong address for the other never connect
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
 **How it showed.** An amendment gives wrong addresses for two newcomers. Each reaches every other validator, but the link between
 them stays down. If so many addresses are wrong that a newcomer reaches no quorum, the mesh stops until they are corrected.
 
 **Cause.** [A knock](../handovers/unreachable-newcomer.md) needs one right address.
 
-**What was tried.** Knocks, which mend every other link. Peers could pass on where they have found a validator, but a line under
-`[peers]` is meant to decide where calls go, and a liar could then send them anywhere. Nor would it help a committee that is all new.
+**Fix.** A validator that cannot reach a peer at its amendment's address asks those that it is linked with where their links lead, and takes the answer for a knock.
+A line under `[peers]` still decides where calls go, so nobody is asked about such a peer.
 
-**Cost.** One of the two operators must add the other's address under `[peers]`, and restart. Nothing is lost meanwhile.
+**Cost.** A liar can have a few packets, every few seconds, sent to a public address of its choice. A committee in which no address is right still needs lines under `[peers]`.
 
-**Test.** `two_peers_whose_addresses_are_both_wrong_find_each_other_through_a_third`, in `crates/node/src/peers/tests.rs`, is expected to fail.
+**Test.** `two_peers_whose_addresses_are_both_wrong_find_each_other_through_a_third`, in `crates/node/src/peers/tests.rs`.

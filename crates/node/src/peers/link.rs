@@ -40,6 +40,8 @@ pub struct Link {
     /// The two pipes, indexed by channel.
     pub pipes: [Pipe; 2],
     pub state: watch::Sender<LinkState>,
+    /// Where its last connection led.
+    pub place: parking_lot::Mutex<Option<std::net::SocketAddr>>,
     pub gauges: Gauges,
     pub duplicates: duplicate::DuplicateReports,
 }
@@ -64,6 +66,7 @@ impl Link {
         loop {
             // A peer that reconnects is sent our votes again, so we limit how often it may do so.
             let earliest = Instant::now() + REDIAL;
+            *self.place.lock() = Some(session.connection.remote_address());
             self.start_afresh(LinkState::Live);
             deliver(Arrival::Connected(self.peer));
 

@@ -1,6 +1,7 @@
 //! One era's links to all its peers, and what is sent over them.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -96,6 +97,7 @@ impl PeerLinks {
                 peer,
                 pipes: CHANNELS.map(pipe),
                 state: watch::Sender::new(LinkState::Down),
+                place: Mutex::default(),
                 gauges: Gauges::new(metrics, peer_name),
                 duplicates: duplicate::DuplicateReports::new(metrics, peer_name),
             });
@@ -105,6 +107,17 @@ impl PeerLinks {
         }
         let (lanes, crew) = (Mutex::default(), crew.clone());
         (Self { links, lanes, crew }, callers, tasks)
+    }
+
+    /// Where each live link leads.
+    pub(super) fn places(&self) -> BTreeMap<ValidatorId, SocketAddr> {
+        let live = self
+            .links
+            .values()
+            .filter(|it| *it.state.borrow() == LinkState::Live);
+        let plain = |it: SocketAddr| SocketAddr::new(it.ip().to_canonical(), it.port());
+        live.filter_map(|it| Some((it.peer, it.place.lock().map(plain)?)))
+            .collect()
     }
 
     /// Queues a message for a peer, or drops it if the peer is not connected. A queued message

@@ -21,7 +21,7 @@ use super::links::PeerLinks;
 use super::listen::{Line, listen};
 use super::quic::{Port, Session};
 use super::tls::{Tls, WHICH_FORMAT};
-use super::{formats, quic};
+use super::{formats, quic, whereabouts};
 use crate::metrics::Metrics;
 
 pub struct Switchboard {
@@ -30,6 +30,8 @@ pub struct Switchboard {
     crew: Crew,
     key: PublicKey,
     tls: Tls,
+    /// The names of the peers whose addresses our operator has set. Nobody is asked where those are.
+    pub set_by_operator: RwLock<Vec<String>>,
     eras: RwLock<BTreeMap<u64, EraLinks>>,
 }
 
@@ -57,6 +59,7 @@ impl Switchboard {
             crew,
             key: key.public(),
             tls,
+            set_by_operator: RwLock::default(),
             eras: RwLock::default(),
         });
         switchboard.keep_only(&[]);
@@ -78,14 +81,32 @@ impl Switchboard {
             .validator_with(&self.key)
             .expect("we have a seat in this era");
         let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.tls));
-        let (peers, callers, _tasks) =
+        let (peers, callers, mut tasks) =
             PeerLinks::start(genesis, me, addresses, &port, &self.crew, deliver, metrics);
         let peers = Arc::new(peers);
+        let sought = BTreeMap::from_iter(callers.iter().filter_map(|(peer, caller)| {
+            let name = &genesis.council().validators[peer.index()].name;
+            match caller {
+                Caller::Knocks(knocks) if !self.set_by_operator.read().contains(name) => {
+                    Some((*peer, knocks.clone()))
+                }
+                _ => None,
+            }
+        }));
+        if !sought.is_empty() {
+            let asker = quic::client(&self.tls, whereabouts::protocol(&port));
+            tasks.spawn(whereabouts::seek(
+                port.clone(),
+                asker,
+                peers.clone(),
+                sought,
+            ));
+        }
         let lines = EraLinks {
             port,
             callers,
             peers: peers.clone(),
-            _tasks,
+            _tasks: tasks,
         };
         self.change(|eras| drop(eras.insert(genesis.era().number(), lines)));
         peers
@@ -101,6 +122,18 @@ impl Switchboard {
         self.eras.read().get(&era).map(|lines| lines.peers.clone())
     }
 
+    /// Answers a call, and returns true, if it is a validator's question where the others are.
+    fn tells_whereabouts(&self, call: &Connection) -> bool {
+        let (eras, protocol) = (self.eras.read(), quic::protocol_of(call));
+        let is_asked = |it: &&EraLinks| {
+            protocol == Some(whereabouts::protocol(&it.port)) && it.port.other_side(call).is_some()
+        };
+        eras.values()
+            .find(is_asked)
+            .inspect(|it| whereabouts::answer(call, &it.peers))
+            .is_some()
+    }
+
     /// Finds the link that should take over a call that has just been answered.
     fn link_for(&self, call: &Connection) -> Option<Caller> {
         let (eras, protocol) = (self.eras.read(), quic::protocol_of(call)?);
@@ -111,14 +144,16 @@ impl Switchboard {
     fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, EraLinks>)) {
         let mut eras = self.eras.write();
         change(&mut eras);
-        let links = eras.values().map(|lines| lines.port.protocol());
+        let links = eras
+            .values()
+            .flat_map(|it| [it.port.protocol(), whereabouts::protocol(&it.port)]);
         let protocols = links.chain([self.introductions.protocol.clone(), WHICH_FORMAT.into()]);
         quic::answer_for(&self.endpoint, &self.tls, protocols.collect());
     }
 }
 
 async fn admit(connection: Leashed, line: &Line, switchboard: &Switchboard) -> io::Result<()> {
-    if formats::answer(&connection) {
+    if formats::answer(&connection) || switchboard.tells_whereabouts(&connection) {
         return Ok(());
     }
     if switchboard.introductions.is_meant_by(&connection) {
