@@ -55,6 +55,7 @@ mod surveys;
 mod survivors;
 mod timers;
 mod upgrade;
+mod upgrade_missed;
 mod upgrade_request;
 mod upkeep;
 mod urls;

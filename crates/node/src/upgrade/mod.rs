@@ -10,7 +10,6 @@
 
 mod contact;
 pub mod exec;
-mod following;
 pub mod plan;
 pub mod programs;
 mod quorum;

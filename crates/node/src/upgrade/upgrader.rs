@@ -19,7 +19,6 @@ use tracing::{info, warn};
 
 use super::contact::{Contact, Look, Reach};
 use super::exec::exec;
-use super::following::follow_peers;
 use super::plan::{Plan, Program, Programs, Stage};
 use super::programs::{Shelf, this_release};
 use super::quorum;
@@ -43,7 +42,6 @@ impl Upgrader {
     /// Hands the process to the program that should run, and returns if that is this one.
     pub fn start(config: &Config) -> Result<Self> {
         let (shelf, began_ms) = (Shelf::of(config), unix_ms());
-        follow_peers(config, &shelf)?;
         let this = Self {
             unlinked: Contact::new(shelf.runs_copy(), began_ms),
             shelf,

@@ -7,18 +7,19 @@ use tidemark_client::unix_ms;
 use tidemark_http::Handovers;
 use tracing::info;
 
-use super::plan::{Plan, Side, Stage};
-use super::programs::{Shelf, this_release};
 use crate::owner::refuse_root;
 use crate::peers::{Port, quorum_speaks_ours};
 use crate::release::speak_alike;
+use crate::upgrade::plan::{Plan, Side, Stage};
+use crate::upgrade::programs::{Shelf, this_release};
 use crate::{Config, disk, preflight};
 
 /// Puts the installed program in use, if the record would have an older one run that can reach no quorum.
 ///
 /// With a copy of that one, it is a plan like any other, and can go back. Without, there is no way
 /// back already, and the installed program is adopted.
-pub fn follow_peers(config: &Config, shelf: &Shelf) -> Result<()> {
+pub fn follow_peers(config: &Config) -> Result<()> {
+    let shelf = Shelf::of(config);
     let (programs, me) = (shelf.read()?, this_release());
     let current = programs.current.as_ref();
     let Some(current) = current.filter(|it| !speak_alike(&it.release.formats, &me.formats)) else {
@@ -32,7 +33,10 @@ pub fn follow_peers(config: &Config, shelf: &Shelf) -> Result<()> {
     if can_go_back && (shelf.runs_copy() || programs.is_due_at(unix_ms())) {
         return Ok(());
     }
-    let identity = preflight::for_start(config)?.identity;
+    // The current program may take settings that this one does not. If not, it says why.
+    let Ok(preflight::Checked { identity, .. }) = preflight::for_start(config) else {
+        return Ok(());
+    };
     let genesis = Handovers::peek(&config.data_dir, &identity.genesis)?;
     if !programs.next.as_ref().is_some_and(Plan::has_worked) {
         let genesis = genesis.in_era(genesis.newest());
