@@ -57,7 +57,9 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
             genesis.start_ms(epoch),
             epoch_ms,
         );
-        Ok(programs.next.insert(plan).switch_ms)
+        let switch_ms = plan.switch_ms;
+        programs.schedule(plan);
+        Ok(switch_ms)
     })?;
 
     let deadline = Instant::now() + LONGEST_UPGRADE_CHECK * 3 / 2;

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_types::api::{UpgradeStage, UpgradeStatus};
 use tidemark_types::{Epoch, Hash};
 
+use crate::release::speak_alike;
+
 /// The epochs in a turn that leaves time to start, to meet and to make a batch.
 pub const LONG_TURN: u64 = 3;
 
@@ -44,6 +46,10 @@ pub struct Programs {
     /// each would hand the process back to the other.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_short_turns: bool,
+    /// The releases that take over only by a plan: those whose last plan was replaced, and those
+    /// whose formats the validator has left behind.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub passed_over: Vec<Release>,
 }
 
 /// An upgrade that the operator has asked for.
@@ -144,9 +150,34 @@ impl Programs {
 
     /// Records the running program as the current one, and returns whether that completes a plan.
     pub fn adopt(&mut self, me: Program) -> bool {
-        let plan = self.next.take_if(|it| it.program.release == me.release);
+        let plan = self
+            .next
+            .take_if(|it| it.program.release == me.release || it.has_worked());
+        self.passed_over.retain(|it| *it != me.release);
+        let last = self.current.take().map(|it| it.release);
+        self.passed_over
+            .extend(last.filter(|it| it.formats != me.release.formats));
         (self.current, self.has_short_turns) = (Some(me), true);
         plan.is_some()
+    }
+
+    /// Records a plan, in place of any other.
+    pub fn schedule(&mut self, plan: Plan) {
+        let last = self.next.replace(plan).map(|it| it.program.release);
+        self.passed_over
+            .extend(last.filter(|it| !self.passed_over.contains(it)));
+    }
+
+    /// Whether a release takes over by being installed and restarted. It needs no agreement if it
+    /// speaks as the program in use does. But one that has had a plan, even a failed one, needs a plan.
+    pub fn may_take_over(&self, me: &Release) -> bool {
+        let in_use = match &self.next {
+            Some(plan) if plan.program.release == *me => None,
+            Some(plan) if plan.stage == Stage::Ready => plan.has_worked().then_some(&plan.program),
+            _ => self.current.as_ref(),
+        };
+        let is_alike = in_use.is_some_and(|it| speak_alike(&it.release.formats, &me.formats));
+        is_alike && !self.is_current(me) && !self.passed_over.contains(me)
     }
 
     /// Records that the running program hands over. Each time that the current one goes out of use,

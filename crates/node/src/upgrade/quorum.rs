@@ -31,8 +31,8 @@ pub fn linked(status: &Status) -> Reach {
 }
 
 /// One without a seat fetches batches whichever program made them. So it needs the word of an honest
-/// validator that votes in these formats, and has no switch ahead of it.
-pub async fn is_reported(genesis: &Genesis, founders: &[String]) -> bool {
+/// validator that votes in these formats, and has no switch ahead of it. It may know too few URLs to tell.
+pub async fn is_reported(genesis: &Genesis, founders: &[String]) -> Option<bool> {
     let settled = async |url: String| {
         let status = Server::at(&url).ok()?.status().await.ok()?;
         let stage = status.upgrade.map(|it| it.stage);
@@ -44,9 +44,12 @@ pub async fn is_reported(genesis: &Genesis, founders: &[String]) -> bool {
     };
     let enough = genesis.newest().membership.committee().faults() + 1;
     let urls = validator_urls(genesis, founders).into_iter();
+    if urls.len() < enough {
+        return None;
+    }
     let answers = FuturesUnordered::from_iter(urls.map(settled)).take_until(sleep(2 * FILE_POLL));
     // Several URLs may lead to one validator.
     let mut members = BTreeSet::new();
     let is_enough = |member| ready(members.insert(member) && members.len() == enough);
-    answers.filter_map(ready).any(is_enough).await
+    Some(answers.filter_map(ready).any(is_enough).await)
 }

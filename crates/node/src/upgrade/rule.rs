@@ -41,19 +41,13 @@ pub fn decide(programs: &Programs, me: &Release, now_ms: u64, contact: Contact) 
         (true, None) => return Step::Adopt,
         (true, Some(_)) => Some(Side::Next),
         (false, None) => Some(Side::Current),
+        (false, Some(_)) if !contact.is_copy && programs.may_take_over(me) => return Step::Adopt,
         (false, Some(_)) => None,
     };
     let Some((plan, turn)) = plan.zip(programs.turn_at(now_ms, 1)) else {
-        let stage = plan.map(|it| &it.stage);
-        // A release that speaks as the current one does needs no agreement, so installing it and
-        // restarting is enough. But one that has a plan, even a failed one, takes over only by a plan.
-        let is_unscheduled = !contact.is_copy && side.is_none() && stage != Some(&Stage::Ready);
         return match other {
-            Some(it) if speak_alike(&it.release.formats, &me.formats) && is_unscheduled => {
-                Step::Adopt
-            }
             Some(current) => Step::Run(current.clone()),
-            None if stage == Some(&Stage::Asked) => Step::Check,
+            None if plan.is_some_and(|it| it.stage == Stage::Asked) => Step::Check,
             None => Step::Stay,
         };
     };

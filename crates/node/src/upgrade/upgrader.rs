@@ -115,12 +115,19 @@ impl Upgrader {
         let mut contact = self.unlinked;
         let (this, me) = (Arc::new(self), this_release());
         let (mut is_first, mut was_read, mut is_due) = (true, true, false);
+        // One that cannot tell what the others run keeps to the current program.
+        let mut is_current = false;
         loop {
             let status = report.status();
             let (has_seat, genesis) = (quorum::has_seat(&status), handle.history.genesis());
             let reach = if has_seat && report.is_awake() {
                 quorum::linked(&status)
-            } else if !has_seat && is_due && quorum::is_reported(&genesis, founders).await {
+            } else if !has_seat
+                && is_due
+                && quorum::is_reported(&genesis, founders)
+                    .await
+                    .unwrap_or(is_current)
+            {
                 Reach::Quorum
             } else {
                 Reach::Few
@@ -142,7 +149,8 @@ impl Upgrader {
                     let Some(programs) = stepped? else {
                         return Ok(());
                     };
-                    if programs.is_current(&me) {
+                    is_current = programs.is_current(&me);
+                    if is_current {
                         folder.raise_label()?;
                     }
                     let mut shown = programs.status(&me);

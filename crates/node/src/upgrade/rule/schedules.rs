@@ -115,6 +115,7 @@ impl Mesh {
                 current: Some(old()),
                 next: (!is_odd || seed.is_multiple_of(2)).then_some(plan),
                 has_short_turns: !rng.random_bool(earlier),
+                passed_over: Vec::new(),
             };
             let start_ms = rng.random_range(0..slowest);
             Validator {

@@ -36,7 +36,7 @@ fn planned(stage: Option<Stage>) -> Programs {
             plan.stage = stage;
             plan
         }),
-        has_short_turns: false,
+        ..Programs::default()
     }
 }
 
@@ -127,6 +127,38 @@ fn so_does_one_that_differs_only_in_what_it_stores() {
     let stores_more = program("1.1", "a, more").release;
     let step = decide(&planned(None), &stores_more, 0, Contact::default());
     assert_eq!(step, Step::Adopt);
+}
+
+#[test]
+fn and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member() {
+    let (mut programs, mended) = (ready(), program("2.1", "b"));
+    let at_start = |it: &Programs| decide(it, &mended.release, SWITCH, Contact::default());
+    assert_eq!(at_start(&programs), Step::Run(new()));
+    run(&mut programs, new(), SWITCH, |ms| {
+        Some((Quorum, ms / EPOCH))
+    });
+    assert_eq!(at_start(&programs), Step::Adopt);
+    assert!(programs.adopt(mended.clone()));
+    assert_eq!(at_start(&programs), Step::Stay);
+}
+
+#[test]
+fn but_not_one_whose_plan_was_replaced_nor_one_whose_data_format_is_left_behind() {
+    let (mut programs, withdrawn, later) = (
+        planned(None),
+        program("1.1", "a"),
+        program("1.2", "a, more"),
+    );
+    for it in [&withdrawn, &later] {
+        programs.schedule(Plan::new(it.clone(), Epoch(10), 10 * EPOCH, EPOCH as u32));
+    }
+    programs.adopt(later.clone());
+    for installed in [withdrawn, old()] {
+        assert_eq!(
+            decide(&programs, &installed.release, 0, Contact::default()),
+            Step::Run(later.clone())
+        );
+    }
 }
 
 #[test]
