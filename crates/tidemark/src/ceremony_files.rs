@@ -139,7 +139,7 @@ impl<'a> PrivateFiles<'a> {
 
     /// This operator's secret for a proposal's ceremony, which is made if there is none.
     pub fn secret_for(&self, proposal: Hash) -> Result<CeremonySecret> {
-        let file = self.file(proposal, SECRET);
+        let file = self.file_for(proposal, SECRET);
         if !is_written(&file) {
             self.write(&file, &rand::random::<[u8; 32]>())?;
         }
@@ -154,7 +154,7 @@ impl<'a> PrivateFiles<'a> {
 
     /// Records that hash for good. Like a secret, it is never written over another.
     pub fn promise(&self, proposal: Hash, transcript: Hash) -> Result<()> {
-        self.write(&self.file(proposal, ENDORSED), &transcript.0)
+        self.write(&self.file_for(proposal, ENDORSED), &transcript.0)
     }
 
     /// Writes this operator's share of a proposal's coin to `file`, in place of its secret.
@@ -163,7 +163,7 @@ impl<'a> PrivateFiles<'a> {
             let share = read_secret(file).ok();
             share.filter(|it| outcome.is_share_of(&self.key.public(), it))
         };
-        let secret_file = self.file(proposal, SECRET);
+        let secret_file = self.file_for(proposal, SECRET);
         self.exchange_for_share(&secret_file, file, || {
             let secret = self.read_if_written(proposal, SECRET)?.map(CeremonySecret);
             let share = written().map_or_else(|| outcome.share(&self.key, secret.as_ref()), Ok);
@@ -224,8 +224,16 @@ impl<'a> PrivateFiles<'a> {
             .with_file_name(format!("ceremony-{ceremony:.8}.{kind}"))
     }
 
+    /// The same for a proposal. Its proposer can choose the first digits of its hash, and another key
+    /// may lie beside ours. A ceremony that an earlier release began keeps its shorter names.
+    fn file_for(&self, proposal: Hash, kind: &str) -> PathBuf {
+        let name = format!("ceremony-{proposal}-{:.8}.{kind}", self.key.public());
+        let short = Some(self.file(proposal, kind)).filter(|it| it.exists());
+        short.unwrap_or_else(|| self.key_file.with_file_name(name))
+    }
+
     fn read_if_written(&self, proposal: Hash, kind: &str) -> Result<Option<[u8; 32]>> {
-        let file = self.file(proposal, kind);
+        let file = self.file_for(proposal, kind);
         is_written(&file).then(|| read_32_bytes(&file)).transpose()
     }
 

@@ -11,9 +11,10 @@ use serde_json::json;
 use tidemark_ceremony::proposed::{Body, Letter, Stage};
 use tidemark_client::unix_ms;
 use tidemark_node::Config;
-use tidemark_types::files::read_genesis;
+use tidemark_types::files::{is_written, read_genesis};
 use tidemark_types::{Charter, Contact, Hash};
 
+use super::folder::Folder;
 use super::mailbox::POLL;
 use super::post::Post;
 use super::propose::usual_folder;
@@ -87,7 +88,13 @@ impl Join {
             part.private.check_apart_from(&folder.path)?;
         }
         part.settings.check_genesis(&board.proposal().charter)?;
-        let copy = config.key.with_file_name(usual_folder(board.hash()));
+        if let Some(ours) = part.enrolled_as() {
+            (part.settings).check_addresses(board.proposal(), &ours.name)?;
+        }
+        let mut copy = config.key.with_file_name(usual_folder(board.hash()));
+        if Folder::open(&copy).is_ok_and(|(_, other)| other.hash() != board.hash()) {
+            copy.set_file_name(format!("ceremony-{}", board.hash()));
+        }
         part.post.keep_a_copy_in(&copy)?;
         if copy.exists() {
             part.private.give_to_the_keys_owner(&copy)?;
@@ -188,6 +195,16 @@ impl Part<'_> {
         let (board, key) = (&self.post.board, self.private.key());
         let proposal = board.hash();
         if board.wants_card(&key.public()) {
+            // The card ties us to this folder, and a founding would fail here at its very end.
+            for file in [&self.settings.genesis, &self.config.coin_share] {
+                ensure!(
+                    board.proposal().succession.is_some()
+                        || !is_written(file)
+                        || self.private.promised(proposal)?.is_some(),
+                    "{} is from an earlier founding, since this one has no coin yet: use another folder",
+                    file.display()
+                );
+            }
             return Ok(Some(board.card(key, &self.private.secret_for(proposal)?)));
         }
         if let Some(transcript) = board.to_endorse(&key.public(), self.private.promised(proposal)?)

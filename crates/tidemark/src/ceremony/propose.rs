@@ -185,6 +185,11 @@ fn check_addresses(succession: &Succession, charter: &Charter) -> Result<()> {
             "{} is no validator",
             printable(name)
         );
+        ensure!(
+            next.contact(name).is_none(),
+            "it gives {} two addresses",
+            printable(name)
+        );
         address::peer(peer)?;
     }
     Ok(())

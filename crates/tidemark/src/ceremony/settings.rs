@@ -8,13 +8,14 @@ use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use serde_json::json;
 use tidemark_ceremony::proposed::Proposal;
+use tidemark_client::Server;
 use tidemark_types::files::{
     is_written, make_durable, read_genesis, read_text, write_genesis, write_whole,
 };
 use tidemark_types::{Charter, Contact};
 use toml::{Table, Value};
 
-use crate::ceremony_files::write_json_whole;
+use crate::ceremony_files::{read_json, write_json_whole};
 
 /// Where those three files are.
 pub struct Settings {
@@ -40,6 +41,61 @@ impl Settings {
         Ok(())
     }
 
+    /// Warns a new validator's operator of addresses in its files that are not the proposal's, since
+    /// they will stay. Such a `mesh.json` is refused if the network has yet to be founded.
+    pub fn check_addresses(&self, proposal: &Proposal, own_name: &str) -> Result<()> {
+        let plain = |url: &str| {
+            Server::at(url)
+                .map(|it| it.place())
+                .map_err(|_| url.to_owned())
+        };
+        if is_written(&self.mesh) {
+            let mesh: serde_json::Value = read_json(&self.mesh, "a list of servers")?;
+            let (urls, listed) = (urls_in(proposal), &mesh["validators"]);
+            let founders = proposal.charter.validators.iter().enumerate();
+            let found = |place, name| listed.get(name).unwrap_or(&listed[place]);
+            let pairs = founders.map(|(place, it)| (found(place, &it.name), urls[&it.name]));
+            let mut pairs = pairs.chain([(&mesh["anchor"], &proposal.anchor)]);
+            if pairs.any(|(found, wanted)| found.as_str().map(plain) != Some(plain(wanted))) {
+                let trouble = format!(
+                    "{} has other URLs than the proposal: if it is from another network, move it away, and join again",
+                    self.mesh.display()
+                );
+                ensure!(
+                    proposal.succession.is_some() || is_written(&self.genesis),
+                    trouble
+                );
+                eprintln!("warning: {trouble}");
+            }
+        }
+        let settings: Table = self.config_text()?.parse()?;
+        let peer = |name: &str| settings.get("peers")?.get(name);
+        let peers = peers_in(proposal).into_iter().filter(|it| it.0 != own_name);
+        let peers = peers.map(|(name, address)| (peer(&name), address, name));
+        let log = (
+            settings.get("anchor"),
+            proposal.anchor.clone(),
+            "the anchor log".into(),
+        );
+        for (found, wanted, name) in peers.chain([log]) {
+            if found
+                .and_then(Value::as_str)
+                .is_some_and(|it| plain(it) != plain(&wanted))
+            {
+                let file = self.config.display();
+                eprintln!(
+                    "warning: {file} keeps its address for {name}, where the proposal has {wanted}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn config_text(&self) -> Result<String> {
+        let text = is_written(&self.config).then(|| read_text(&self.config));
+        Ok(text.transpose()?.unwrap_or_default())
+    }
+
     /// Writes the genesis and `mesh.json`, unless they are there.
     pub fn write_public(&self, proposal: &Proposal, charter: &Charter) -> Result<()> {
         self.check_genesis(charter)?;
@@ -50,17 +106,9 @@ impl Settings {
         if is_written(&self.mesh) {
             return Ok(make_durable(&self.mesh)?);
         }
-        let urls = match &proposal.succession {
-            Some(succession) => Vec::from_iter(&succession.urls),
-            None => proposal
-                .enrolments
-                .iter()
-                .map(|it| &it.contact.api)
-                .collect(),
-        };
         let mesh = json!({
             "genesis": as_seen_from(&self.mesh, &self.genesis)?,
-            "validators": BTreeMap::from_iter(charter.validators.iter().map(|it| &it.name).zip(urls)),
+            "validators": urls_in(proposal),
             "anchor": proposal.anchor,
         });
         write_json_whole(&self.mesh, &mesh)
@@ -68,13 +116,7 @@ impl Settings {
 
     /// Adds to a new validator's settings those that it lacks. All that its operator wrote stays.
     pub fn complete(&self, proposal: &Proposal, own: &Contact) -> Result<()> {
-        let peers = match &proposal.succession {
-            Some(succession) => succession.peers.clone(),
-            None => {
-                let contacts = proposal.enrolments.iter().map(|it| it.contact.clone());
-                contacts.map(|it| (it.name, it.peer)).collect()
-            }
-        };
+        let peers = peers_in(proposal);
         let has_ipv6 = peers
             .values()
             .chain([&own.peer])
@@ -94,13 +136,35 @@ impl Settings {
         }
         set("peers", peers.into());
 
-        let old = is_written(&self.config).then(|| read_text(&self.config));
-        let old = old.transpose()?.unwrap_or_default();
+        let old = self.config_text()?;
         let new = with_missing(&old, wanted)?;
         if new != old {
             write_whole(&self.config, new.as_bytes())?;
         }
         Ok(make_durable(&self.config)?)
+    }
+}
+
+/// Each founder's URL, by its name. One that the operators sign comes before the proposer's word.
+fn urls_in(proposal: &Proposal) -> BTreeMap<&String, &String> {
+    let Some(succession) = &proposal.succession else {
+        let contacts = proposal.enrolments.iter().map(|it| &it.contact);
+        return contacts.map(|it| (&it.name, &it.api)).collect();
+    };
+    let names = proposal.charter.validators.iter().map(|it| &it.name);
+    let signed = |name| succession.next.contact(name).map(|it| &it.api);
+    let told = names.zip(&succession.urls);
+    told.map(|(name, url)| (name, signed(name).unwrap_or(url)))
+        .collect()
+}
+
+fn peers_in(proposal: &Proposal) -> BTreeMap<String, String> {
+    match &proposal.succession {
+        Some(succession) => succession.peers.clone(),
+        None => {
+            let contacts = proposal.enrolments.iter().map(|it| it.contact.clone());
+            contacts.map(|it| (it.name, it.peer)).collect()
+        }
     }
 }
 

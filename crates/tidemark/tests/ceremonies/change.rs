@@ -34,6 +34,13 @@ fn a_proposer_can_put_no_other_text_where_an_address_belongs() {
         alter(ash, |it| *it.pointer_mut(&place).unwrap() = value);
         reader.refuses("ceremony show ../ash/altered", words);
     }
+    alter(ash, |it| {
+        let moved =
+            json!([{ "name": "birch", "peer": "127.0.0.1:1", "api": "http://127.0.0.1:2" }]);
+        it["succession"]["next"]["contacts"] = moved;
+        it["succession"]["peers"] = json!({ "birch": "127.0.0.1:3" });
+    });
+    reader.refuses("ceremony show ../ash/altered", "gives birch two addresses");
 }
 
 #[test]

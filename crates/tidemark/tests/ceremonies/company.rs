@@ -79,6 +79,14 @@ impl Company {
         )
     }
 
+    /// The same through the proposer's folder.
+    pub fn join_by_hand(&self) -> String {
+        format!(
+            "ceremony join ../proposer/mail --proposal {}",
+            self.proposal
+        )
+    }
+
     pub fn spawn(&self, desk: &Desk, line: &str) -> Process {
         spawn(&self.tether, desk, line)
     }

@@ -12,3 +12,4 @@ mod mistakes;
 #[expect(dead_code, reason = "the `operators` tests use the rest")]
 #[path = "../operators/network.rs"]
 mod network;
+mod used_folders;
