@@ -9,20 +9,21 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_ceremony::proposed::Outcome;
+use tidemark_ceremony::proposed::{Outcome, Transcript};
 use tidemark_ceremony::{Card, CeremonySecret, LetterBody, Operator, Roster};
 use tidemark_client::printable;
 use tidemark_types::files::{
     FileError, erase_secret, folder_of, is_written, make_durable, make_folder, read_json_text,
     read_key, read_secret, write_secret, write_whole,
 };
-use tidemark_types::{Hash, Member, SecretKey};
+use tidemark_types::{Hash, Member, SecretKey, decode, encode};
 
 use crate::output::read;
 
 pub const PROPOSAL: &str = "proposal.json";
 const SECRET: &str = "secret";
 const ENDORSED: &str = "endorsed";
+const TRANSCRIPT: &str = "transcript";
 
 /// The folder of a ceremony's public files.
 #[derive(Clone, Copy)]
@@ -152,9 +153,17 @@ impl<'a> PrivateFiles<'a> {
         Ok(self.read_if_written(proposal, ENDORSED)?.map(Hash))
     }
 
-    /// Records that hash for good. Like a secret, it is never written over another.
-    pub fn promise(&self, proposal: Hash, transcript: Hash) -> Result<()> {
-        self.write(&self.file_for(proposal, ENDORSED), &transcript.0)
+    /// That transcript itself, unless an earlier release kept only its hash.
+    pub fn endorsed(&self, proposal: Hash) -> Result<Option<Transcript>> {
+        let file = self.file_for(proposal, TRANSCRIPT);
+        let read = || Ok(decode(&read_secret(&file)?)?);
+        is_written(&file).then(read).transpose()
+    }
+
+    /// Records both for good. Like a secret, neither is ever written over another.
+    pub fn promise(&self, proposal: Hash, transcript: &Transcript) -> Result<()> {
+        self.write(&self.file_for(proposal, ENDORSED), &transcript.hash().0)?;
+        self.write(&self.file_for(proposal, TRANSCRIPT), &encode(transcript))
     }
 
     /// Writes this operator's share of a proposal's coin to `file`, in place of its secret.

@@ -228,6 +228,18 @@ impl Board {
         (is_free && self.dealings_of(transcript).is_some()).then_some(transcript)
     }
 
+    /// The hash of this operator's endorsement, if the others' are no quorum without it.
+    pub fn decisive_endorsement(&self, key: PublicKey) -> Option<Hash> {
+        let (transcript, _) =
+            (self.endorsements()).find(|(_, by)| by.len() == self.committee.quorum())?;
+        let is_for_it = |it: &Letter| matches!(&it.body, Body::Endorsement(it) if it == transcript);
+        Some(
+            self.sent_by(key, Kind::Endorsement)
+                .find(|it| is_for_it(it.1))?
+                .0,
+        )
+    }
+
     /// The ceremony's result, once there is one.
     pub fn outcome(&self) -> Option<Outcome<'_>> {
         Some(Outcome {
@@ -268,7 +280,7 @@ impl Board {
     }
 
     /// Whether there is a coin to make, and this member has sent no letter of this kind.
-    fn lacks(&self, key: &PublicKey, kind: Kind) -> bool {
+    pub fn lacks(&self, key: &PublicKey, kind: Kind) -> bool {
         self.proposal.needs_a_coin()
             && self.seat_of(key).is_some()
             && self.sent_by(*key, kind).next().is_none()

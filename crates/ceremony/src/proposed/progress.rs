@@ -14,6 +14,8 @@ pub struct Progress {
     pub stage: Stage,
     /// Whose letter for that stage has not come. Once a network is founded, whose endorsement has not.
     pub missing: Vec<String>,
+    /// While endorsements are awaited, those of the missing who have endorsed another choice.
+    pub dissenters: Vec<String>,
     /// Those who have signed what no honest operator would, and what that was.
     pub cheats: BTreeMap<String, String>,
 }
@@ -52,7 +54,12 @@ impl Board {
         let senders = || self.proposal().senders();
         let mut missing = Vec::from_iter(senders().filter(is_missing).map(|it| it.name.clone()));
         missing.sort();
+        let has_endorsed = |it: &&Member| {
+            stage == Stage::Endorsements && self.sent_by(it.key, Kind::Endorsement).next().is_some()
+        };
+        let dissenters = senders().filter(is_missing).filter(has_endorsed);
         Progress {
+            dissenters: dissenters.map(|it| it.name.clone()).collect(),
             stage,
             missing,
             cheats: senders().filter_map(cheat).collect(),

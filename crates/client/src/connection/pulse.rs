@@ -37,14 +37,17 @@ pub(super) struct Pulse {
 impl Pulse {
     /// Pings a server that owes us a reply and sends nothing. Resolves if it stays silent, or once
     /// nobody has a use for the connection.
-    pub async fn until_useless(self: &Arc<Self>, mut pings: PingPong, uri: &Uri) {
+    pub async fn until_useless(self: &Arc<Self>, mut pings: Option<PingPong>, uri: &Uri) {
         let is_awaited = || Arc::strong_count(self) > 1;
         while Arc::weak_count(self) > 0 || is_awaited() {
             let before = self.heard.load(Relaxed);
             let has_doubt = timeout(TIMEOUT / 2, self.has_doubt.notified())
                 .await
                 .is_ok();
-            if (has_doubt || self.heard.load(Relaxed) == before) && is_awaited() {
+            if (has_doubt || self.heard.load(Relaxed) == before)
+                && is_awaited()
+                && let Some(pings) = &mut pings
+            {
                 tokio::select! {
                     biased;
                     _ = pings.ping(Ping::opaque()) => {}

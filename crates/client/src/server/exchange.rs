@@ -42,16 +42,27 @@ impl Server {
         self.get_within(route, MAX_REPLY_BYTES).await
     }
 
-    /// The bytes at a route under `/v1/`, which may take a minute to arrive.
+    /// The time that this many bytes are given on a slow link which many share.
+    pub fn time_for(bytes: usize) -> Duration {
+        const BYTES_A_SECOND: usize = 1 << 10;
+        (Duration::from_secs(60 + (bytes / BYTES_A_SECOND) as u64)).min(Duration::from_mins(30))
+    }
+
+    /// The bytes at a route under `/v1/`, which may be [slow](Self::time_for) to arrive.
     pub async fn download(&self, route: &str, limit: usize) -> Result<Bytes, Error> {
-        self.fetch_within(self.get_request(route)?, limit, Duration::from_secs(60))
+        self.fetch_within(self.get_request(route)?, limit, Self::time_for(limit))
             .await
     }
 
-    /// Posts bytes to a route under `/v1/`, and returns the reply's.
+    /// Posts bytes to a route under `/v1/`, which may be as slow, and returns the reply's.
     pub async fn post(&self, route: &str, body: Vec<u8>) -> Result<Bytes, Error> {
-        self.fetch(self.post_request(route, body)?, MAX_REPLY_BYTES)
-            .await
+        let pace = Pace::fixed(Self::time_for(body.len()));
+        let (connection, request) = (Connection::unpinged(), self.post_request(route, body)?);
+        let reply = async {
+            let body = self.body_of(self.send_on(&connection, request).await?);
+            self.read_all(body.await?, MAX_REPLY_BYTES).await
+        };
+        self.keeping(&pace, reply).await?
     }
 
     pub(super) fn post_request(&self, route: &str, body: Vec<u8>) -> Result<Request<Bytes>, Error> {

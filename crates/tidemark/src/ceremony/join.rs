@@ -5,17 +5,18 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidemark_ceremony::proposed::{Body, Letter, Stage};
+use tidemark_ceremony::proposed::{Body, Kind, Letter};
 use tidemark_client::unix_ms;
 use tidemark_node::Config;
 use tidemark_types::files::{is_written, read_genesis};
 use tidemark_types::{Charter, Contact, Hash};
 
 use super::folder::Folder;
-use super::mailbox::POLL;
+use super::patience::Wait;
 use super::post::Post;
 use super::propose::usual_folder;
 use super::report::{Ticker, show_proposal};
@@ -124,6 +125,7 @@ impl Join {
         let (mut ticker, mut share) = (Ticker::new(&self.output), None);
         let (board, key) = (&part.post.board, part.private.key().clone());
         let needs_share = board.proposal().needs_a_coin() && board.seat_of(&key.public()).is_some();
+        let mut last_news = (0, Instant::now());
         loop {
             let mut troubles = part.post.exchange().await?;
             if needs_share && share.is_none() {
@@ -151,28 +153,44 @@ impl Join {
                     Err(why) => troubles.push(format!("{why:#}")),
                 }
             }
-            ticker.show(&part.post.board, troubles)?;
+            let board = &part.post.board;
+            ticker.show(board, troubles.clone())?;
             match applied {
                 _ if needs_share && share.is_none() => {}
                 Some((era, first)) => break show_applied(&self.output, era, first)?,
+                None if part.post.owes_endorsement(key.public()) => {}
                 None if approver.is_none() => break self.show_founded(&part)?,
                 None => {}
             }
-            if part.post.board.progress(unix_ms()).stage == Stage::Split {
-                bail!("no choice can have a quorum any more: propose again, with another mailbox");
+            if board.letters().count() > last_news.0 {
+                last_news = (board.letters().count(), Instant::now());
             }
+            let (proposal, now_ms) = (board.proposal(), unix_ms());
+            let epoch = board.genesis().epoch_at(now_ms);
+            let wait = Wait {
+                progress: &board.progress(now_ms),
+                troubles: &troubles,
+                quiet: last_news.1.elapsed(),
+                is_late: now_ms >= proposal.wait_until_ms,
+                is_live: (proposal.succession.as_ref()).is_some_and(|it| epoch <= it.expires),
+            };
+            wait.check()?;
             if self.once {
                 return Ok(UNFINISHED.into());
             }
-            tokio::time::sleep(POLL).await;
+            tokio::time::sleep(part.post.pause()).await;
         }
         Ok(ExitCode::SUCCESS)
     }
 
     fn show_founded(&self, part: &Part) -> Result<()> {
         let hash = read_genesis(&part.settings.genesis)?.hash();
+        let errand = match part.post.is_by_hand() {
+            true => " If this folder is a copy, carry it back: they may need your endorsement.",
+            false => "",
+        };
         let text = format!(
-            "Whoever has not finished can still join.\nGenesis {hash}{}\n\
+            "Whoever has not finished can still join.{errand}\nGenesis {hash}{}\n\
              Your settings are in {}. Next: tidemark init",
             part.tls_advice()?,
             part.settings.config.display()
@@ -209,12 +227,18 @@ impl Part<'_> {
         }
         if let Some(transcript) = board.to_endorse(&key.public(), self.private.promised(proposal)?)
         {
-            self.private.promise(proposal, transcript.hash())?;
+            self.private.promise(proposal, transcript)?;
             return Ok(Some(Letter::new(
                 proposal,
                 key,
                 Body::Endorsement(transcript.clone()),
             )));
+        }
+        // The others learn of a split only if they see what we endorsed elsewhere.
+        if board.lacks(&key.public(), Kind::Endorsement)
+            && let Some(earlier) = self.private.endorsed(proposal)?
+        {
+            return Ok(Some(Letter::new(proposal, key, Body::Endorsement(earlier))));
         }
         Ok(board.deal(key, unix_ms(), &mut rand::rng()))
     }

@@ -17,6 +17,7 @@ use axum::routing::{get, post};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidemark_ceremony::proposed::{Board, Refusal, Transcript};
+use tidemark_client::Server;
 use tidemark_http::{Json, Path, Ports, ServerLimits};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{Hash, RefusalCode, encode};
@@ -87,7 +88,10 @@ impl Mailbox {
             .route("/v1/ceremony/letters", post(take))
             .route("/v1/ceremony/letters/{hash}", get(give))
             .with_state(shared.clone());
+        let patience = Server::time_for(board.most_letter_bytes());
         let limits = ServerLimits {
+            request_timeout: patience,
+            idle_timeout: patience,
             body_bytes: board.most_letter_bytes(),
             ..ServerLimits::default()
         };

@@ -6,6 +6,7 @@ pub mod address;
 mod folder;
 mod join;
 mod mailbox;
+mod patience;
 mod post;
 pub mod propose;
 mod report;

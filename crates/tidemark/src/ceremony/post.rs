@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_ceremony::proposed::{Board, Letter, Refusal};
 use tidemark_client::{Error, Server, printable};
-use tidemark_types::encode;
+use tidemark_types::{Hash, PublicKey, encode};
 
 use super::folder::Folder;
-use super::mailbox::Index;
+use super::mailbox::{Index, POLL};
 use super::propose::{MOST_PROPOSAL_BYTES, checked};
 
 /// This is twice what an index takes if every operator of the largest change sends all that it may.
@@ -19,6 +20,10 @@ pub struct Post {
     pub board: Board,
     pub folder: Option<Folder>,
     server: Option<Server>,
+    /// The letters that the server holds, by its own word.
+    mailed: BTreeSet<Hash>,
+    /// How many exchanges with it have failed in a row.
+    failures: u32,
 }
 
 impl Post {
@@ -52,6 +57,8 @@ impl Post {
             board,
             folder,
             server,
+            mailed: BTreeSet::new(),
+            failures: 0,
         })
     }
 
@@ -61,6 +68,22 @@ impl Post {
             self.folder = Some(Folder::create(path, &self.board)?);
         }
         Ok(())
+    }
+
+    pub fn is_by_hand(&self) -> bool {
+        self.server.is_none()
+    }
+
+    /// Whether the server lacks an endorsement by this operator, without which the others cannot finish.
+    pub fn owes_endorsement(&self, key: PublicKey) -> bool {
+        let decisive = self.board.decisive_endorsement(key);
+        !self.is_by_hand() && decisive.is_some_and(|it| !self.mailed.contains(&it))
+    }
+
+    /// How long to wait before the next exchange. After failures that grows, and is random, or else all
+    /// operators would crowd a slow link again together.
+    pub fn pause(&self) -> Duration {
+        POLL * rand::random_range(1..=1 << self.failures.min(4))
     }
 
     /// Adds a letter of our own, which the next exchange delivers.
@@ -95,7 +118,13 @@ impl Post {
             folder.write_letters(board)?;
         }
         if let Some(server) = &self.server {
-            if let Err(why) = exchange_with(server, board).await {
+            let outcome = exchange_with(server, board, &mut self.mailed).await;
+            self.failures = if outcome.is_ok() {
+                0
+            } else {
+                self.failures + 1
+            };
+            if let Err(why) = outcome {
                 troubles.push(printable(&format!("the mailbox fails: {why:#}")));
             }
             if let Some(folder) = &mut self.folder {
@@ -107,7 +136,11 @@ impl Post {
     }
 }
 
-async fn exchange_with(server: &Server, board: &mut Board) -> Result<()> {
+async fn exchange_with(
+    server: &Server,
+    board: &mut Board,
+    mailed: &mut BTreeSet<Hash>,
+) -> Result<()> {
     let index = server.download("ceremony", MOST_INDEX_BYTES).await?;
     let index: Index = serde_json::from_slice(&index).context("it sent no index")?;
     ensure!(
@@ -116,6 +149,7 @@ async fn exchange_with(server: &Server, board: &mut Board) -> Result<()> {
     );
     let ours = BTreeSet::from_iter(board.letters().map(|(hash, _)| hash));
     let mut refused = Ok(());
+    mailed.clone_from(&index.letters);
     // Others' letters are delivered too, which refills a mailbox that has lost them.
     for letter in ours
         .difference(&index.letters)
@@ -123,7 +157,7 @@ async fn exchange_with(server: &Server, board: &mut Board) -> Result<()> {
     {
         match server.post("ceremony/letters", encode(letter)).await {
             Err(problem @ Error::Problem(_)) => refused = Err(problem),
-            reply => drop(reply?),
+            reply => mailed.extend([reply.map(|_| letter.hash())?]),
         }
     }
     for hash in index.letters.difference(&ours) {

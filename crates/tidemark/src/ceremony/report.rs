@@ -134,6 +134,7 @@ fn in_words(
     Progress {
         stage,
         missing,
+        dissenters,
         cheats,
     }: &Progress,
 ) -> String {
@@ -159,6 +160,9 @@ fn in_words(
         if matches!(stage, Stage::Cards) && unix_ms() < proposal.wait_until_ms {
             text += &format!(" A quorum is enough from {}.", time(proposal.wait_until_ms));
         }
+    }
+    if !dissenters.is_empty() {
+        text += &format!(" Endorsed another choice: {}.", dissenters.join(", "));
     }
     for (name, offence) in cheats {
         text += &format!(" Cheating: {name} {offence}.");

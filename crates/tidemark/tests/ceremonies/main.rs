@@ -13,3 +13,4 @@ mod mistakes;
 #[path = "../operators/network.rs"]
 mod network;
 mod used_folders;
+mod waits;
