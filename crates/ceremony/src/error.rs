@@ -16,6 +16,8 @@ pub enum Error {
     Enrolment(String),
     #[error("it brings a coin or named projects of its own")]
     Smuggled,
+    #[error("with its coin, the council would take more than 32 KiB: shorten its addresses")]
+    TooLarge,
     #[error("this key is on none of the cards")]
     Stranger,
     #[error("your card was made with another secret")]

@@ -14,7 +14,8 @@ use tidemark_ceremony::proposed::{
 };
 use tidemark_ceremony::{CeremonySecret, Error};
 use tidemark_types::{
-    Charter, Contact, Epoch, Genesis, Hash, Limits, PublicKey, SecretKey, Signature, decode, encode,
+    Charter, Contact, Council, Epoch, Genesis, Hash, Limits, PublicKey, SecretKey, Signature,
+    decode, encode,
 };
 
 const WAIT_UNTIL: u64 = 1000;
@@ -436,4 +437,21 @@ fn an_amendment_leaves_out_a_forged_approval_and_needs_its_newcomers() {
         .judge(&board.amendment().unwrap(), Epoch(0))
         .unwrap();
     assert_eq!(cheats(&board), ["v6 signed a wrong approval"]);
+}
+
+#[test]
+fn a_council_is_refused_just_when_its_coin_would_make_it_too_large() {
+    let mut board = with_cards(founding(), 0..7);
+    deal(&mut board, 0..5);
+    board.choose();
+    endorse(&mut board, 0..5);
+    let coin = board.outcome().unwrap().coin();
+    for (excess, error) in [(0, None), (1, Some(Error::TooLarge))] {
+        let mut proposal = replacement();
+        let next = &mut proposal.succession.as_mut().unwrap().next;
+        next.contacts.push(enrolment(1).contact);
+        let room = Council::MOST_BYTES - encode(next).len() - coin.len();
+        next.contacts[1].api += &"a".repeat(room + excess);
+        assert_eq!(Board::new(proposal).err(), error);
+    }
 }

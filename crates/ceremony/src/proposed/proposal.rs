@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
     Amendment, Change, Charter, Committee, Contact, Council, Edition, Epoch, Genesis, GenesisError,
-    Hash, Member, PublicKey, SecretKey, Signature,
+    Hash, Member, PublicKey, SecretKey, Signature, encode,
 };
 
 use crate::card::check_name;
@@ -113,6 +113,11 @@ impl Proposal {
         };
         if !is_plain {
             return Err(Error::Smuggled);
+        }
+        // A coin is a mode, two counts, and a point for each member of a quorum.
+        let coin_bytes = usize::from(self.needs_a_coin()) * (6 + 96 * committee.quorum());
+        if succession.is_some_and(|it| encode(&it.next).len() + coin_bytes > Council::MOST_BYTES) {
+            return Err(Error::TooLarge);
         }
         let is_new = |it: &&Member| succession.is_none_or(|s| !s.present.validators.contains(it));
         let mut enrolments = self.enrolments.iter();
