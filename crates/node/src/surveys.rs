@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
-use crate::readiness::{commonest, obstacle, peer_format};
+use crate::readiness::{check_coin, commonest, obstacle, peer_format};
 use crate::urls::url_of;
 use crate::{Handle, PEER_FORMAT};
 
@@ -51,6 +51,10 @@ async fn survey(handle: Handle, amendment: Amendment, founders: Vec<String>) {
         return;
     };
     let eras = handle.history.genesis();
+    // With no survey, the protocol never announces it.
+    if check_coin(&eras, next).is_err() {
+        return;
+    }
     let server = |member| Server::at(url_of(&eras, next, member, &founders)?).ok();
     let servers = Vec::from_iter(next.validators.iter().map(|it| (it, server(it))));
     // If its API does not answer, one that stays is judged by its connection to us.

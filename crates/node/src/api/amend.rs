@@ -10,10 +10,11 @@ use axum::body::Bytes;
 use axum::extract::State;
 use tidemark_http::{Account, BatchSource, Format, Json, Result};
 use tidemark_types::api::{self, AmendmentReply, Problem};
-use tidemark_types::{AmendmentError, BusyReason, Hash, SignedAmendment};
+use tidemark_types::{AmendmentError, BusyReason, Change, Hash, SignedAmendment};
 use tokio::time::timeout;
 
 use super::state::Api;
+use crate::readiness::check_coin;
 use crate::timers::AMENDMENT_PATIENCE;
 
 /// Hands in a signed amendment, of either kind. This validator passes it on to the others.
@@ -81,6 +82,9 @@ impl Api {
         let membership = self.reader.known_membership()?;
         let epoch = self.reader.schedule()?.open[0].epoch;
         membership.judge(signed, epoch)?;
+        if let Change::Committee(next) = &signed.amendment.change {
+            check_coin(&self.validator.history.genesis(), next)?;
+        }
         membership.check_room_in(&log, &signed.amendment)?;
 
         // What we have taken once we take again, even if a competitor has come from a peer since.

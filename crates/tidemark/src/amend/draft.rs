@@ -13,7 +13,7 @@ use crate::ceremony_files::PublicFiles;
 use crate::keys::{KeyArgs, RegistrarArgs};
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
-use crate::succession::councils::{check_newcomers, councils};
+use crate::succession::councils::{check_against_history, councils};
 use crate::succession::limits::LimitArgs;
 use crate::succession::report::AmendmentReport;
 
@@ -115,7 +115,7 @@ impl ChangeArgs {
         let expires = known.epoch_at(unix_ms().saturating_add(self.expires_in.as_millis() as u64));
         let amendment = present.draft(Change::Committee(next.clone()), expires);
         present.apply(&amendment)?;
-        check_newcomers(&councils(known), &next)?;
+        check_against_history(known, &next)?;
         address::contacts(&next.contacts, &present.council().contacts)?;
         Ok((next, amendment))
     }

@@ -19,7 +19,7 @@ use crate::ceremony_files::{PrivateFiles, PublicFiles, read_json, write_json_who
 use crate::config::ValidatorFlags;
 use crate::mesh::MeshArgs;
 use crate::output::OutputArgs;
-use crate::succession::councils::{check_newcomers, council_of, councils};
+use crate::succession::councils::{check_against_history, council_of};
 use crate::succession::ready;
 use crate::succession::ready::Bench;
 use crate::succession::report::{AmendmentReport, show_applied};
@@ -180,7 +180,7 @@ impl Sign {
         let known = client.eras();
         let (present, next) = (&known.newest().membership, council_of(&signed)?);
         let future = present.apply(&signed.amendment)?;
-        check_newcomers(&councils(&known), next)?;
+        check_against_history(&known, next)?;
         address::contacts(&next.contacts, &present.council().contacts).context("not signed")?;
         if future.validator_with(&key.public()).is_some() {
             ready::keep_share(&config, (present.council(), next), self.ceremony.as_deref())?;
@@ -233,7 +233,7 @@ mod tests {
     use serde_json::Value;
     use tidemark_types::{Genesis, SecretKey};
 
-    use super::*;
+    use crate::succession::councils::check_newcomers;
 
     #[test]
     fn a_former_validators_name_does_not_pass_to_another_key() {

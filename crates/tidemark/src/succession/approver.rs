@@ -9,7 +9,7 @@ use tidemark_client::{Client, Directory, unix_ms};
 use tidemark_node::Config;
 use tidemark_types::{Epoch, SecretKey};
 
-use super::councils::{check_newcomers, councils};
+use super::councils::check_against_history;
 use super::ready;
 use super::ready::Bench;
 
@@ -72,7 +72,7 @@ impl<'a> Approver<'a> {
             *present.council() == proposed.present,
             "it misstates the present council"
         );
-        check_newcomers(&councils(&known), &proposed.next)
+        check_against_history(&known, &proposed.next)
     }
 
     /// Returns our approval if that is due, and else submits the amendment if it is time. An error

@@ -1,6 +1,7 @@
 //! Finds the councils that a network has had and the one that an amendment brings, and compares them.
 
 use anyhow::{Result, bail, ensure};
+use tidemark_node::readiness::check_coin;
 use tidemark_types::{Change, Council, Genesis, Member, SignedAmendment};
 
 pub fn councils(known: &Genesis) -> Vec<&Council> {
@@ -14,6 +15,12 @@ pub fn council_of(signed: &SignedAmendment) -> Result<&Council> {
             bail!("this amendment changes the registry: see `tidemark registry`")
         }
     }
+}
+
+/// Compares the next council with all that the network has had.
+pub fn check_against_history(known: &Genesis, next: &Council) -> Result<()> {
+    check_coin(known, next)?;
+    check_newcomers(&councils(known), next)
 }
 
 /// Refuses a newcomer that has a former validator's name with another key. The validators compare it

@@ -115,8 +115,8 @@ pub struct Bench {
 impl Bench {
     /// Asks each of them, since one may have lost its disk or its share after it signed.
     pub async fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
-        let (roster, next) = (client.roster(), council_of(signed)?);
-        let (present, epoch) = (roster.era.membership.council(), client.current_epoch());
+        let (known, next) = (client.eras(), council_of(signed)?);
+        let (present, epoch) = (known.newest().membership.council(), client.current_epoch());
         let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
         let stays = |member: &Member| present.validators.contains(member);
         let asking = next.validators.iter().map(|it| status_of(client, next, it));

@@ -3,8 +3,9 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use tidemark_client::{Server, unix_ms};
-use tidemark_types::files::read_genesis;
+use tidemark_client::{Error, Server, unix_ms};
+use tidemark_types::files::{read_genesis, read_key};
+use tidemark_types::{Change, SignedAmendment};
 
 use crate::committee::{hold_ceremony, share_the_directory};
 use crate::desk::{Desk, error_of, eventually};
@@ -87,4 +88,34 @@ fn validators_that_are_cut_off_or_run_another_release_are_not_counted_as_ready()
             "{error}"
         );
     }
+}
+
+#[tokio::test]
+async fn neither_a_command_nor_a_validator_goes_back_to_a_retired_coin() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let (ash, _processes) = (&network.operators[0], network.start());
+    draft_a_new_coin(&network);
+    pass_round(&network, &network.operators, SIGN);
+    put_in_force(&network, "");
+    let refuses = |line| assert!(error_of(&mut ash.command(line)).contains("retired coin"));
+    refuses("amend draft 2.json --ceremony ceremony");
+
+    ash.run("amend draft 2.json --limit submitter_quota=9");
+    let genesis = read_genesis(&ash.folder.join("genesis.json")).unwrap();
+    let mut back: SignedAmendment = serde_json::from_str(&ash.read("2.json")).unwrap();
+    back.amendment.change = Change::Committee(genesis.council().clone());
+    ash.write("2.json", json!(back).to_string());
+    refuses("amend sign 2.json --ceremony ceremony");
+
+    let key = |it: &Desk| read_key(&it.folder.join("validator.key")).unwrap();
+    let signed = (back.amendment).sign(&genesis, &network.operators.each_ref().map(key));
+    let server = Server::at(&format!("http://{}", network.ports.api(0))).unwrap();
+    let answer = loop {
+        match server.hand_in(&signed).await {
+            Err(Error::Problem(it)) if it.retry_after_ms.is_some() => {}
+            answer => break answer,
+        }
+    };
+    assert!(answer.unwrap_err().to_string().contains("retired coin"));
 }
