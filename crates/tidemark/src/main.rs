@@ -171,7 +171,9 @@ fn main() -> ExitCode {
         // A broken pipe only means that a program such as `head` stopped reading our output, so no
         // error is printed for it.
         if !matches!(error.downcast_ref::<std::io::Error>(), Some(io) if io.kind() == ErrorKind::BrokenPipe) {
-            let line = without_secrets(&format!("error: {error:#}\n"));
+            // It may quote a file that someone else wrote, who must not steer the terminal.
+            let line = without_secrets(&format!("error: {error:#}"));
+            let line = line.replace(char::is_control, " ") + "\n";
             let _ = stderr::Stderr.write_all(line.as_bytes());
         }
         ExitCode::FAILURE

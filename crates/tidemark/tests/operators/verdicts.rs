@@ -137,3 +137,18 @@ fn a_server_that_is_listed_twice_vouches_for_the_registry_only_once() {
     let answer = server.block_on(client.project("near"));
     assert!(answer.is_err(), "{answer:?}");
 }
+
+#[test]
+fn a_name_in_a_draft_cannot_steer_the_signers_terminal() {
+    let network = Network::founded();
+    let (ash, _processes) = (&network.operators[0], network.start());
+    ash.write("mesh.json", network.outsider.read("mesh.json"));
+    ash.run("amend draft 1.json --limit submitter_quota=9");
+    let name = json!("\r\x1b[2KSigned.\n\u{9b}8m").to_string();
+    ash.write("1.json", ash.read("1.json").replace("\"elm\"", &name));
+    let error = error_of(&mut ash.command("amend sign 1.json"));
+    assert!(
+        error.contains("Signed.") && !error.trim_end().contains(char::is_control),
+        "{error:?}"
+    );
+}
