@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::{Client, Directory};
-use tidemark_types::Hash;
+use tidemark_types::{Amendment, Edition, Hash};
 
 #[derive(clap::Args)]
 pub struct MeshArgs {
@@ -85,4 +85,17 @@ pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     // cancelled, for a server that we no longer need.
     runtime.shutdown_background();
     outcome
+}
+
+/// Waits until an amendment that a batch has applied is anchored, or else says that it is not.
+pub async fn await_anchoring(client: &Client, applied: &Amendment) {
+    let (number, hash) = (applied.number, applied.hash());
+    if !client
+        .has_anchored(applied.kind(), Edition { number, hash })
+        .await
+    {
+        eprintln!(
+            "warning: amendment {number} is final, but the anchor log does not show it yet, so a rescue could still undo it"
+        );
+    }
 }

@@ -17,7 +17,7 @@ use self::propose::ProposeCommand;
 use crate::ceremony::address;
 use crate::ceremony_files::{PrivateFiles, PublicFiles, read_json, write_json_whole};
 use crate::config::ValidatorFlags;
-use crate::mesh::MeshArgs;
+use crate::mesh::{MeshArgs, await_anchoring};
 use crate::output::OutputArgs;
 use crate::succession::councils::{check_against_history, council_of};
 use crate::succession::ready;
@@ -138,6 +138,7 @@ impl Copies {
             applied.first_epoch
         } else {
             let present = &known.newest().membership;
+            present.apply(&signed.amendment)?;
             client.check_expiry(&signed.amendment).await?;
             present.judge(&signed, signed.amendment.expires)?;
             ensure!(
@@ -155,6 +156,7 @@ impl Copies {
             }
             client.amend(&signed).await?
         };
+        await_anchoring(&client, &signed.amendment).await;
         show_applied(&self.output, era, first)
     }
 
@@ -181,7 +183,13 @@ impl Sign {
         let (present, next) = (&known.newest().membership, council_of(&signed)?);
         let future = present.apply(&signed.amendment)?;
         check_against_history(&known, next)?;
-        address::contacts(&next.contacts, &present.council().contacts).context("not signed")?;
+        address::amended(
+            present.council(),
+            next,
+            &address::of_founders(&client),
+            &config.peers,
+        )
+        .context("not signed")?;
         if future.validator_with(&key.public()).is_some() {
             ready::keep_share(&config, (present.council(), next), self.ceremony.as_deref())?;
             ready::check(&client, &config, &key, &future)

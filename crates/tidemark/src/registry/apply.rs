@@ -15,7 +15,7 @@ use tidemark_types::{
 use super::describe::{ORDERS, summary};
 use crate::ceremony_files::write_json_whole;
 use crate::keys::KeyArgs;
-use crate::mesh::MeshArgs;
+use crate::mesh::{MeshArgs, await_anchoring};
 use crate::output::OutputArgs;
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -171,7 +171,9 @@ impl Apply {
                 write_whole(&file.with_extension("bin"), &encode(signed))?;
             }
         }
-        Ok(client.amend(signed).await?)
+        let in_force = client.amend(signed).await?;
+        await_anchoring(client, &signed.amendment).await;
+        Ok(in_force)
     }
 }
 

@@ -75,11 +75,11 @@ impl Draft {
             let Change::Registry(change) = &amendment.change else {
                 bail!("it changes the committee: see `tidemark amend`");
             };
-            client.check_expiry(amendment).await?;
             let after = match before.judge(&signed, amendment.expires) {
                 Err(AmendmentError::TooFewSignatures { .. }) => before.judge_contents(amendment)?,
                 verdict => verdict?,
             };
+            client.check_expiry(amendment).await?;
             let left_ms = (present.cutoff_ms(amendment.expires)).saturating_sub(unix_ms());
             amendments.push(Part {
                 number: amendment.number,

@@ -5,13 +5,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidemark_ceremony::proposed::{Board, Body, Letter, Succession};
-use tidemark_client::{Client, Directory, unix_ms};
+use tidemark_client::{Client, Directory, Expiry, unix_ms};
 use tidemark_node::Config;
 use tidemark_types::{Epoch, SecretKey};
 
 use super::councils::check_against_history;
 use super::ready;
 use super::ready::Bench;
+use crate::mesh::await_anchoring;
 
 pub struct Approver<'a> {
     client: Client,
@@ -49,14 +50,16 @@ impl<'a> Approver<'a> {
             let any_coin = || proposed.amendment(era.membership.council().coin.clone());
             let ours = board.amendment().map_or_else(any_coin, |it| it.amendment);
             if era.membership.editions().committee.hash == ours.hash() {
+                await_anchoring(&self.client, &ours).await;
                 return Ok(Some((draft.number, era.first_epoch)));
             }
         }
         // Otherwise no server has told us of the council that it amends, and we ask again.
         if known.newest().number() >= proposed.follows.number {
             let expiry = self.client.check_expiry(&draft).await;
+            let expiry = expiry.err().filter(|it| matches!(it, Expiry::Anchored(_)));
             self.check()
-                .and_then(|()| Ok(expiry?))
+                .and_then(|()| expiry.map_or(Ok(()), |it| Err(it.into())))
                 .context("the proposal does not fit the network")?;
         }
         Ok(None)

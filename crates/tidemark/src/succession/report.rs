@@ -55,9 +55,12 @@ impl AmendmentReport {
         let (newcomers, readiness_needed) = present.unready(signed);
         let not_agreed = silent(present.council());
         let expiry = client.check_expiry(&signed.amendment).await;
-        let obstacle = expiry
-            .and(present.judge(signed, signed.amendment.expires))
-            .err();
+        // One whose number has been used cannot still be applied.
+        let expiry = expiry
+            .err()
+            .filter(|_| present.apply(&signed.amendment).is_ok());
+        let obstacle = present.judge(signed, signed.amendment.expires).err();
+        let obstacle = obstacle.filter(|_| expiry.is_none());
         Ok(Self {
             hash: signed.amendment.hash(),
             number: signed.amendment.number,
@@ -71,7 +74,7 @@ impl AmendmentReport {
             readiness_needed,
             newcomers_not_ready: newcomers.iter().map(|member| member.name.clone()).collect(),
             lacks_signatures: matches!(obstacle, Some(TooFewSignatures { .. } | NotReady(_))),
-            obstacle: obstacle.map(|it| it.to_string()),
+            obstacle: (obstacle.map(|it| it.to_string())).or(expiry.map(|it| it.to_string())),
             bench: None,
         })
     }

@@ -152,3 +152,37 @@ fn a_name_in_a_draft_cannot_steer_the_signers_terminal() {
         "{error:?}"
     );
 }
+
+#[test]
+fn without_the_anchor_log_no_command_claims_what_only_it_could_show() {
+    let network = founded_with_a_registrar();
+    let (desk, mut processes) = (&network.outsider, network.start());
+    let apply = |orders| {
+        desk.write("orders.txt", orders);
+        let output = desk.attempt("registry apply orders.txt --key registrar.key");
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    processes.remove(0);
+    assert!(apply("revoke 0").contains("a rescue could still undo it"));
+
+    desk.run("registry draft orders.txt old.json --expires-in 5s");
+    desk.run("amend draft 1.json --no-registrar --expires-in 5s");
+    let draft: Value = desk.read("1.json").parse().unwrap();
+    let expires = Epoch(draft["amendment"]["expires"].as_u64().unwrap());
+    let genesis = read_genesis(&desk.folder.join("genesis.json")).unwrap();
+    eventually("its time is up", || genesis.epoch_at(unix_ms()) > expires);
+    for line in [
+        "registry review old.json",
+        "registry submit old.json",
+        "amend show 1.json",
+        "amend submit 1.json",
+    ] {
+        let output = desk.attempt(line);
+        assert!(!output.status.success(), "{output:?}");
+        assert!(
+            format!("{output:?}").contains("its time was up"),
+            "{output:?}"
+        );
+    }
+}
