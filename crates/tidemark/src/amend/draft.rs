@@ -70,7 +70,12 @@ impl DraftCommand {
         if let Some(folder) = &self.ceremony {
             (council.validators, council.coin) = PublicFiles(folder).outcome()?;
         }
-        let (_, amendment) = self.change.draft(&known, council)?;
+        let (next, amendment) = self.change.draft(&known, council)?;
+        let (present, urls) = (
+            known.newest().membership.council(),
+            address::of_founders(&client),
+        );
+        address::amended(present, &next, &urls, &[].into())?;
         let unsigned = SignedAmendment {
             amendment,
             signatures: Vec::new(),
@@ -116,7 +121,6 @@ impl ChangeArgs {
         let amendment = present.draft(Change::Committee(next.clone()), expires);
         present.apply(&amendment)?;
         check_against_history(known, &next)?;
-        address::contacts(&next.contacts, &present.council().contacts)?;
         Ok((next, amendment))
     }
 

@@ -1,12 +1,13 @@
 //! Checks the addresses that operators give each other, since a signed slip is costly to correct.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 use anyhow::{Result, ensure};
-use tidemark_client::{Server, printable};
+use tidemark_client::{Client, Server, printable};
 use tidemark_types::files::without_secrets;
-use tidemark_types::{Committee, Contact, GenesisError};
+use tidemark_types::{Committee, Contact, Council, GenesisError};
 
 /// Accepts a `HOST:PORT` that another validator could call.
 pub fn peer(text: &str) -> Result<String> {
@@ -78,6 +79,35 @@ pub fn contacts(all: &[Contact], old: &[Contact]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The same for a change of council. It has no contact for a founder that never moved, whose URL and
+/// peer address may be among these, by name.
+pub fn amended(
+    present: &Council,
+    next: &Council,
+    urls: &BTreeMap<String, String>,
+    peers: &BTreeMap<String, String>,
+) -> Result<()> {
+    let names = next.validators.iter().map(|it| &it.name);
+    let unmoved = names
+        .filter(|it| next.contact(it).is_none())
+        .map(|name| Contact {
+            name: name.clone(),
+            peer: peers.get(name).cloned().unwrap_or_default(),
+            api: urls.get(name).cloned().unwrap_or_default(),
+        });
+    let unmoved = Vec::from_iter(unmoved);
+    let [old, all] = [present, next].map(|it| [&it.contacts[..], &unmoved].concat());
+    contacts(&all, &old)
+}
+
+/// The URL that a client has for each founder, by name.
+pub fn of_founders(client: &Client) -> BTreeMap<String, String> {
+    let founders = client.founders();
+    let urls = founders.validators();
+    urls.map(|(it, server)| (it.name.clone(), server.url().into()))
+        .collect()
 }
 
 #[cfg(test)]

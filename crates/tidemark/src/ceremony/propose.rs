@@ -171,7 +171,8 @@ fn check_addresses(succession: &Succession, charter: &Charter) -> Result<()> {
         peers,
         ..
     } = succession;
-    address::contacts(&next.contacts, &present.contacts)?;
+    let names = charter.validators.iter().map(|it| it.name.clone());
+    address::amended(present, next, &names.zip(urls.clone()).collect(), peers)?;
     ensure!(
         urls.len() == charter.validators.len(),
         "it must have one URL for each founder"

@@ -111,3 +111,27 @@ fn a_validator_is_replaced_while_an_operator_is_away_who_takes_its_seat_later() 
         assert!(printed(desk).contains("Applied. Era 2"));
     }
 }
+
+#[test]
+fn no_validator_is_given_the_address_of_a_founder_that_stays() {
+    let network = Network::founded();
+    let (ash, ports, _servers) = (&network.operators[0], &network.ports, network.start());
+    ash.write("mesh.json", network.outsider.read("mesh.json"));
+    let url = format!("--address birch=127.0.0.1:1,http://{}", ports.api(2));
+    let peer = format!(
+        "--address birch=localhost:{},http://127.0.0.1:1",
+        ports.peer(2).port()
+    );
+    ash.run(&format!("amend draft 1.json {peer}"));
+    for line in [
+        format!("amend draft 2.json {url}"),
+        format!("amend propose {url}"),
+        "amend sign 1.json".into(),
+    ] {
+        let error = error_of(&mut ash.command(&line));
+        assert!(
+            error.contains("birch and cedar have the same address"),
+            "{error}"
+        );
+    }
+}
