@@ -57,8 +57,11 @@ pub fn create_whole(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
 /// earlier run wrote, since that run may have ended before its last sync.
 pub fn make_durable(path: &Path) -> Result<(), FileError> {
     let sync = || (path.canonicalize()?.ancestors().take(2)).try_for_each(sync_if_ours);
-    // A pipe has nothing to sync.
-    let synced = if path.is_file() { sync() } else { Ok(()) };
+    // A pipe has nothing to sync, and a file with no name cannot outlast a power cut.
+    let lasts = path
+        .metadata()
+        .is_ok_and(|it| it.is_file() && it.nlink() > 0);
+    let synced = if lasts { sync() } else { Ok(()) };
     synced.map_err(|why| FileError::Write(path.into(), why))
 }
 
@@ -87,4 +90,15 @@ pub fn folder_of(file: &Path) -> &Path {
 /// Makes it durable that this file was created, renamed or deleted.
 pub fn sync_folder_of(file: &Path) -> io::Result<()> {
     fs::File::open(folder_of(file))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    #[test]
+    fn a_file_with_no_name_needs_no_sync() {
+        let file = tempfile::tempfile().unwrap();
+        super::make_durable(format!("/dev/fd/{}", file.as_raw_fd()).as_ref()).unwrap();
+    }
 }
