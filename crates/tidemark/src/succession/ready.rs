@@ -84,7 +84,7 @@ pub async fn check(
     match status.state {
         State::Recovering if !client.eras().eras().iter().any(had_a_seat) => bail!(
             "a newcomer must begin with `tidemark init`: stop it, delete its data folder, run \
-             `tidemark init` and start it again"
+             `tidemark init` and start it again, with no files of another key's beside its own"
         ),
         state if state == State::Recovering || is_out_of_touch(&status) => {
             bail!("your validator is not ready: see `tidemark status`")

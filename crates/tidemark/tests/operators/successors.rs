@@ -10,7 +10,7 @@ use tidemark_types::{Change, SignedAmendment};
 use crate::committee::{hold_ceremony, share_the_directory};
 use crate::desk::{Desk, error_of, eventually};
 use crate::key_folder::{SIGN, draft_a_new_coin, pass_round, put_in_force};
-use crate::network::{Network, get, stand_in};
+use crate::network::{Network, get, stand_in, terminate};
 
 #[tokio::test]
 async fn validators_hold_back_a_handover_until_its_newcomers_are_back() {
@@ -118,4 +118,28 @@ async fn neither_a_command_nor_a_validator_goes_back_to_a_retired_coin() {
         }
     };
     assert!(answer.unwrap_err().to_string().contains("retired coin"));
+}
+
+#[test]
+fn a_new_key_in_an_old_key_folder_can_become_ready() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let (elm, mut processes) = (&network.operators[3], network.start());
+    eventually("it has recorded a batch", || {
+        !elm.files_named(".final-before-").is_empty()
+    });
+    terminate(&mut processes[4]);
+    fs::remove_dir_all(elm.folder.join("data")).unwrap();
+    fs::remove_file(elm.folder.join("validator.key")).unwrap();
+    elm.run("keygen validator.key");
+    elm.write(
+        "validator.toml",
+        format!("newcomer = true\n{}", elm.read("validator.toml")),
+    );
+    elm.run("init");
+    let _newcomer = network.spawn(elm, "validator");
+    let status = || get(network.ports.api(3), "/v1/status").unwrap_or_default();
+    eventually("it observes", || {
+        status().contains(r#""state":"observing""#)
+    });
 }
