@@ -85,6 +85,11 @@ impl Client {
         outcome.map_err(|why| Error::Unrecorded(shared.folder.clone(), why))
     }
 
+    /// Learns what other processes have signed for an epoch.
+    pub(crate) fn read_shared_record(&self, epoch: Epoch) {
+        self.record_all(epoch, &[]);
+    }
+
     /// [Records](Self::record) an epoch's claims, in the shared record too.
     pub(crate) fn record_all(
         &self,

@@ -37,8 +37,8 @@ If that cannot be written, the clock chooses no epoch.
 
 **Cost.** A small write for each call, and a sync for each command. A user with no writable home must give the block's time.
 
-**Limit.** Without the block's time, a slow run still votes in the epoch in which it ends, and the next block's hash is then refused. Other machines, other users,
-fleets and TypeScript do not share the record.
+**Limit.** Without the block's time, a slow run still votes in the epoch in which it ends, and the next block's hash is then refused. Other machines, other users
+and TypeScript do not share the record, and a fleet only reads it.
 
 **An attempt to break it** got no second hash out of `submit --keys`: not by a project's name beside its number, by a copy of the key's file, after a restart, or with `--keep` at 0 or 1.
 Times in milliseconds, with an offset or with no zone were refused.

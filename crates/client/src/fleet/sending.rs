@@ -1,6 +1,6 @@
 //! Takes a fleet's votes from the disk to the mesh, and their receipts back to the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +38,17 @@ impl Shared {
     ) -> Result<Vec<Allowed>, StoreError> {
         // The client may have signed with the same key outside the fleet. It is asked here, and not
         // on the store's thread, where a `fork()` could find its lock held.
-        let ask = |it: &Numbered| (it.given.vote.key, it.claim, self.client.may_sign(&it.claim));
+        let mut epochs = BTreeSet::from_iter(numbered.iter().map(|it| it.claim.epoch));
+        for epoch in epochs.split_off(&self.oldest_open()) {
+            self.client.read_shared_record(epoch);
+        }
+        let ask = |it: &Numbered| {
+            let objection = match self.client.may_sign(&it.claim) {
+                Err(SignError::TooFarAhead(_)) => Ok(()),
+                objection => objection,
+            };
+            (it.row, it.given.vote.key, it.claim, objection)
+        };
         let claims = numbered.iter().map(ask).collect();
         let verdicts = match self.store.save_votes(Change { new, claims }).await {
             Ok(verdicts) => verdicts,

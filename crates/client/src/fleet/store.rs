@@ -82,7 +82,7 @@ pub struct SavedVote {
 pub(super) struct Change {
     pub new: Vec<OutboxRow>,
     /// What each key is about to sign, with any objection of the client's.
-    pub claims: Vec<(PublicKey, Claim, Result<(), SignError>)>,
+    pub claims: Vec<(Row, PublicKey, Claim, Result<(), SignError>)>,
 }
 
 /// Travels with a vote's report. Dropping it takes the vote out of the outbox, unless the store is closed.
@@ -197,7 +197,7 @@ impl Store {
             let mut saved = transaction.open_table(VOTES)?;
             let receipts = transaction.open_table(RECEIPTS)?;
             let parcels = transaction.open_table(PARCELS)?;
-            let save = |(key, claim, objection): (PublicKey, Claim, _)| {
+            let save = |(row, key, claim, objection): (Row, PublicKey, Claim, Result<(), _>)| {
                 let Claim { project, epoch, .. } = claim;
                 let verdict = match saved.get(place(&claim))?.map(|it| Hash(it.value().0)) {
                     Some(signed) if signed != claim.hash => Err(SignError::SecondHash {
@@ -206,8 +206,9 @@ impl Store {
                         signed,
                     }),
                     None if epoch < floor => Err(SignError::Forgotten(epoch)),
-                    None => objection,
-                    Some(_) => Ok(()),
+                    // The next run would not know of the objection, and would sign.
+                    None if objection.is_err() => outbox.remove(row).map(|_| objection)?,
+                    _ => Ok(()),
                 };
                 let receipt = receipt(&receipts, &parcels, claim)?;
                 if verdict.is_ok() && receipt.is_none() {

@@ -79,6 +79,21 @@ async fn a_client_holds_to_the_hash_in_its_fleets_store() {
 }
 
 #[tokio::test]
+async fn a_hash_that_the_client_objected_to_is_not_signed_by_the_next_run() {
+    let (mesh, folder) = healthy();
+    mesh.submitter()
+        .sign(ProjectId(0), NOW, Hash::ZERO)
+        .unwrap();
+    let store = folder.path().join("store");
+    let (fleet, _) = Fleet::open(&mesh.client, &store, [submitter_key()])
+        .await
+        .unwrap();
+    let _unread = fleet.vote_in(NOW, &[vote(0, 1)]).await.unwrap();
+    drop(fleet);
+    assert_eq!(resumed(&mesh, &folder).await, []);
+}
+
+#[tokio::test]
 async fn a_stored_receipt_that_a_rescue_made_void_is_replaced() {
     let network = Network::new(4, 300_000);
     let (rescue, rescued) = network.rescued(network.chain(&[&[]])[0].header().clone());
