@@ -6,7 +6,7 @@
 
 **Cause.** The store's floor, and that of the client's memory, came from the clock alone.
 
-**Fix.** The store's floor stays behind a verified header from the anchor log. The client refuses only the epochs whose claims it has forgotten. A resumed vote that is far ahead ends with an error.
+**Fix.** The store's floor stays behind a verified header from the anchor log. The client refuses only the epochs whose claims it has forgotten. A resumed vote that the validators too call far ahead ends with an error.
 
 **Cost.** Nothing is deleted while the log is down.
 

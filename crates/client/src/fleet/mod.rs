@@ -67,6 +67,8 @@ pub enum VoteError {
     NotOurKey,
     #[error("epoch {0} is more than one ahead of this machine's clock: check the block's time")]
     Early(Epoch),
+    #[error("it may have a receipt, which the next run will find out: {0}")]
+    Undecided(Box<VoteError>),
     #[error(transparent)]
     LookUp(#[from] Arc<Error>),
     #[error(transparent)]
@@ -161,15 +163,15 @@ impl Fleet {
         let ((ended, voting), mut resumed) = (Voting::new(), Vec::new());
         for (row, epoch, vote) in shared.store.outbox().await? {
             let ended = ended.clone();
-            let given = Given { vote, epoch, ended };
-            match shared.mistake_in(&given) {
-                // The next run may have its key again.
-                Some(why @ VoteError::NotOurKey) if shared.is_open(epoch) => {
-                    given.end(Err(why), None)
-                }
-                Some(why) => shared.end(row, given, Err(why)),
-                None => resumed.push((row, given)),
-            }
+            resumed.push((
+                row,
+                Given {
+                    vote,
+                    epoch,
+                    is_resumed: true,
+                    ended,
+                },
+            ));
         }
         let (numbered, unnumbered) = shared.number(resumed);
         let allowed = shared.save(Vec::new(), numbered).await?;
@@ -194,7 +196,12 @@ impl Fleet {
         let mut taken = Vec::new();
         for vote in votes {
             let (vote, ended) = (vote.clone(), ended.clone());
-            let given = Given { vote, epoch, ended };
+            let given = Given {
+                vote,
+                epoch,
+                is_resumed: false,
+                ended,
+            };
             match shared.mistake_in(&given) {
                 Some(why) => given.end(Err(why), None),
                 None => taken.push(given),
@@ -298,9 +305,9 @@ impl Shared {
         self.client.current_epoch().minus(late_window)
     }
 
-    /// Whether an epoch's votes are worth another try, by that clock.
+    /// Whether an epoch's votes are worth another try, by that clock. It may be behind.
     fn is_open(&self, epoch: Epoch) -> bool {
-        (self.oldest_open()..=self.client.current_epoch().next()).contains(&epoch)
+        epoch >= self.oldest_open()
     }
 
     /// What is wrong with a vote, if no look-up could help it.
@@ -312,6 +319,15 @@ impl Shared {
             Some(Arc::new(Error::UnknownProject(name.clone())).into())
         } else {
             (*epoch > self.client.current_epoch().next()).then_some(VoteError::Early(*epoch))
+        }
+    }
+
+    /// Reports a vote that has run out of time in trouble that may pass. One that was resumed stays in
+    /// the outbox, since this run may never have reached a server, or had the right time.
+    fn give_up(&self, row: Row, given: Given, why: VoteError) {
+        match given.is_resumed {
+            true => given.end(Err(VoteError::Undecided(why.into())), None),
+            false => self.end(row, given, Err(why)),
         }
     }
 

@@ -14,12 +14,16 @@ pub(super) type Report = (Voted, Option<Ticket>);
 pub(super) struct Given {
     pub vote: Vote,
     pub epoch: Epoch,
+    /// Whether an earlier run saved it, and so may have got its receipt.
+    pub is_resumed: bool,
     pub ended: UnboundedSender<Report>,
 }
 
 impl Given {
     pub fn end(self, receipt: Result<Receipt, VoteError>, ticket: Option<Ticket>) {
-        let Self { vote, epoch, ended } = self;
+        let Self {
+            vote, epoch, ended, ..
+        } = self;
         let voted = Voted {
             vote,
             epoch,

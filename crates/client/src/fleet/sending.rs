@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_types::{Claim, Invalid, Receipt, sign_bundles};
+use tidemark_types::{Claim, Epoch, Invalid, Receipt, RefusalCode, sign_bundles};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::store::{Change, OutboxRow, Row};
-use super::{Given, Shared, StoreError};
+use super::{Given, Shared, StoreError, VoteError};
 use crate::timers::{FIRST_RESEND, LONGEST_RESEND};
 use crate::{Failure, SignError, unix_ms};
 
@@ -96,11 +96,13 @@ impl Shared {
             let saved = self.store.save_receipts(receipts, self.client.eras()).await;
             for (vote, answer) in arrived.drain(..) {
                 let if_saved = |receipt| Ok(saved.clone().map(|()| receipt)?);
-                self.end(
-                    vote.row,
-                    vote.given,
-                    answer.map_err(Into::into).and_then(if_saved),
-                );
+                match answer {
+                    Err(why) if may_pass(why) && !self.is_open(vote.claim.epoch) => {
+                        self.give_up(vote.row, vote.given, why.into())
+                    }
+                    Err(why) => self.end(vote.row, vote.given, Err(why.into())),
+                    Ok(receipt) => self.end(vote.row, vote.given, if_saved(receipt)),
+                }
             }
         }
         senders.join_all().await;
@@ -136,7 +138,14 @@ impl Shared {
             if rescue != self.client.last_rescue() {
                 return self.look_up_later(votes.into_iter().map(|it| (it.row, it.given)));
             }
-            let secret = &self.keys[&first.given.vote.key];
+            let Some(secret) = self.keys.get(&first.given.vote.key) else {
+                for vote in votes {
+                    // The next run may have the key again.
+                    let ticket = (!self.is_open(epoch)).then(|| self.store.ticket(vote.row));
+                    vote.given.end(Err(VoteError::NotOurKey), ticket);
+                }
+                return;
+            };
             let claims = Vec::from_iter(votes.iter().map(|it| it.claim));
             let submitter = self.client.numbered_submitter(submitter, secret.clone());
             let said = submitter
@@ -145,7 +154,7 @@ impl Shared {
             let is_renumbered = rescue != self.client.last_rescue();
             for (vote, answer) in std::mem::take(&mut votes).into_iter().zip(said) {
                 match answer {
-                    Err(why) if is_renumbered || may_pass(why) && self.is_open(epoch) => {
+                    Err(why) if is_renumbered || self.is_worth_another_try(epoch, why) => {
                         votes.push(vote)
                     }
                     answer => _ = answers.send((vote, answer)),
@@ -160,6 +169,13 @@ impl Shared {
                 pause = LONGEST_RESEND.min(2 * pause);
             }
         }
+    }
+
+    /// A vote is too far ahead only if our clock and the validators agree on that.
+    fn is_worth_another_try(&self, epoch: Epoch, why: Failure) -> bool {
+        let is_far_ahead = epoch > self.client.current_epoch().next()
+            && matches!(why, Failure::Refused(it) if it.code == RefusalCode::TooEarly);
+        may_pass(why) && self.is_open(epoch) && !is_far_ahead
     }
 }
 

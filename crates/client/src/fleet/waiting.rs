@@ -104,7 +104,8 @@ impl Shared {
                         claim,
                         rescue,
                     }),
-                    Err(why) => self.end(row, given, Err(VoteError::LookUp(why))),
+                    Err(why) if why.is_for_good() => self.end(row, given, Err(why.into())),
+                    Err(why) => self.give_up(row, given, VoteError::LookUp(why)),
                 }
             }
             if !numbered.is_empty()

@@ -93,6 +93,58 @@ async fn a_hash_that_the_client_objected_to_is_not_signed_by_the_next_run() {
     assert_eq!(resumed(&mesh, &folder).await, []);
 }
 
+/// By the clock that saved it, the vote's epoch had begun.
+#[tokio::test]
+async fn a_resumed_vote_is_sent_although_the_clock_has_gone_back() {
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], |network, asked| {
+        let receipts = network.receipts(&asked.submit.submissions, NOW.plus(3));
+        Reply::answers(receipts.into_iter().map(Ok))
+    });
+    let folder = tempdir().unwrap();
+    drop(open(&mesh, &folder).await.unwrap());
+    let database = redb::Database::open(folder.path().join("store")).unwrap();
+    let change = database.begin_write().unwrap();
+    let outbox = redb::TableDefinition::<u64, (u64, [u8; 32], &str, [u8; 32])>::new("waiting");
+    let row = (NOW.0 + 3, submitter_key().public().0, "0", [1; 32]);
+    change.open_table(outbox).unwrap().insert(0, row).unwrap();
+    change.commit().unwrap();
+    database.close().unwrap();
+    assert_eq!(resumed(&mesh, &folder).await, [(vote(0, 1), true)]);
+}
+
+#[tokio::test]
+async fn an_unreported_receipt_is_reported_although_its_key_has_been_removed() {
+    let (mesh, folder) = healthy();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let mut voting = fleet.vote_in(NOW, &[vote(0, 1)]).await.unwrap();
+    let receipt = voting.next().await.unwrap().receipt.unwrap();
+    drop(fleet);
+    let (_fleet, resumed) = Fleet::open(&mesh.client, &folder.path().join("store"), [])
+        .await
+        .unwrap();
+    assert_eq!(resumed.all().await.remove(0).receipt.unwrap(), receipt);
+}
+
+#[tokio::test]
+async fn a_run_that_reaches_no_server_leaves_an_old_vote_to_the_next() {
+    let is_down = Arc::new(AtomicBool::new(true));
+    let flag = is_down.clone();
+    let (mesh, is_awake, folder) = waking(
+        Network::new(4, 300_000).later_by(9),
+        move |network, asked| match flag.load(SeqCst) {
+            true => Reply::Body(502, String::new()),
+            false => honest(network, asked),
+        },
+    );
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let _unread = fleet.vote_in(NOW, &[vote(0, 1)]).await.unwrap();
+    drop(fleet);
+    is_awake.store(true, SeqCst);
+    assert_eq!(resumed(&mesh, &folder).await, [(vote(0, 1), false)]);
+    is_down.store(false, SeqCst);
+    assert_eq!(resumed(&mesh, &folder).await, [(vote(0, 1), true)]);
+}
+
 #[tokio::test]
 async fn a_stored_receipt_that_a_rescue_made_void_is_replaced() {
     let network = Network::new(4, 300_000);
@@ -195,9 +247,10 @@ async fn a_store_of_the_format_fleet_1_opens_whole() {
         anchor: url,
     };
     let client = tidemark_client::Client::open(&directory).unwrap();
-    // Without their key, the votes end at once.
+    // Without their key, the votes are not sent.
     let (fleet, resumed) = Fleet::open(&client, &store, []).await.unwrap();
-    let resumed = resumed.all().await;
+    let mut resumed = resumed.all().await;
+    resumed.sort_by(|a, b| b.vote.project.cmp(&a.vote.project));
     let given = Vec::from_iter(resumed.iter().map(|it| (&*it.vote.project, it.vote.hash)));
     assert_eq!(given, [("later", Hash([1; 32])), ("1", Hash([1; 32]))]);
     let votes = fleet.saved(resumed[0].epoch).await.unwrap();
