@@ -126,6 +126,14 @@ impl Voting {
 
 #[pymethods]
 impl Voting {
+    fn acknowledge(&self) -> PyResult<()> {
+        // Another thread that is waiting will acknowledge them itself.
+        if let Ok(mut state) = ours(&self.0)?.try_lock() {
+            state.0.acknowledge();
+        }
+        Ok(())
+    }
+
     fn all(&self, client: &Client) -> PyResult<Call> {
         let state = ours(&self.0)?;
         client.call(|_| async move {

@@ -154,6 +154,7 @@ class Fleet:
 
 @final
 class Voting:
+    def acknowledge(self) -> None: ...
     def all(self, client: Client) -> Call[VotedRows]: ...
 
 @final

@@ -228,7 +228,9 @@ class Voting:
 
     def wait(self) -> list[Voted]:
         """Waits for them all, and gives them in the order in which they ended."""
-        return self._fleet._voted(blocking(self._voting.all(self._fleet._usable())))
+        voted = self._fleet._voted(blocking(self._voting.all(self._fleet._usable())))
+        self._voting.acknowledge()
+        return voted
 
 
 @dataclass(frozen=True)
@@ -241,4 +243,6 @@ class AsyncVoting:
     async def wait(self) -> list[Voted]:
         """Waits for them all, and gives them in the order in which they ended."""
         rows = await awaiting(self._voting.all(self._fleet._usable()))
-        return await converting(len(rows[0]), lambda: self._fleet._voted(rows))
+        voted = await converting(len(rows[0]), lambda: self._fleet._voted(rows))
+        self._voting.acknowledge()
+        return voted

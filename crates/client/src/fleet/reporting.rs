@@ -1,6 +1,9 @@
 //! Tells the caller how each vote ended. Only then does the vote leave the store's outbox, so a crash
 //! can repeat a report, but cannot lose one.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use tidemark_types::{Epoch, Receipt};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -8,7 +11,25 @@ use super::store::Ticket;
 use super::{Vote, VoteError, Voted};
 
 /// How a vote ended, and its place in the outbox, if it is to leave that.
-pub(super) type Report = (Voted, Option<Ticket>);
+type Report = (Voted, Option<Held>);
+
+/// A ticket that is handed in when it is dropped, unless the caller is owed its report.
+struct Held(Ticket, Arc<AtomicBool>);
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if !self.1.load(SeqCst) {
+            self.0.hand_in();
+        }
+    }
+}
+
+/// The way to one [`Voting`].
+#[derive(Clone)]
+pub(super) struct Reporter {
+    reports: UnboundedSender<Report>,
+    is_owed: Arc<AtomicBool>,
+}
 
 /// A vote that has yet to end, and where to report how it does.
 pub(super) struct Given {
@@ -16,7 +37,7 @@ pub(super) struct Given {
     pub epoch: Epoch,
     /// Whether an earlier run saved it, and so may have got its receipt.
     pub is_resumed: bool,
-    pub ended: UnboundedSender<Report>,
+    pub ended: Reporter,
 }
 
 impl Given {
@@ -30,7 +51,9 @@ impl Given {
             receipt,
         };
         // The caller need not listen.
-        _ = ended.send((voted, ticket));
+        _ = ended
+            .reports
+            .send((voted, ticket.map(|it| Held(it, ended.is_owed))));
     }
 }
 
@@ -38,13 +61,27 @@ impl Given {
 pub struct Voting {
     reports: UnboundedReceiver<Report>,
     /// Those of the reports that the caller may still be dealing with.
-    in_hand: Vec<Ticket>,
+    in_hand: Vec<Held>,
+    /// Whether the caller has begun to wait for them all, and has yet to get them.
+    is_owed: Arc<AtomicBool>,
 }
 
 impl Voting {
-    pub(super) fn new() -> (UnboundedSender<Report>, Self) {
+    pub(super) fn new() -> (Reporter, Self) {
         let ((ended, reports), in_hand) = (unbounded_channel(), Vec::new());
-        (ended, Self { reports, in_hand })
+        let is_owed = Arc::<AtomicBool>::default();
+        let reporter = Reporter {
+            reports: ended,
+            is_owed: is_owed.clone(),
+        };
+        (
+            reporter,
+            Self {
+                reports,
+                in_hand,
+                is_owed,
+            },
+        )
     }
 
     /// The next vote to end. There is none once all have ended, or the fleet has been dropped.
@@ -60,14 +97,22 @@ impl Voting {
     pub async fn all(mut self) -> Vec<Voted> {
         let mut all = Vec::new();
         self.all_into(&mut all).await;
+        self.acknowledge();
         all
     }
 
-    /// The same for a wait that may be interrupted and taken up again.
+    /// The same for a wait that may be interrupted and taken up again. The next run reports these
+    /// votes again, unless the caller [acknowledges](Self::acknowledge) them.
     pub async fn all_into(&mut self, ended: &mut Vec<Voted>) {
+        self.is_owed.store(true, SeqCst);
         while let Some(voted) = self.receive().await {
             ended.push(voted);
         }
+    }
+
+    /// Says that the caller has all the reports.
+    pub fn acknowledge(&mut self) {
+        self.is_owed.store(false, SeqCst);
         self.in_hand.clear();
     }
 

@@ -85,11 +85,12 @@ pub(super) struct Change {
     pub claims: Vec<(Row, PublicKey, Claim, Result<(), SignError>)>,
 }
 
-/// Travels with a vote's report. Dropping it takes the vote out of the outbox, unless the store is closed.
+/// A vote's place in the outbox, which travels with its report.
 pub(super) struct Ticket(Row, Arc<Outbox>);
 
-impl Drop for Ticket {
-    fn drop(&mut self) {
+impl Ticket {
+    /// Takes the vote out of the outbox, unless the store is closed.
+    pub fn hand_in(&self) {
         self.1.reported.lock().push(self.0);
         self.1.has_reported.notify_one();
     }

@@ -146,6 +146,17 @@ async fn a_run_that_reaches_no_server_leaves_an_old_vote_to_the_next() {
 }
 
 #[tokio::test]
+async fn reports_that_an_interrupted_wait_had_gathered_are_made_by_the_next_run() {
+    let (mesh, folder) = healthy();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let mut voting = fleet.vote_in(NOW, &[vote(0, 1)]).await.unwrap();
+    voting.all_into(&mut Vec::new()).await;
+    drop((voting, fleet));
+    assert_eq!(resumed(&mesh, &folder).await, [(vote(0, 1), true)]);
+    assert_eq!(resumed(&mesh, &folder).await, []);
+}
+
+#[tokio::test]
 async fn a_stored_receipt_that_a_rescue_made_void_is_replaced() {
     let network = Network::new(4, 300_000);
     let (rescue, rescued) = network.rescued(network.chain(&[&[]])[0].header().clone());
