@@ -51,3 +51,20 @@ async fn a_client_that_awaits_thousands_of_fates_can_still_vote() {
     }
     submitter.submit(&[submission]).await.remove(0).unwrap();
 }
+
+#[tokio::test]
+async fn votes_pass_over_the_lanes_that_their_keys_late_ones_have_filled() {
+    let mesh = Mesh::start(
+        Network::new(4, 300_000),
+        &[3],
+        |network, asked| match &asked.submit.submissions[..] {
+            [it] if it.claim.project.0 as usize % 3 == asked.server => honest(network, asked),
+            _ => Reply::answers([Err(RefusalCode::OverQuota.retry_after(300_000))]),
+        },
+    );
+    let submitter = mesh.submitter();
+    for project in (0..30).map(ProjectId) {
+        let submission = submitter.sign(project, NOW, Hash::ZERO).unwrap();
+        submitter.submit(&[submission]).await.remove(0).unwrap();
+    }
+}
