@@ -30,10 +30,12 @@ const UNHEARD: u64 = 1 << 32;
 const SPARED: u64 = *AT_ONCE.end() as u64;
 
 impl Client {
-    /// Gives `take` what `digest` makes of each of these epochs' verified batches, in any order.
+    /// Gives `take` what `digest` makes of each of these epochs' verified batches, in any order. If it
+    /// `insists`, it keeps asking for a batch for as long as our patience lasts.
     pub(crate) async fn scan<T: Send + 'static>(
         &self,
         mut epochs: RangeInclusive<u64>,
+        insists: bool,
         digest: impl Fn(&FinalBatch) -> T + Send + Sync + 'static,
         mut take: impl FnMut(Epoch, T),
     ) -> Result<(), Error> {
@@ -47,7 +49,7 @@ impl Client {
             let until_cutoff_ms = self.genesis().cutoff_ms(epoch).saturating_sub(unix_ms());
             sleep(Duration::from_millis(until_cutoff_ms)).await;
             let start = Instant::now();
-            let digested = self.digest_from_any(sources, epoch, digest).await;
+            let digested = self.digest_from_any(sources, epoch, insists, digest).await;
             (epoch, digested, start.elapsed())
         };
         let mut greetings = FuturesUnordered::from_iter(sources.iter().map(greet));
@@ -78,6 +80,7 @@ impl Client {
         &self,
         sources: &[Source],
         epoch: Epoch,
+        insists: bool,
         digest: &Arc<impl Fn(&FinalBatch) -> T + Send + Sync + 'static>,
     ) -> Result<T, Error> {
         let mut untried = Vec::from_iter(sources);
@@ -91,7 +94,10 @@ impl Client {
         }
         // The ordinary read waits for the batch, follows a new committee, or tells why it cannot.
         let read = || async { self.whole_batch(epoch).await?.ok_or(Error::NotFinal(epoch)) };
-        Ok(digest(&Box::pin(self.keep_trying(read)).await?))
+        Ok(digest(&match insists {
+            true => Box::pin(self.keep_trying(read)).await?,
+            false => Box::pin(read()).await?,
+        }))
     }
 
     async fn digest_from<T: Send + 'static>(

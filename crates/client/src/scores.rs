@@ -67,7 +67,7 @@ impl Client {
                 read += 1;
                 progress(read, total);
             };
-            self.scan(batches.clone(), move |it| ours.votes_in(it), count)
+            self.scan(batches.clone(), true, move |it| ours.votes_in(it), count)
                 .await?;
             // Otherwise some of those batches may have been replaced.
             if last_rescue() == rescue {

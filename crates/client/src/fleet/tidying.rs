@@ -70,7 +70,9 @@ impl Shared {
                 Vec::from_iter(listed.map(|it| it.1))
             };
             let take = |_, claims| honoured.extend(claims);
-            self.client.scan(epoch.0..=last.0, listed, take).await?;
+            self.client
+                .scan(epoch.0..=last.0, false, listed, take)
+                .await?;
         }
         Ok(honoured)
     }
@@ -79,8 +81,5 @@ impl Shared {
 /// Whether a batch seems to be lost or deleted, and not just out of reach. That needs no proof, since
 /// its receipts are then kept.
 fn is_gone(why: &Error) -> bool {
-    match why {
-        Error::TimedOut(Some(last)) => is_gone(last),
-        _ => why.is_for_good() || why.is_not_kept() || matches!(why, Error::NoEntries(_)),
-    }
+    why.is_for_good() || why.is_not_kept() || matches!(why, Error::NoEntries(_))
 }

@@ -384,3 +384,19 @@ async fn an_epoch_whose_batch_was_out_of_reach_is_tidied_after_the_outage() {
         _ = left_after(&fleet, &mesh, 5, &[]) => {}
     }
 }
+
+#[tokio::test]
+async fn a_deleted_batch_does_not_hold_the_tidying_up_however_patient_the_client_is() {
+    let (mut mesh, folder) = (
+        mesh_that_lists(|it| (it > 0).then(|| both_listed(it))),
+        tempdir().unwrap(),
+    );
+    mesh.client = mesh.client.with_patience(Duration::from_hours(1));
+    let fleet = keeping(&mesh, &folder, u64::MAX).await;
+    for epoch in [0, 1] {
+        get_receipt(&fleet, epoch, 0).await;
+    }
+    drop(fleet);
+    let fleet = keeping(&mesh, &folder, 0).await;
+    assert_eq!(left_after(&fleet, &mesh, 1, &[0]).await, [[0]]);
+}
