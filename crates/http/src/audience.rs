@@ -46,9 +46,14 @@ struct Places {
 }
 
 impl Audience {
-    /// A place for a stream on this connection, if there is one.
-    pub fn admit(self: &Arc<Self>, client: &Arc<OpenConnection>) -> Option<Place> {
-        let (address, bytes) = (client.address, client.bytes_a_stream());
+    /// A place for a stream on this connection, if there is one. It has room for `own_bytes` of lines
+    /// that no other stream shares.
+    pub fn admit(
+        self: &Arc<Self>,
+        client: &Arc<OpenConnection>,
+        own_bytes: usize,
+    ) -> Option<Place> {
+        let (address, bytes) = (client.address, client.bytes_a_stream() + own_bytes);
         // The rest is for lines on their way, for other readers, and for those about to be refused.
         let room = client.budget_bytes() / 8 * 7;
         let places = &mut *self.0.lock();
@@ -65,6 +70,7 @@ impl Audience {
             audience,
             client,
             key,
+            own_bytes,
         })
     }
 }
@@ -119,12 +125,13 @@ pub(crate) struct Place {
     audience: Arc<Audience>,
     client: Arc<OpenConnection>,
     key: (IpAddr, u64),
+    pub own_bytes: usize,
 }
 
 impl Place {
     /// Brings the place's size up to date. Returns false if a newcomer has taken it.
     pub fn renew(&self) -> bool {
-        let bytes = self.client.bytes_a_stream();
+        let bytes = self.client.bytes_a_stream() + self.own_bytes;
         let places = &mut *self.audience.0.lock();
         let held = places.remove(self.key);
         held.map(|()| places.insert(self.key, bytes)).is_some()
@@ -150,7 +157,7 @@ mod tests {
         );
         let slots = [1, 2].map(|host| table.admit([10, 0, 0, host].into()));
         let fill =
-            |of: usize| Vec::from_iter((0..1000).map_while(|_| audience.admit(&slots[of].0)));
+            |of: usize| Vec::from_iter((0..1000).map_while(|_| audience.admit(&slots[of].0, 0)));
         let (first, second) = (fill(0), fill(1));
         let kept = first.iter().take_while(|place| place.renew()).count();
         assert_eq!([first.len(), kept, second.len()], [448, 224, 224]);
@@ -168,7 +175,7 @@ mod tests {
         let follow = |host, sent_bytes| {
             let slot = table.admit([10, 0, 0, host].into());
             slot.0.update_footprint(|it| it.received(sent_bytes));
-            Some((audience.admit(&slot.0)?, slot))
+            Some((audience.admit(&slot.0, 0)?, slot))
         };
         let swollen = Vec::from_iter((0..100).map_while(|host| follow(host, 920 << 10)));
         let readers = Vec::from_iter((100..110).map_while(|host| follow(host, 100)));
@@ -182,7 +189,7 @@ mod tests {
             ConnectionTable::new(2000, 2 << 20),
             Arc::<Audience>::default(),
         );
-        let follow = |host: u32| audience.admit(&table.admit(host.to_be_bytes().into()).0);
+        let follow = |host: u32| audience.admit(&table.admit(host.to_be_bytes().into()).0, 0);
         let come = |hosts: std::ops::Range<u32>| Vec::from_iter(hosts.filter_map(follow));
         let cut = |places: &[Place]| places.iter().filter(|place| !place.renew()).count();
         let mut places = come(0..600);

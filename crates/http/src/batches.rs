@@ -6,11 +6,14 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Epoch, Genesis, Paged, ProjectId, Schedule, SignedAmendment};
+use tidemark_types::{
+    Epoch, Genesis, Paged, ProjectId, ProjectResult, Schedule, SignedAmendment, SignedHeader,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
@@ -116,6 +119,8 @@ pub struct BatchReader {
     /// The newest batch's JSON. Every reader wants it at once, and their wait adds to the lag. So
     /// it is serialised only once, in a pool that other reads cannot occupy.
     newest: Cache<(Epoch, bool), Json>,
+    /// The same for those who read one project of it.
+    newest_results: Cache<Epoch, Arc<Provable>>,
     newest_pool: Pool,
     pub(crate) audience: Arc<Audience>,
 }
@@ -129,6 +134,7 @@ impl BatchReader {
             source: Box::new(source),
             pool: Pool::new(2),
             newest: Cache::new(2),
+            newest_results: Cache::new(2),
             newest_pool: Pool::new(2),
             audience: Arc::default(),
         })
@@ -218,17 +224,13 @@ impl BatchReader {
 
     /// One project's result and its proof, as a line of JSON. It blocks.
     pub(crate) fn write_result(&self, epoch: Epoch, project: ProjectId) -> Result<Json> {
+        Ok(self.provable(epoch)?.write(project))
+    }
+
+    fn provable(&self, epoch: Epoch) -> Result<Provable> {
         let Offer { batch, results } = self.source.outline(epoch)?;
-        let proof = Paged::new(results).prove(|result| result.project.cmp(&project));
-        let result = batch
-            .header
-            .result(project, &proof)
-            .expect("stored results were checked");
-        Ok(Json::of(&ResultReply {
-            result,
-            batch,
-            proof,
-        }))
+        let results = Paged::new(results);
+        Ok(Provable { batch, results })
     }
 
     /// A batch as a line of JSON. It blocks.
@@ -240,22 +242,69 @@ impl BatchReader {
         )))
     }
 
-    pub(crate) async fn batch(
+    fn is_newest(&self, epoch: Epoch) -> bool {
+        epoch.next() == *self.next().borrow()
+    }
+
+    /// The batch of an epoch that was the newest a moment ago.
+    pub(crate) async fn newest_batch(
         self: &Arc<Self>,
         account: &Account,
         epoch: Epoch,
         results: bool,
     ) -> Result<Json> {
-        self.require(epoch).await?;
+        self.source.require_kept(epoch)?;
         let this = self.clone();
-        let write = move || this.write(epoch, results);
-        if epoch.next() == *self.next().borrow() {
-            self.newest
-                .get((epoch, results), self.newest_pool.run(account, write))
-                .await
-        } else {
-            self.pool.run(account, write).await
+        let write = self
+            .newest_pool
+            .run(account, move || this.write(epoch, results));
+        self.newest.get((epoch, results), write).await
+    }
+
+    /// One project's result in such a batch.
+    pub(crate) async fn newest_result(
+        self: &Arc<Self>,
+        account: &Account,
+        epoch: Epoch,
+        project: ProjectId,
+    ) -> Result<Json> {
+        let this = self.clone();
+        let read = self
+            .newest_pool
+            .run(account, move || this.provable(epoch).map(Arc::new));
+        Ok(self.newest_results.get(epoch, read).await?.write(project))
+    }
+
+    /// One project's result in any batch that is here.
+    pub(crate) async fn result(
+        self: &Arc<Self>,
+        account: &Account,
+        epoch: Epoch,
+        project: ProjectId,
+    ) -> Result<Json> {
+        if self.is_newest(epoch) {
+            return self.newest_result(account, epoch, project).await;
         }
+        self.read_in_turn(account, move |this| this.write_result(epoch, project))
+            .await
+    }
+}
+
+/// A batch's results, with the tree that proves each of them.
+struct Provable {
+    batch: SignedHeader,
+    results: Paged<ProjectResult>,
+}
+
+impl Provable {
+    fn write(&self, project: ProjectId) -> Json {
+        let proof = self.results.prove(|result| result.project.cmp(&project));
+        let result = self.batch.header.result(project, &proof);
+        Json::of(&ResultReply {
+            result: result.expect("stored results were checked"),
+            batch: self.batch.clone(),
+            proof,
+        })
     }
 }
 
@@ -295,14 +344,16 @@ pub(crate) async fn batch(
     Path(epoch): Path<EpochOrLatest>,
     Query(detail): Query<BatchQuery>,
     Query(doubt): Query<Doubt>,
-) -> Result<Json> {
-    reader
-        .batch(
-            &account,
-            reader.find_for(epoch, doubt).await?,
-            detail.results(),
-        )
-        .await
+) -> Result<Response> {
+    let (epoch, results) = (reader.find_for(epoch, doubt).await?, detail.results());
+    if reader.is_newest(epoch) {
+        return Ok(reader
+            .newest_batch(&account, epoch, results)
+            .await?
+            .into_response());
+    }
+    let write = move |this: &BatchReader| this.write(epoch, results);
+    Ok(reader.write_in_turn(&account, write).await?.into_response())
 }
 
 /// One project's result, with its proof.
@@ -327,7 +378,5 @@ pub(crate) async fn result(
 ) -> Result<Json> {
     let project = reader.project_number(&account, project).await?;
     let epoch = reader.find(epoch).await?;
-    reader
-        .read_in_turn(&account, move |this| this.write_result(epoch, project))
-        .await
+    reader.result(&account, epoch, project).await
 }

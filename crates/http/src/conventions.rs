@@ -25,6 +25,7 @@ use tokio::task::spawn_blocking;
 use utoipa::openapi::OpenApi;
 
 use crate::cache::Cache;
+use crate::rewritable::Recipe;
 use crate::{RETRY_MS, Result, cross_origin};
 
 /// Smaller replies are not compressed, since they take only a few packets anyway.
@@ -120,7 +121,10 @@ impl Conventions {
                     .await
             }
         };
-        if compressed.is_ok() {
+        if let Ok(compressed) = &compressed {
+            if let Some(recipe) = head.extensions.remove::<Recipe>() {
+                head.extensions.insert(recipe.encoded(compressed, gzip));
+            }
             head.headers
                 .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
         }
@@ -135,19 +139,16 @@ impl Conventions {
             .clone()
             .try_acquire_owned()
             .map_err(|_| busy)?;
-        let gzip = move || {
-            let _turn = turn;
-            let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
-            encoder
-                .write_all(&plain)
-                .and_then(|()| encoder.finish())
-                .expect("it is in memory")
-        };
-        let mut compressed = spawn_blocking(gzip).await.map_err(|_| busy)?;
-        // A reply is charged by its length, so its buffer must have no spare capacity.
-        compressed.shrink_to_fit();
-        Ok(compressed.into())
+        let compressed = spawn_blocking(move || (gzip(&plain), turn).0).await;
+        Ok(compressed.map_err(|_| busy)?)
     }
+}
+
+fn gzip(plain: &[u8]) -> Bytes {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
+    let compressed = encoder.write_all(plain).and_then(|()| encoder.finish());
+    // A reply is charged by its length, so its buffer must have no spare capacity.
+    (compressed.expect("it is in memory").into_boxed_slice()).into()
 }
 
 /// Whether the conventions apply to a request.

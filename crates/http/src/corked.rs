@@ -16,7 +16,7 @@ use crate::clients::{Charge, OpenConnection};
 const MOST_BYTES: usize = 32 << 10;
 /// A longer write than this is not gathered. Otherwise each of a batch's readers would hold a copy of
 /// a part of it, whenever its link is slower than the server.
-const LONGEST_GATHERED: usize = 4 << 10;
+pub(crate) const LONGEST_GATHERED: usize = 4 << 10;
 
 /// A socket that ignores flushes, since HTTP/2 flushes after each reply. Its clones share it.
 pub(crate) struct Corked<S>(Arc<Mutex<State<S>>>);

@@ -14,11 +14,13 @@ use hyper::header::{CACHE_CONTROL, EXPECT, HeaderValue};
 use hyper::{Request, Response};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{BusyReason, RefusalCode};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::buffer::Buffer;
 use crate::clients::{Charge, OpenConnection};
 use crate::footprint::{Footprint, OVERHEAD_BYTES};
+use crate::rewritable::Recipe;
 use crate::timers::DISCARD_PATIENCE;
 use crate::turns::Backlog;
 use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
@@ -85,7 +87,8 @@ impl Exchange {
         if is_open_to_pages {
             cross_origin::allow(response.headers_mut());
         }
-        response.map(|body| ResponseBody::new(body, self))
+        let recipe = response.extensions_mut().remove();
+        response.map(|body| ResponseBody::new(body, recipe, self))
     }
 
     async fn read(
@@ -194,15 +197,22 @@ impl Drop for Exchange {
 pub(crate) struct ResponseBody {
     body: Body,
     unsent: Bytes,
+    /// How much is yet to be handed to the connection, if the body's length is known.
+    left: Option<u64>,
+    /// Closes once the connection has sent all that was taken from the body. No more is taken until
+    /// then, or HTTP/2 would queue hundreds of kilobytes for a slow reader.
+    sending: Option<oneshot::Receiver<()>>,
     exchange: Exchange,
 }
 
 impl ResponseBody {
-    fn new(body: Body, mut exchange: Exchange) -> Self {
+    fn new(body: Body, recipe: Option<Recipe>, mut exchange: Exchange) -> Self {
         exchange.charge = exchange.client.charge(OVERHEAD_BYTES);
         let mut this = Self {
+            left: body.size_hint().exact(),
             body,
             unsent: Bytes::new(),
+            sending: None,
             exchange,
         };
         // A body of known length is in memory already. It is charged now, since it may not be polled
@@ -211,17 +221,31 @@ impl ResponseBody {
         if this.body.size_hint().lower() > 0
             && let Poll::Ready(Some(Ok(frame))) = Pin::new(&mut this.body).poll_frame(context)
         {
-            this.hold(frame);
+            let whole = frame.into_data().unwrap_or_default();
+            let (first, rest) = match recipe {
+                Some(recipe) => recipe.split(whole),
+                None => (whole, None),
+            };
+            if let Some(rest) = rest {
+                this.body = rest.into_body();
+            }
+            this.hold(first);
         }
         this
     }
 
     /// Takes the next bytes to send, and charges for them.
-    fn hold(&mut self, frame: Frame<Bytes>) {
-        let (bytes, client) = (frame.into_data().unwrap_or_default(), &self.exchange.client);
+    fn hold(&mut self, bytes: Bytes) {
+        let client = &self.exchange.client;
         // The stream's state lasts until these bytes are sent, which may be after this answer ends.
         let _charge = client.charge_reply(&bytes, OVERHEAD_BYTES);
-        self.unsent = Bytes::from_owner(Charged { bytes, _charge });
+        let _sending;
+        (_sending, self.sending) = (!self.body.is_end_stream()).then(oneshot::channel).unzip();
+        self.unsent = Bytes::from_owner(Charged {
+            bytes,
+            _charge,
+            _sending,
+        });
         if !self.body.is_end_stream() {
             // Renew the charge, so that a long stream whose reader keeps up does not look like old
             // memory and get evicted.
@@ -234,6 +258,7 @@ impl ResponseBody {
 struct Charged {
     bytes: Bytes,
     _charge: Charge,
+    _sending: Option<oneshot::Sender<()>>,
 }
 
 impl AsRef<[u8]> for Charged {
@@ -252,24 +277,26 @@ impl HttpBody for ResponseBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let this = self.get_mut();
         if this.unsent.is_empty() {
+            if let Some(sending) = &mut this.sending {
+                _ = ready!(Pin::new(sending).poll(context));
+                this.sending = None;
+            }
             let Some(frame) = ready!(Pin::new(&mut this.body).poll_frame(context)?) else {
                 return Poll::Ready(None);
             };
-            this.hold(frame);
+            this.hold(frame.into_data().unwrap_or_default());
         }
         (this.exchange.client).update_footprint(Footprint::made_progress);
         let piece = this.unsent.len().min(PIECE_BYTES);
+        this.left = this.left.map(|left| left - piece as u64);
         Poll::Ready(Some(Ok(Frame::data(this.unsent.split_to(piece)))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.unsent.is_empty() && self.body.is_end_stream()
+        self.left == Some(0)
     }
 
     fn size_hint(&self) -> SizeHint {
-        let exact = self.body.size_hint().exact();
-        exact
-            .map(|rest| SizeHint::with_exact(rest + self.unsent.len() as u64))
-            .unwrap_or_default()
+        self.left.map(SizeHint::with_exact).unwrap_or_default()
     }
 }

@@ -11,6 +11,9 @@
 //! So a connection is charged the most that its received bytes could have cost. Each new and genuine
 //! submission *excuses* as many bytes as an honest submitter sends for one, so submitters are charged
 //! little, even while they wait for their first receipts.
+//!
+//! HTTP/2's *signals*, such as pings and acknowledgements, leave nothing behind. But they can pad the
+//! buffer that the next header keeps alive. So the last of them are charged once something else follows.
 
 use hyper::Version;
 use tokio::time::Instant;
@@ -25,8 +28,10 @@ pub(crate) const OVERHEAD_BYTES: usize = 2048;
 const BASE_BYTES: usize = 30 << 10;
 /// How much less an HTTP/1 connection allocates.
 const HTTP1_SAVING_BYTES: usize = 10 << 10;
-/// A reader acknowledges what it takes, in HTTP/2, with at most one byte for this many.
-const BYTES_AN_ACK_BYTE: usize = 512;
+/// A signal takes up to this many times its length, if it has a TLS record to itself.
+const SIGNAL_WRAPPING: usize = 5;
+/// How much of a run of signals can share a buffer with the headers before it or after it.
+const MOST_PADDING_BYTES: usize = 32 << 10;
 /// The most encrypted bytes that may wait for a client to take them.
 pub(crate) const TLS_UNSENT_BYTES: usize = 8 << 10;
 /// What TLS adds to the base: those bytes, its keys, and its buffer for reading.
@@ -58,8 +63,12 @@ pub(crate) struct Footprint {
     base_bytes: usize,
     /// Bytes received, less those excused.
     unexcused: i64,
-    /// How many of those have turned out not to expand: requests' bodies, and acknowledgements.
+    /// How many of those have turned out not to expand: requests' bodies, and signals.
     bodies: usize,
+    /// How many have yet to be told apart, as signals or not.
+    unsorted: usize,
+    /// The bytes of the signals since anything else was read, which are not charged yet.
+    padding: usize,
     /// Whether it has asked for a stream in HTTP/1, which compresses no headers.
     follows_in_http1: bool,
     /// Whether its last request was for a stream, and there was no place for that.
@@ -79,6 +88,8 @@ impl Footprint {
             base_bytes: BASE_BYTES,
             unexcused: 0,
             bodies: 0,
+            unsorted: 0,
+            padding: 0,
             follows_in_http1: false,
             found_no_place: false,
             open_requests: 0,
@@ -91,6 +102,7 @@ impl Footprint {
 
     pub fn received(&mut self, bytes: usize) {
         self.has_spoken = true;
+        self.unsorted += bytes;
         self.unexcused = (self.unexcused + bytes as i64).min(MOST_KEPT_BYTES as i64);
     }
 
@@ -102,9 +114,20 @@ impl Footprint {
         self.follows_in_http1 = version < Version::HTTP_2;
     }
 
-    /// Records that the client has had time to acknowledge so many bytes of a stream.
-    pub fn followed(&mut self, bytes: usize) {
-        self.read_body(bytes / BYTES_AN_ACK_BYTE);
+    /// Records that what was last received has turned out to be so many bytes of signals.
+    pub fn read_signals(&mut self, bytes: usize) {
+        let received = self.unsorted.min(bytes * SIGNAL_WRAPPING);
+        self.unsorted -= received;
+        self.unexcused -= received as i64;
+        self.padding = (self.padding + received).min(MOST_PADDING_BYTES);
+    }
+
+    /// Records that it has turned out to hold something else.
+    pub fn read_more_than_signals(&mut self) {
+        let padding = std::mem::take(&mut self.padding);
+        self.received(padding);
+        self.read_body(padding);
+        self.unsorted = 0;
     }
 
     /// Records that the first message of a TLS handshake has been read. The HTTP library never sees

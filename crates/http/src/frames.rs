@@ -1,4 +1,5 @@
-//! Counts the work that a client's HTTP/2 frames cause, apart from its requests.
+//! Counts the work that a client's HTTP/2 frames cause, apart from its requests, and tells its
+//! [footprint](crate::footprint) which of them are only signals.
 //!
 //! The library handles most frames without telling us, and some are costly. So their heads are read
 //! here as they pass.
@@ -11,6 +12,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 
+use crate::clients::OpenConnection;
 use crate::timers::SETTINGS_GAP;
 use crate::turns::Backlog;
 
@@ -18,8 +20,12 @@ const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEAD_BYTES: usize = 9;
 const DATA: u8 = 0;
 const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const GOAWAY: u8 = 7;
-/// Each of those last two makes the library visit every request on the connection. A client may send
+const WINDOW_UPDATE: u8 = 8;
+/// The longest payload of a signal: a ping, an acknowledgement of data, or one setting.
+const SIGNAL_BYTES: usize = 8;
+/// `SETTINGS` and `GOAWAY` make the library visit every request on the connection. A client may send
 /// this many at once, and then one for each [`SETTINGS_GAP`]. One that tunes its window sends about ten.
 const MOST_SETTINGS: u32 = 32;
 /// Any frame is as much work as decoding this many bytes of headers.
@@ -28,8 +34,11 @@ const FRAME_WORK: usize = 64;
 /// The reading half of a connection, whose frames are counted.
 pub(crate) struct CountedFrames<R> {
     reader: R,
+    client: Arc<OpenConnection>,
     backlog: Arc<Backlog>,
     next: Expected,
+    /// Whether the last head was that of a signal.
+    is_signal: bool,
     /// When the client will again be allowed [`MOST_SETTINGS`] at once.
     rested_at: Instant,
 }
@@ -43,17 +52,22 @@ enum Expected {
 }
 
 impl<R> CountedFrames<R> {
-    pub fn new(reader: R, backlog: Arc<Backlog>) -> Self {
+    pub fn new(reader: R, client: Arc<OpenConnection>, backlog: Arc<Backlog>) -> Self {
         Self {
             reader,
+            client,
             backlog,
+            is_signal: false,
             next: Expected::Preface(PREFACE),
             rested_at: Instant::now(),
         }
     }
 
     fn follow(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        let (read, mut are_signals) = (bytes.len(), true);
         while let Some((&byte, rest)) = bytes.split_first() {
+            let is_in_head = matches!(self.next, Expected::Head(..) | Expected::Payload(0));
+            are_signals &= is_in_head || self.is_signal;
             (self.next, bytes) = match self.next {
                 Expected::Http1 => break,
                 Expected::Preface([]) | Expected::Payload(0) => {
@@ -70,6 +84,7 @@ impl<R> CountedFrames<R> {
                 Expected::Head([a, b, c, kind, ..], filled) if filled + 1 == HEAD_BYTES => {
                     let length = u32::from_be_bytes([0, a, b, c]) as usize;
                     self.count(kind, length)?;
+                    are_signals &= self.is_signal;
                     (Expected::Payload(length), rest)
                 }
                 Expected::Head(mut head, filled) => {
@@ -78,10 +93,15 @@ impl<R> CountedFrames<R> {
                 }
             };
         }
+        self.client.update_footprint(|it| match are_signals {
+            true => it.read_signals(read),
+            false => it.read_more_than_signals(),
+        });
         Ok(())
     }
 
     fn count(&mut self, kind: u8, length: usize) -> io::Result<()> {
+        self.is_signal = matches!(kind, SETTINGS | PING | WINDOW_UPDATE) && length <= SIGNAL_BYTES;
         // A body is only copied.
         let decoded = if kind == DATA { 0 } else { length };
         self.backlog.add_work(FRAME_WORK + decoded);

@@ -68,6 +68,12 @@ impl Json {
     }
 }
 
+impl AsRef<[u8]> for Json {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl IntoResponse for Json {
     fn into_response(self) -> Response {
         (

@@ -239,7 +239,8 @@ impl ConnectionServer {
         let (socket, requests) = (Corked::new(socket, client.clone()), NewRequests::default());
         let mut conversation = Conversation::new(socket.clone(), requests.clone());
         let http = http(requests);
-        let socket = join(CountedFrames::new(socket.clone(), backlog.clone()), socket);
+        let frames = CountedFrames::new(socket.clone(), client.clone(), backlog.clone());
+        let socket = join(frames, socket);
         let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;

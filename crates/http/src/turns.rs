@@ -317,8 +317,9 @@ mod tests {
             ]
             .concat();
             let sent = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &*frame.repeat(count)].concat();
-            let read = async |socket, backlog| {
-                let mut socket = CountedFrames::new(socket, backlog);
+            let read = async |socket: Paced, backlog| {
+                let client = socket.client.clone();
+                let mut socket = CountedFrames::new(socket, client, backlog);
                 socket.read_exact(&mut sent.clone()).await.unwrap();
             };
             assert_eq!(times_queued(&sent, read).await, times);

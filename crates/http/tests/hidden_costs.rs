@@ -168,3 +168,29 @@ async fn requests_that_the_server_cut_off_are_charged_since_the_library_remember
     }
     assert!(stream > 1000);
 }
+
+/// How many of 200 rounds of signals a connection outlasts, with or without a request after each.
+async fn rounds_of_signals(with_requests: bool) -> u32 {
+    let mut socket = speak_http2(start(120 << 10)).await;
+    let request = |round| frame(HEADERS, 5, 2 * round + 1, b"\x82\x86\x84\x01\x01v");
+    let acknowledgements = frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 1]).repeat(100);
+    let signals = [acknowledgements, frame(PING, 0, 0, &[0; 8])].concat();
+    for round in 0..200 {
+        let asks = round == 0 || with_requests;
+        if asks
+            && exchange(&mut socket, &request(round), HEADERS)
+                .await
+                .is_none()
+            || exchange(&mut socket, &signals, PING).await.is_none()
+        {
+            return round;
+        }
+    }
+    200
+}
+
+#[tokio::test]
+async fn pings_and_acknowledgements_are_charged_only_if_a_header_could_keep_them_in_memory() {
+    assert_eq!(rounds_of_signals(false).await, 200);
+    assert!(rounds_of_signals(true).await < 50);
+}

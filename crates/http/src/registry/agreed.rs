@@ -146,7 +146,5 @@ async fn agreed(
         return Err(Problem::new(RequestCode::NotAgreed, advice).into());
     };
     reader.find(EpochOrLatest::Epoch(epoch)).await?;
-    reader
-        .read_in_turn(&account, move |this| this.write_result(epoch, project))
-        .await
+    reader.result(&account, epoch, project).await
 }

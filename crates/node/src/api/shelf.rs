@@ -73,17 +73,14 @@ impl BatchLender {
                 return prove(&|epoch| recent.iter().find(|it| it.epoch() == epoch).cloned());
             }
         }
-        self.read(account, prove).await
+        let batch = self.lender();
+        self.reader.pool.run(account, move || prove(&batch)).await
     }
 
-    /// Runs `read` on one of the readers' threads, and lends it any batch that it asks for.
-    pub async fn read<T: Send + 'static>(
-        &self,
-        account: &Account,
-        read: impl FnOnce(ArchivedBatches) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+    /// A function that lends any batch. It blocks, so it is for the readers' threads.
+    pub fn lender(&self) -> impl Fn(Epoch) -> Option<Arc<FinalBatch>> + use<> {
         let (validator, expanded) = (self.validator.clone(), self.expanded.clone());
-        let batch = move |epoch| {
+        move |epoch| {
             validator.may_show(epoch).then_some(())?;
             let kept = || {
                 expanded
@@ -102,7 +99,6 @@ impl BatchLender {
                 }
                 Some(batch)
             })
-        };
-        self.reader.pool.run(account, move || read(&batch)).await
+        }
     }
 }
