@@ -104,6 +104,7 @@ won, and our wrong guesses.
 | [tls.md](tls.md) | TLS in the servers, and a wave of new connections |
 | [package.md](package.md) | one command for a release |
 | [scheduled-upgrades.md](scheduled-upgrades.md) | switching programs at an agreed epoch, and going back |
+| [reversible-upgrades.md](reversible-upgrades.md) | an upgrade that can be taken back until everyone has followed |
 
 ## Testing and measuring
 
@@ -129,7 +130,6 @@ Each one below has a page, and a test that is expected to fail, but for the repl
 
 | bug | found by |
 |---|---|
-| [Two validators that each have a wrong address for the other never connect](bugs/stalls/both-addresses-wrong.md) | a review |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | a tester on real processes |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | a tester on real processes |
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | a review |

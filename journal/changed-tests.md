@@ -24,6 +24,12 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | The simulator's mark `LongBehind` | Now `Behind`, by any time at all. | It shared the excuse's limit. | **Weaker:** the sweep no longer shows that processes fall seconds behind. |
 | `is_up_to_date`, in the tests of eras | It reads `is_confirmed`. | That is the old rule's new name. | **Weaker:** denials now go by another rule, which these tests do not read. |
 | The tests of a lost SIGTERM and a broken pipe, in `process.rs` | No longer expected to fail. | Both are fixed. | Stricter. |
+| `two_peers_whose_addresses_are_both_wrong_find_each_other_through_a_third` | No longer expected to fail. It waits for the link, where it slept for 3 s. | It is fixed, and a sleep is a race. | As strict: no time is promised. |
+| `a_hash_is_not_signed_without_its_blocks_time_or_epoch`, which was expected to fail | Replaced by two tests of the record of signed votes. | It demanded [a cure that we rejected](bugs/clients/epoch-from-the-clock-makes-conflicts.md). | They show that no votes cancel. The clock can still move a vote, and no test says so. |
+| `only_a_batch_from_after_it_found_its_quorum_settles_the_matter`, `a_batch_with_its_own_digest_settles_the_matter_although_its_quorum_faltered` | Settling takes three batches, and links with everyone. | They demanded [the guess](reversible-upgrades.md) that halted meshes. | The old ones were wrong. The new ones are as exact. |
+| `a_quorum_that_falters_neither_sends_it_back_at_once_nor_holds_it_longer` | No batch arrives. | A batch now holds a validator. | The same deadline. |
+| `a_crash_at_each_step_leaves_the_right_program_running`, `a_validator_without_a_seat_upgrades_only_if_those_who_vote_do` | The label rises, and the copy goes, only once the last validator has followed. | The same. | Each old assertion is still made, later. |
+| `an_error_keeps_its_words_between_a_url_and_an_unrelated_at_sign` | Two of six cases are gone. | They [cannot be told from a login](bugs/secrets/error-quotes-a-password.md). | Those demanded the leak. A new test demands that they are hidden. |
 | `releases` and `stored` | The label is `validator 5`, and folders of format 4 are tried too. | Outlines are a new file. | Stricter. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
 
@@ -50,4 +56,5 @@ The same review found nothing dropped or narrowed in [promises.md](../docs/promi
 | A retired share is erased within about a day. | Only once [a quorum holds its attestations](keeping.md). |
 | Without a quorum, votes are refused after 1.5 s. | [Up to 6 s later](bugs/freshness/slow-syncs-pass-for-no-quorum.md) if hung disks are the cause. |
 | `--allow-benching` goes on regardless. | The validators [wait for a quorum](bugs/handovers/stranger-submits-held-back-handover.md) of the next committee. |
+| The first batch with a new program completes an upgrade. | [Three batches with every validator](reversible-upgrades.md#cost) do. Until then, a repair can take an epoch longer. |
 | A TypeScript read tries for 30 s. | [Up to five times that](bugs/clients/ts-hedging-floods-slow-link.md) while a long reply keeps arriving. |

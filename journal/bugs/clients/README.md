@@ -10,6 +10,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One liar could crash the Python client with a reply that broke half way](broken-reply-crashes-python.md) | a tester on real processes |
 | [Validators that were not yet upgraded refused every request that named its crowd](crowd-refused-by-older-validators.md) | a tester on real processes |
 | [A fleet believed a damaged store](damaged-store-is-believed.md) | a tester on real processes |
+| [A client whose connections died in silence lost an epoch's votes](dead-connections-cost-an-epoch.md) | a tester on real processes |
+| [Lines that were long dead made a fleet's timely votes late](dead-lines-make-votes-late.md) | a tester on real processes |
 | [A decimal comma and an empty cell moved a vote to another key](empty-cell-moves-a-vote.md) | a tester on real processes |
 | [Honest snapshotters cancelled their own votes](epoch-from-the-clock-makes-conflicts.md) | a review, on real processes |
 | [The example contract could be moved back to an older epoch](example-rolls-back.md) | a tester on real processes |
@@ -21,6 +23,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`batch --follow` skipped batches if it was started during an outage](follow-begun-in-an-outage-skips-batches.md) | a tester on real processes |
 | [`batch --follow` ended if every server was down for a moment](follow-ends-in-an-outage.md) | a tester on real processes |
 | [`batch --follow` skipped batches if the anchor log was down too](follow-skips-if-the-log-is-down-too.md) | a tester on real processes |
+| [A child that was forked while a fleet opened kept its store locked](fork-while-opening-locks-store.md) | a tester on real processes |
 | [An anchor log that hung made votes late](hung-log-makes-votes-late.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](hung-validators-delay-commands.md) | a review |
 | [One liar could crash the Python client](liar-crashes-python.md) | a review |
@@ -28,6 +31,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client that started from an observer's URL did not ask it for batches](observer-is-not-asked-for-batches.md) | a tester on real processes |
 | [The Rust client stopped waiting for a fate when every validator was `recovering` for a moment](outcomes-gives-up-at-once.md) | a test on a busy machine |
 | [One liar could freeze a fleet with a padded parcel](padded-parcel-stalls-a-fleet.md) | a tester on real processes |
+| [The status page called a sound validator unreachable, if its URL had a password](page-calls-a-sound-validator-unreachable.md) | a tester, in a browser against real processes |
+| [In an outage, the TypeScript client could not read a project that was added after the genesis](page-denies-lookups-in-an-outage.md) | a tester, in a browser against real processes |
 | [An odd list of URLs crashed the Python client](python-crashes-on-odd-urls.md) | a tester on real processes |
 | [After a rescue, a running Python client sent one project's votes to another](python-keeps-a-replaced-name.md) | a tester on real processes |
 | [The Python package had a name that is a stranger's on PyPI](python-name-is-a-strangers.md) | a review |
@@ -36,6 +41,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Python's `result` failed while the validators were down, although the anchor log had it](python-result-ignores-the-log.md) | a tester on real processes |
 | [In Python one unknown name lost every vote of a `submit_many`](python-unknown-name-loses-votes.md) | a tester on real processes |
 | [Python's `result` waited 15 s for silent validators before it asked the anchor log](python-waits-before-asking-the-log.md) | a tester on real processes |
+| [A fleet that was quiet during a handover made its next vote late](quiet-fleet-misses-handover.md) | a tester on real processes |
+| [One retired project cost a fleet its other votes, if it started from a URL](refusals-stall-a-url-client.md) | a tester on real processes |
 | [A relay posted nothing while it read old gaps](relay-blocked-by-old-gaps.md) | a tester on real processes |
 | [A relay whose delay outlasted its window posted only handovers](relay-delay-over-catch-up.md) | a review |
 | [A key file was refused without saying which form was wanted](relay-key-refusal-names-no-cause.md) | a tester on real processes |
@@ -48,6 +55,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Python's `result("latest", …)` hung](result-of-latest-hangs.md) | a review |
 | [A client signed a second hash for a vote that its fleet had resumed](resumed-vote-gets-a-second-hash.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](rust-keeps-a-replaced-number.md) | a review |
+| [Silent name servers stopped a fleet from saving votes](silent-dns-stops-saving.md) | a tester on real processes |
 | [A slow anchor log moved a hash into the next epoch](slow-log-moves-a-hash.md) | a review |
 | [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
@@ -57,8 +65,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [TypeScript's `lastAgreed` confirmed an old hash once `maxLagMs` was raised](ts-stale-hash-confirmed.md) | a tester on real processes |
 | [The TypeScript client stayed with a liar that made every vote late](ts-stays-with-a-liar.md) | a review |
 | [The TypeScript client trusted its clock too far](ts-trusts-its-clock.md) | a review, after the same bugs in Rust |
+| [A program that wrote many lines before reading hung its fleet](unread-output-stops-a-fleet.md) | a tester on real processes |
 | [Replies that were left unread stalled all of a client's other requests to that server](unread-replies-stall-a-client.md) | a review |
 | [`verify` spoke of a bad proof when no validator could tell, and `--wait` gave up in an outage](verify-blames-the-proof.md) | a tester on real processes |
 | [`verify` exited with 1 on a good receipt when no validator answered](verify-fails-when-no-validator-answers.md) | a tester on real processes |
 | [After a rescue, a fleet answered with a void receipt](void-receipt-is-reported.md) | a tester on real processes |
 | [`--wait` failed on a kept receipt while validators had yet to fetch its batch](wait-gives-up-on-validators-that-lag.md) | a tester on real processes |
+| [A client that awaited many fates could send no votes](waits-block-votes.md) | a tester on real processes |

@@ -8,8 +8,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A benched validator stopped following the chain](benched-falls-behind.md) | a tester on real processes |
 | [A client believed the URLs of validators that had just left](clients-believe-leavers-for-twenty-seconds.md) | a review |
+| [A proposed council could outgrow its limit once it had its coin](council-outgrows-its-limit.md) | a review |
 | [A validator that had been away refused good submissions for good, by its old registry](final-refusal-by-old-registry.md) | the outside check |
 | [A client that started from a newcomer's URL could not find the committee without the log](first-url-is-not-asked-for-handovers.md) | a tester on real processes |
+| [An amendment could give a validator a founder's address](founders-address-is-given-twice.md) | a tester on real processes |
 | [Replacing disks in turn destroyed a handover's attestation](handover-attestation-lost.md) | a tester on real processes |
 | [`join` handed over to validators that could not talk to each other](handover-to-another-release.md) | a tester on real processes |
 | [`amend submit` handed over to validators that had lost their disks](handover-to-lost-disks.md) | a tester on real processes |
@@ -27,15 +29,18 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator that stayed in the committee said `handed_over`](member-says-handed-over.md) | a tester on real processes |
 | [A founder that moved by an amendment was never found again](moved-founder-not-found.md) | a tester on real processes |
 | [A former validator's name could pass to another key](name-passes-to-another-key.md) | a tester on real processes |
+| [A new key in an old key folder could never join](new-key-in-the-old-folder-never-joins.md) | a tester on real processes |
 | [The mesh stopped for good if the newcomers were down while the old committee finished](newcomers-down-at-handover.md) | a review |
 | [An observer that missed a handover believed whoever had the leavers' URLs](observer-believes-leavers.md) | a review |
 | [One character in a URL blocked every proposal, and the anchor log's recovery](odd-address-blocks-proposals.md) | a tester on real processes |
 | [After a change of committee, an observer's status page accused an honest validator of forking](page-accuses-an-honest-validator.md) | a tester on real processes |
+| [A proposer's hints could override addresses that the operators sign](proposer-overrides-a-signed-address.md) | a review |
 | [Python let the liars of a larger next committee refuse a vote for good](python-counts-the-wrong-committee.md) | a tester on real processes |
 | [Python took the word of validators that had left, if it was given their URLs without names](python-counts-unnamed-leavers.md) | a tester on real processes |
 | [Python doubted the present committee, if it was given their URLs without names](python-doubts-the-present-committee.md) | a review, and a tester on real processes |
 | [Python's `follow` waited for ever on validators that had left](python-follows-leavers.md) | a tester on real processes |
 | [A new disk was ready before it had the old attestations](ready-before-attestations.md) | a tester on real processes |
+| [A retired coin could return, and the contract then shut out its first term](retired-coin-returns.md) | a tester on real processes |
 | [A retired committee's keys could fill an emptied anchor log with forged old batches](retired-keys-fill-the-log.md) | a review |
 | [A retired committee's keys could plant a batch in an archive](retired-keys-plant-a-batch.md) | a review |
 | [The Rust follower waited for ever on validators that had left](rust-follower-waits-on-leavers.md) | a tester on real processes |

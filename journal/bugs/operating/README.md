@@ -7,28 +7,45 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | bug | found by |
 |---|---|
 | [`amend sign` advised `tidemark init` where that was forbidden, or would be refused](amend-sign-advises-init.md) | a review |
+| [An `SSL_CERT_FILE` with a byte order mark was taken as empty](authority-file-is-misread.md) | a tester on real processes |
 | [A validator without a seat completed an upgrade that found no quorum](benched-adopts-a-failed-upgrade.md) | a tester on real processes |
+| [A reload swapped a good certificate for a broken chain](broken-chain-replaces-good-one.md) | a tester on real processes |
 | [`upgrade --cancel` completed the upgrade that it said was withdrawn](cancel-completes-an-upgrade.md) | a tester on real processes |
 | [The ceremony's hints sent an operator to the founding folder](ceremony-hint-names-wrong-folder.md) | a review |
 | [The upgrade's check passed settings with which no program could start](check-passes-what-cannot-start.md) | a tester on real processes |
 | [In a container, a validator that was still starting ignored SIGTERM](container-misses-sigterm.md) | a review |
 | [A second `devnet` deleted the files that the user had put in its folder](devnet-deletes-users-files.md) | a review |
+| [`amend sign` printed a draft's terminal escapes](draft-steers-the-terminal.md) | a tester on real processes |
 | [A ceremony published URLs that could not work, and one that was listed twice counted twice](enrolment-takes-unusable-urls.md) | a tester on real processes |
 | [A failed write of the program's copy was only a warning](failed-copy-is-only-a-warning.md) | a tester on real processes |
 | [After a failed `exec`, any reader who hung up killed the validator](failed-handover-lets-clients-kill.md) | a tester on real processes |
 | [A validator hung if nobody read its standard error, and said that it was ready](full-standard-error.md) | a tester on real processes |
+| [One crash after a partial upgrade halted the mesh](half-upgrade-halts-the-mesh.md) | a review, and then a tester on real processes |
+| [`join` kept a rehearsal's files, or failed on them at its very end](join-keeps-a-rehearsals-mesh.md) | a tester on real processes and a review |
+| [`join` waited for ever on a split that a silent operator could have settled](join-waits-for-ever.md) | a tester on real processes |
+| [A founding stalled because `join` left before its endorsement was delivered](last-endorsement-stays-home.md) | a tester on real processes |
+| [A validator that was down at an upgrade ran the old program for three epochs](late-starter-runs-the-old-program.md) | a tester on real processes |
 | [A liar's error text reached terminals and logs as it was](liars-words-reach-the-terminal.md) | a review |
 | [No alert warned that the anchor log's disk was filling](logs-disk-raises-no-alert.md) | a tester on real processes |
 | [A founder that had lost its coin share was not told what to do](lost-share-is-not-explained.md) | a review |
 | [A misspelt log level turned all logging off](misspelt-log-level.md) | a tester on real processes |
+| [A new private authority stopped anchoring at the log's next restart](new-authority-needs-a-restart.md) | a tester on real processes |
 | [A disk that was replaced before an upgrade started the next release at once](new-disk-runs-the-next-release.md) | a tester on real processes |
+| [After the move to the Debian package, the anchor log could not start](package-locks-the-log-out.md) | a tester on real processes |
+| [A paused validator completed an upgrade that had made no batch](pause-adopts-a-failed-upgrade.md) | a tester on real processes |
+| [A validator that was paused at the switch called off an upgrade that had succeeded](pause-calls-off-an-upgrade.md) | a tester on real processes |
 | [After a restore, a validator was ready for an upgrade that it could not make](ready-without-its-copy.md) | a tester on real processes |
+| [A withdrawn release could take over at a restart, once another was scheduled](replaced-plan-is-forgotten.md) | a review |
 | [A process whose program file had been replaced exited when it learned of a rescue](replaced-program-cannot-start-afresh.md) | a tester on real processes |
 | [A process that is starting afresh after a rescue could die of a broken pipe](restart-dies-of-a-broken-pipe.md) | a review |
+| [A validator that was restored after an upgrade ran the old release](restore-brings-back-the-old-release.md) | a tester on real processes |
 | [A setting at the end of the file was ignored](setting-below-peers.md) | a tester on real processes |
+| [Settings that could never work were taken, and ordinary ones were not](settings-that-never-work.md) | a tester on real processes |
 | [SIGHUP killed a validator that was replacing its program](sighup-during-a-switch.md) | a tester on real processes |
 | [A process that started afresh after a rescue could die of SIGPIPE](sigpipe-on-starting-afresh.md) | the independent checker, on a busy machine |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [A process that was starting afresh after a rescue ignored SIGTERM](sigterm-lost-in-a-restart.md) | a tester on real processes |
+| [A mailbox on a slow link never got a dealing](slow-mailbox-gets-no-dealings.md) | a tester on real processes |
 | [`tidemark status` counted validators that lack old batches as ready](status-counts-voting-as-ready.md) | a review |
 | [An anchor log that could never go on drew no warning](stuck-log-is-silent.md) | a tester on real processes |
+| [A cut at an upgrade's first batch stranded a validator](upgrade-strands-one.md) | a review, and then a tester on real processes |

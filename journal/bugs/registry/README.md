@@ -16,6 +16,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A command waited for an amendment that no running validator had](amendment-handed-in-once.md) | a tester on real processes |
 | [No validator took an amendment during an outage](amendment-refused-in-an-outage.md) | a test |
 | [`registry submit` called a revocation applied that never was](draft-passes-for-applied.md) | a tester on real processes |
+| [An expired draft was called ready while the anchor log was down](expired-draft-passes-for-good.md) | a tester on real processes |
 | [A liar could have a validator keep an amendment without its signature](fetched-amendment-is-unsigned.md) | a review |
 | [The amendment of an interrupted `registry apply` could undo what the next run reported](interrupted-amendment-undoes-a-revocation.md) | a tester on real processes |
 | [The anchor log kept an amendment with too few signatures](log-keeps-stripped-amendment.md) | a tester on real processes |

@@ -28,12 +28,14 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An anchor log that knew its batches to be replaced served them again after each restart](log-forgets-that-it-holds-replaced-batches.md) | a tester on real processes |
 | [The anchor log went on after it had failed to write a signer's parcels](log-goes-on-after-failing-to-keep-parcels.md) | a review |
 | [A liar's endless lane on the anchor log made a rescue lose honest lanes' receipts](long-lane-spoils-a-rescue.md) | a tester on real processes |
+| [A cut-off server could look a name up in a registry that a rescue had replaced](name-from-a-replaced-registry.md) | a review |
 | [A liar whose URL is all that a reader knows can show it a rescue that was called off](named-log-tells-of-a-called-off-rescue.md) | a review |
 | [In a rescue, a newcomer that had lost its disk was told that it had nothing to sign](newcomer-is-told-not-to-sign.md) | a tester on real processes |
 | [A rescue during a change of committee counted a copy that could never be listed](newcomers-copy-counts-in-a-rescue.md) | a tester on real processes |
 | [An emptied anchor log with handovers from before a rescue anchors replaced batches](old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](one-copy-is-not-enough-in-a-rescue.md) | a review |
 | [After a rescue, a validator's own orphans made its first client wait a whole beat](orphans-take-the-first-beat.md) | a review |
+| [An open status page went on showing a batch that a rescue had replaced](page-keeps-replaced-batch.md) | a tester, in a browser against real processes |
 | [A committee that a rescue had replaced went on giving receipts, although it could reach the rescued mesh](replaced-committee-ignores-the-old-one.md) | the outside check |
 | [A validator that held a replaced handover could learn of the rescue only from the anchor log](replaced-handover-needs-the-log.md) | a review |
 | [After a rescue, a liar could answer a resent submission with a void receipt](replayed-receipt-after-a-rescue.md) | a tester on real processes |

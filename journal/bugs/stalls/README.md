@@ -7,10 +7,12 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | bug | found by |
 |---|---|
 | [A barred validator said that it was ready, and refused everything for a day](barred-but-ready.md) | a tester on real processes |
+| [Two validators that each have a wrong address for the other never connect](both-addresses-wrong.md) | a review |
 | [After all clocks had been ahead together, validators said that they were ready and gave no receipts](clocks-ahead-together.md) | a tester on real processes |
 | [After one validator's pause and another's restart, the mesh stayed stopped for an eighth of the pause](dead-connection-after-a-pause.md) | the outside check |
 | [Anchoring stopped if the first address of the log's name was dead](dead-first-address.md) | a tester on real processes |
 | [A mesh did not heal while DNS was down](dns-outage.md) | a review |
 | [Anchoring stopped for as long as a moved log's old address kept its connections](moved-anchor-log.md) | a tester on real processes |
+| [Without name servers, restarts stopped anchoring and then the mesh](names-are-forgotten-without-dns.md) | a review, and then a tester on real processes |
 | [A backlog never got through a slow link to the anchor log](narrow-link-to-log.md) | a tester on real processes |
 | [A batch whose upload took over a minute was never anchored](slow-upload-is-cut-at-a-minute.md) | a tester on real processes |
