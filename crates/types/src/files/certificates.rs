@@ -27,8 +27,8 @@ pub fn read_certificates(path: &Path) -> (Vec<CertificateDer<'static>>, Result<(
         .div_ceil(2)
         .max(marks("BEGIN CERTIFICATE") - marks("BEGIN CERTIFICATE REQUEST"));
     let outcome = match sound.len() {
-        count if count > 0 && count >= all => Ok(()),
-        count => Err(FileError::NotCertificates(path.into(), count, all)),
+        count if count > 0 && count >= all && marks("-----BEGIN") == marks("-----END") => Ok(()),
+        _ => Err(FileError::NotCertificates(path.into())),
     };
     (sound, outcome)
 }
