@@ -20,11 +20,13 @@ mod error;
 mod file;
 mod folder;
 pub mod frame;
+mod sectors;
 mod volumes;
 mod wal;
 
 pub use archive::Archive;
 pub use error::{Error, Result, failed};
 pub use folder::{Folder, Label};
+pub use sectors::BadSectors;
 pub use volumes::Volumes;
 pub use wal::Wal;

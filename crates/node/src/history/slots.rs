@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidemark_store::{Error, Folder, failed, frame};
+use tidemark_store::{BadSectors, Error, Folder, failed, frame};
 use tidemark_types::attestation::{ShortSignature, SignaturePart};
 use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Genesis, decode, encode};
@@ -63,6 +63,7 @@ impl Slot {
 pub struct Slots {
     path: PathBuf,
     file: File,
+    bad: BadSectors,
     writing: Mutex<()>,
     /// What was in the slots that are being written.
     unsynced: Mutex<BTreeMap<Epoch, Option<Slot>>>,
@@ -80,6 +81,7 @@ impl Slots {
         synced.map_err(failed("sync", &path))?;
         Ok(Self {
             file,
+            bad: BadSectors::default(),
             path,
             writing: Mutex::default(),
             unsynced: Mutex::default(),
@@ -108,9 +110,8 @@ impl Slots {
     /// So many bytes, or fewer if the file ends.
     fn bytes(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let rest = self.file.metadata()?.len().saturating_sub(offset);
-        let mut bytes = vec![0; rest.min(length as u64) as usize];
-        self.file.read_exact_at(&mut bytes, offset)?;
-        Ok(bytes)
+        self.bad
+            .read(&self.file, offset, rest.min(length as u64) as usize)
     }
 
     /// Writes and syncs those of these slots that are known to be better than what is there, and returns
