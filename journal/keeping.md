@@ -12,8 +12,8 @@ something was deleted because it could be had again, and what it could be had fr
 | Store the deleted batches hollow | After a rescue, f + 1 hollow copies make a peer give up entries that someone still has. |
 | **Keep headers and results apart, for good** | 240 GB a year at the rated load, against 1,460 GB for whole batches. |
 
-A new disk fetches these *outlines* from the log alone. Every validator knows the log's URL, and the others refill or
-mend the log, so no new message is needed. We first kept the folder's label, since the program before ignores the new
+A new disk fetches these *outlines* from the log, and failing that from other validators. We first thought the log
+enough, [and it was not](bugs/history/voting-without-the-outlines.md). We first kept the folder's label, since the program before ignores the new
 files. But that program would go on deleting batches without their outlines, so the label is now `validator 5`. Only
 the peers' format decides whether an upgrade must be scheduled, so validators can still be restarted one at a time.
 Readers are still told `not_kept`, and ask the log.

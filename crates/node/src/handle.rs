@@ -118,14 +118,21 @@ impl Handle {
 
     /// The validator's state, which says whether it can give receipts.
     pub fn state(&self) -> State {
-        self.report.state()
+        self.unless_refilling(self.report.state())
+    }
+
+    fn unless_refilling(&self, state: State) -> State {
+        match state {
+            State::Ready if self.history.awaits_scarce_outlines() => State::Recovering,
+            state => state,
+        }
     }
 
     /// The validator's view of itself and of the mesh.
     pub fn status(&self) -> Status {
         let (mut status, mut history) = (self.report.status(), self.history.status());
         status.recent.retain(|it| self.may_show(it.epoch));
-        let state = match status.state {
+        let state = match self.unless_refilling(status.state) {
             State::Ready if !history.complete => State::Voting,
             state => state,
         };

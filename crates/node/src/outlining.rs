@@ -1,83 +1,151 @@
-//! Fetches from the anchor log the header and results of each old batch that a validator will not get
-//! whole: its operator keeps less than that, or nobody gives it. The validator can then refill the log,
-//! and sign that batch's attestation.
+//! Fetches the header and results of each old batch that a validator will not get whole: its operator
+//! keeps less than that, or nobody gives it. The validator can then refill the anchor log, and sign that
+//! batch's attestation.
 //!
-//! The log is the only source. If it lacks a batch, or finds it damaged when we ask, the other
-//! validators give it theirs.
+//! The log is asked first. If it fails, the other validators may have the last copies.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
+use rand::seq::SliceRandom;
 use tidemark_client::{Error, Server};
-use tidemark_types::api::{BatchReply, Offer, RequestCode};
-use tidemark_types::{Epoch, Genesis};
+use tidemark_protocol::HistorySetup;
+use tidemark_types::Epoch;
+use tidemark_types::api::RequestCode;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::debug;
 
 use crate::Handle;
 use crate::history::History;
 use crate::timers::OUTLINE_POLL;
+use crate::urls::validator_urls;
 
-/// How many batches are asked for at a time.
-const AT_ONCE: usize = 16;
+const AT_THE_LOG: &str = "batches";
+const AT_A_VALIDATOR: &str = "outlines";
+/// The most batches that are asked for at a time.
+const MOST_AT_ONCE: usize = 16;
+/// We ask for more at a time only while they come sooner than this. Replies that share a narrow link
+/// would otherwise all run out of time together.
+const BRISK: Duration = Duration::from_secs(1);
+/// How long one validator is asked before the log is tried again, since it may be slow on purpose.
+const TURN: Duration = Duration::from_secs(30);
 
 /// Keeps fetching the outlines that are missing. It never returns.
-pub async fn fetch_outlines(
-    Handle {
-        history, report, ..
-    }: Handle,
-    log: Server,
-) {
+pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
+    let history = &handle.history;
     loop {
         sleep(OUTLINE_POLL).await;
-        let mut wanted = report.wanted.lock().clone();
-        wanted.push(Epoch(0)..history.kept_from());
-        for epochs in wanted {
-            for hole in history.missing_outlines(epochs.start.0..epochs.end.0) {
-                fill(&history, &log, hole).await;
-            }
+        let mut wanted = handle.report.wanted.lock().clone();
+        // Until the log has answered, the protocol neither lets these go nor fetches them.
+        let unwanted = setup
+            .keep_epochs
+            .map_or(0, |it| history.next().0.saturating_sub(it));
+        wanted.push(Epoch(0)..Epoch(unwanted));
+        let holes = || {
+            let within = |it: &Range<Epoch>| history.missing_outlines(it.start.0..it.end.0);
+            Vec::from_iter(wanted.iter().flat_map(within))
+        };
+        let mut is_scarce = false;
+        for hole in holes() {
+            let mut filling = Filling::new(hole);
+            while filling.go_on(history, &log, AT_THE_LOG).await.is_some() {}
         }
-    }
-}
-
-/// Fills a hole from its start, until the log fails. It passes over what the log cannot read.
-async fn fill(history: &Arc<History>, log: &Server, mut hole: Range<u64>) {
-    while !hole.is_empty() {
-        let asked = hole.clone().take(AT_ONCE).map(|it| log.batch(Epoch(it)));
-        let replies = join_all(asked).await;
-        match &replies[0] {
-            Err(Error::Problem(it)) if it.is(RequestCode::Unreadable) => hole.start += 1,
-            Err(error) => return debug!(%error, "cannot fetch old results from the anchor log"),
-            Ok(_) => {
-                let history = history.clone();
-                match spawn_blocking(move || take(&history, replies)).await {
-                    Ok(taken @ 1..) => hole.start += taken,
-                    _ => return debug!(epoch = hole.start, "the anchor log's batch is not ours"),
+        let mut urls = validator_urls(&history.genesis(), &setup.founders);
+        urls.shuffle(&mut rand::rng());
+        for url in urls {
+            let (false, Ok(validator)) = (holes().is_empty(), Server::at(&url)) else {
+                continue;
+            };
+            let end = Instant::now() + TURN;
+            let linked = holes()
+                .into_iter()
+                .filter(|it| history.has_outline(Epoch(it.end)));
+            for mut filling in Vec::from_iter(linked.map(Filling::new)) {
+                while Instant::now() < end
+                    && let Some(taken) = filling.go_on(history, &validator, AT_A_VALIDATOR).await
+                {
+                    is_scarce |= taken > 0;
+                    history.note_scarce_outlines(is_scarce);
                 }
             }
         }
+        history.note_scarce_outlines(is_scarce && !holes().is_empty());
     }
 }
 
-/// Stores the replies up to the first that fails, and returns how many that is.
-fn take(history: &History, replies: Vec<Result<BatchReply, Error>>) -> u64 {
-    let eras = history.genesis();
-    let run = Vec::from_iter(
-        replies
-            .into_iter()
-            .map_while(|it| verified(&eras, it.ok()?)),
-    );
-    match history.restore_outlines(&run) {
-        true => run.len() as u64,
-        false => 0,
+/// A hole that one server is filling from its end. So a later header vouches for each outline, which the
+/// signatures of a retired committee could not.
+struct Filling {
+    hole: Range<u64>,
+    at_once: usize,
+}
+
+impl Filling {
+    fn new(hole: Range<u64>) -> Self {
+        Self { hole, at_once: 1 }
+    }
+
+    /// Stores the next few outlines, or passes over one that the log cannot read. Returns how many it
+    /// stored, unless the hole is full or the server has failed.
+    async fn go_on(&mut self, history: &Arc<History>, server: &Server, route: &str) -> Option<u64> {
+        let (eras, start) = (history.genesis(), Instant::now());
+        let routes = self
+            .hole
+            .clone()
+            .rev()
+            .take(self.at_once)
+            .map(|it| format!("{route}/{it}"));
+        let routes = Vec::from_iter(routes);
+        let replies = join_all(routes.iter().map(|it| server.outline_at(it, &eras))).await;
+        self.at_once = next_count(self.at_once, start.elapsed());
+        match replies.first()? {
+            Ok(first) if first.batch.header.epoch.next().0 == self.hole.end => {}
+            Err(Error::Problem(it)) if it.is(RequestCode::Unreadable) && route == AT_THE_LOG => {
+                self.hole.end -= 1;
+                return Some(0);
+            }
+            failed => {
+                debug!(url = server.url(), error = ?failed.as_ref().err(), "cannot fetch old results");
+                return None;
+            }
+        }
+        let (history, mut run) = (
+            history.clone(),
+            Vec::from_iter(replies.into_iter().map_while(Result::ok)),
+        );
+        run.reverse();
+        let store = move || history.restore_outlines(&run).then_some(run.len() as u64);
+        let taken = spawn_blocking(store).await.ok()??;
+        self.hole.end -= taken;
+        Some(taken)
     }
 }
 
-fn verified(eras: &Genesis, reply: BatchReply) -> Option<Offer> {
-    let (batch, results) = (reply.batch, reply.results?);
-    batch.verify(eras).ok()?;
-    batch.header.verify_results(&results).ok()?;
-    Some(Offer { batch, results })
+/// How many to ask for next, if so many took this long.
+fn next_count(count: usize, took: Duration) -> usize {
+    match took < BRISK {
+        true => MOST_AT_ONCE.min(2 * count),
+        false => count.div_ceil(2),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_share_a_link_only_while_they_all_come_in_good_time() {
+        for each in (0..16).map(|it| Duration::from_millis(1 << it)) {
+            let mut count = Filling::new(0..0).at_once;
+            for _ in 0..20 {
+                let took = each * count as u32;
+                assert!(count == 1 || took <= 2 * BRISK);
+                count = next_count(count, took);
+            }
+            assert!(count == MOST_AT_ONCE || each * MOST_AT_ONCE as u32 >= BRISK);
+        }
+    }
 }

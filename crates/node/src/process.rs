@@ -121,7 +121,11 @@ impl Process {
             setup.history.founders.clone(),
             setup.history.preferred.clone(),
         ));
-        network.spawn(fetch_outlines(handle.clone(), self.log.clone()));
+        network.spawn(fetch_outlines(
+            handle.clone(),
+            self.log.clone(),
+            setup.history.clone(),
+        ));
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
         let founders = setup.history.founders.clone();
         let attesting = attest(handle.clone(), self.key_folder.clone(), founders);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, Invalid, ProjectResult, SignedHeader};
+use tidemark_types::api::{BatchReply, Offer};
+use tidemark_types::{Epoch, Genesis, Invalid, ProjectResult, SignedHeader};
 use tokio::task::unconstrained;
 
 use super::pace::Pace;
@@ -127,11 +127,39 @@ impl Server {
         pace: fn(Duration) -> Pace,
         batch: &SignedHeader,
     ) -> Result<Bytes, Error> {
-        let request = self.get_request(&format!("batches/{}/binary", batch.header.epoch))?;
-        let (body, limit) = (
-            self.in_time(self.exchange(request)).await??,
-            batch.most_bytes(),
-        );
+        let route = format!("batches/{}/binary", batch.header.epoch);
+        self.download_at(pace, &route, batch.most_bytes()).await
+    }
+
+    /// The header and results at a route that gives them as `/v1/batches/{epoch}` does, checked against
+    /// these eras. The results may take as long as they keep coming.
+    pub async fn outline_at(&self, route: &str, eras: &Genesis) -> Result<Offer, Error> {
+        let head = format!("{route}?results=false");
+        let BatchReply { batch, .. } = self.get_within(&head, MAX_HEADERS_BYTES).await?;
+        batch.verify(eras)?;
+        let results = match batch.header.results.count {
+            0 => Vec::new(),
+            count => {
+                let limit = room::bytes_for(count) + MAX_HEADERS_BYTES;
+                let json = self.download_at(Pace::while_it_flows, route, limit).await?;
+                parse::<BatchReply>(&json)?
+                    .results
+                    .ok_or(Invalid::Contents)?
+            }
+        };
+        batch.header.verify_results(&results)?;
+        Ok(Offer { batch, results })
+    }
+
+    async fn download_at(
+        &self,
+        pace: fn(Duration) -> Pace,
+        route: &str,
+        limit: usize,
+    ) -> Result<Bytes, Error> {
+        let body = self
+            .in_time(self.exchange(self.get_request(route)?))
+            .await??;
         // An honest reply is about as long as its limit, so a liar gains nothing by filling it.
         let apart = Unfinished::default();
         self.read_at(

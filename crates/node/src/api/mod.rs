@@ -11,6 +11,7 @@ mod numbers;
 mod offers;
 mod operate;
 mod outcomes;
+mod outlines;
 mod page;
 mod read;
 mod shelf;
@@ -94,6 +95,7 @@ fn router(
         .routes(routes!(read::fate))
         .routes(routes!(read::entries))
         .routes(routes!(read::binary))
+        .routes(routes!(outlines::outline))
         .routes(routes!(attestations::attestation))
         .routes(routes!(attestations::signature_parts))
         .routes(routes!(wanted::wanted, wanted::offer))

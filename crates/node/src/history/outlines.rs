@@ -5,6 +5,7 @@
 //! is nobody's backup, and keeps none.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_store::Error;
 use tidemark_types::Epoch;
@@ -54,6 +55,16 @@ impl History {
         let lacking =
             |it: Range<u64>| outlines.lacking(it.start.max(epochs.start)..it.end.min(epochs.end));
         self.missing().into_iter().flat_map(lacking).collect()
+    }
+
+    pub fn note_scarce_outlines(&self, lacks_some: bool) {
+        self.lacks_scarce_outlines.store(lacks_some, Relaxed);
+    }
+
+    /// Whether this is a new disk that is fetching outlines of which validators may have the last copies.
+    /// It must not say that it has recovered, or those disks might be the next to go.
+    pub fn awaits_scarce_outlines(&self) -> bool {
+        self.was_lost.load(Relaxed) && self.lacks_scarce_outlines.load(Relaxed)
     }
 
     /// Stores consecutive outlines that have been verified, if they are linked by hash to each other and

@@ -63,3 +63,21 @@ async fn a_batch_that_rots_in_the_log_is_mended_although_nobody_keeps_it_whole()
     rig.resume_anchor().await;
     until_the_log_serves(&rig, &anchored).await;
 }
+
+#[tokio::test]
+async fn new_disks_get_the_outlines_from_each_other_while_the_log_is_lost() {
+    let (rig, anchored) = pruned().await;
+    rig.wipe(&[Node::Anchor]);
+    for node in VALIDATORS {
+        rig.wipe(&[node]);
+        launch_keeping_less(&rig, node);
+        let has_all = async || rig.mesh.get(node, "/v1/outlines/0").await.ok();
+        until("the first outline", has_all).await;
+        until("it to vote", async || {
+            rig.mesh.get(node, "/readyz").await.ok()
+        })
+        .await;
+    }
+    rig.resume_anchor().await;
+    until_the_log_serves(&rig, &anchored).await;
+}
