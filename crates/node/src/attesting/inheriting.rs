@@ -1,10 +1,10 @@
 //! Goes through the epochs of retired keys once after each start, and copies the attestations that this
-//! disk lacks. The history is not complete until then, since the next disk to be replaced may have the
-//! last copy.
+//! disk lacks. A new, old or damaged disk's history is not complete until then, since the next disk to be
+//! replaced may have the last copy.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidemark_client::SignatureParts;
 use tidemark_store::Error;
 use tidemark_types::{Epoch, PublicKey};
 use tokio::time::sleep;
@@ -22,9 +22,23 @@ use crate::timers::SHORTEST_GATHERING_ROUND;
 /// How many slots are read at a time, which is 256 KiB.
 const STRIDE: u64 = 64 * PAGE;
 
-/// Returns once we are up to date, and have sought them all. A key that retires later is not erased
-/// until enough members hold its attestations.
+/// Seeks them all, and then keeps a note of that for later starts. A key that retires later is not erased
+/// until enough members hold its attestations. It returns only if the disk fails.
 pub async fn inherit(handle: &Handle, us: PublicKey, founders: &[String]) -> Result<(), Error> {
+    seek_all(handle, us, founders).await?;
+    let (history, mut noted) = (&handle.history, Epoch(0));
+    let mut finals = history.watch();
+    loop {
+        let end = history.retired_before();
+        if std::mem::replace(&mut noted, end) != end {
+            at_leisure(history, move |it| it.attestations.remember_sought(end)).await?;
+        }
+        drop(finals.changed().await);
+    }
+}
+
+/// Returns once we are up to date, and have sought them all.
+async fn seek_all(handle: &Handle, us: PublicKey, founders: &[String]) -> Result<(), Error> {
     let (history, mut servers, mut sought) = (&handle.history, Servers::new(founders), 0);
     loop {
         let is_current = handle.report.freshness().is_current;
@@ -38,6 +52,7 @@ pub async fn inherit(handle: &Handle, us: PublicKey, founders: &[String]) -> Res
             history.attestations.note_sought(Epoch(sought));
         }
         if sought == rest.start {
+            servers.forgive();
             sleep(SHORTEST_GATHERING_ROUND).await;
         }
     }
@@ -59,13 +74,17 @@ async fn seek(
     }
     let (eras, end) = (history.genesis(), end.min(first.0 + PAGE));
     epochs.retain(|it| it.0 < end);
-    let asked = servers.since(&eras, first).into_iter();
-    let mut parts = SignatureParts::ask(asked, first, Epoch(end - 1)).await;
+    let mut parts = servers.ask_the_living(&eras, first, Epoch(end - 1)).await;
 
     let (newest, known) = (&eras.newest().membership, servers.members(&eras, us));
     let others = newest.committee().size() - usize::from(newest.validator_with(&us).is_some());
-    let answers = (known.iter()).filter(|(_, it)| parts.answers.contains_key(it.url()));
-    let is_enough = has_asked_enough(newest.committee(), others, known.len(), answers.count());
+    // By a slip, two members may have one URL.
+    let urls = BTreeSet::from_iter(known.iter().map(|(_, it)| it.url()));
+    let answers = urls
+        .into_iter()
+        .filter(|it| parts.answers.contains_key(*it))
+        .count();
+    let is_enough = has_asked_enough(newest.committee(), others, known.len(), answers);
     let store = move |history: &History| {
         combine(history, &epochs, &mut parts)?;
         let is_settled = |epoch: &Epoch| {

@@ -1,21 +1,54 @@
 //! The validators' APIs that a chore asks. They are kept, so that their connections are reused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
-use tidemark_client::Server;
+use tidemark_client::{Server, SignatureParts};
 use tidemark_types::{Epoch, Genesis, PublicKey};
 
 use crate::urls::{named_urls, urls_of};
 
+/// How long a server that has not answered is left out.
+const LEFT_OUT: Duration = Duration::from_secs(30);
+
 pub struct Servers<'a> {
     founders: &'a [String],
     known: BTreeMap<String, Option<Server>>,
+    /// When each server that is left out failed to answer.
+    silent: BTreeMap<String, Instant>,
 }
 
 impl<'a> Servers<'a> {
     pub fn new(founders: &'a [String]) -> Self {
         let known = BTreeMap::new();
-        Self { founders, known }
+        Self {
+            founders,
+            known,
+            silent: BTreeMap::new(),
+        }
+    }
+
+    /// Asks for a page of parts, but not those that have lately been silent. Each of them would hold up
+    /// every page of a long history.
+    pub async fn ask_the_living(
+        &mut self,
+        eras: &Genesis,
+        first: Epoch,
+        last: Epoch,
+    ) -> SignatureParts {
+        self.silent.retain(|_, since| since.elapsed() < LEFT_OUT);
+        let mut asked = self.since(eras, first);
+        asked.retain(|it| !self.silent.contains_key(it.url()));
+        let parts = SignatureParts::ask(asked.clone().into_iter(), first, last).await;
+        asked.retain(|it| !parts.answers.contains_key(it.url()));
+        self.silent
+            .extend(asked.iter().map(|it| (it.url().into(), Instant::now())));
+        parts
+    }
+
+    /// Has everyone asked again.
+    pub fn forgive(&mut self) {
+        self.silent.clear();
     }
 
     /// An epoch's committee and all later ones, which keep its attestations when it has gone.

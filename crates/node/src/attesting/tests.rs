@@ -366,3 +366,20 @@ fn a_share_is_erased_only_once_it_is_finished() {
     folder.end(&erasure).unwrap();
     assert!(!config.coin_share.exists());
 }
+
+#[test]
+fn a_restart_awaits_the_others_again_only_if_the_disk_is_old_or_damaged() {
+    let desk = Desk::with_a_handover();
+    let (eras, slots) = (desk.history.genesis(), &desk.history.attestations);
+    slots.write(&eras, &[(Epoch(0), Slot::Unsigned)]).unwrap();
+    assert!(!desk.history.status().complete);
+    slots
+        .remember_sought(desk.history.retired_before())
+        .unwrap();
+
+    let desk = desk.restart();
+    assert!(desk.history.status().complete);
+    desk.history.distrust();
+    desk.history.check_some();
+    assert!(!desk.history.status().complete);
+}

@@ -6,7 +6,7 @@
 //! their secrets on the word of what we serve.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -21,6 +21,8 @@ use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Genesis, decode, encode};
 use tracing::warn;
 
+/// The extension of the file that says how far the others have been asked.
+const SOUGHT: &str = "sought";
 const SLOT_BYTES: usize = 64;
 /// The most that is held in memory while the file is written again.
 const PIECE_BYTES: usize = 1 << 20;
@@ -69,6 +71,8 @@ pub struct Slots {
     unsynced: Mutex<BTreeMap<Epoch, Option<Slot>>>,
     /// Since this start, the others have been asked for each attestation that we lack before this epoch.
     sought_before: AtomicU64,
+    /// The same for earlier starts, unless the disk has turned out old or damaged.
+    sought_earlier: AtomicU64,
 }
 
 impl Slots {
@@ -79,7 +83,11 @@ impl Slots {
         let file = file.map_err(failed("open", &path))?;
         let synced = file.sync_data().and_then(|()| sync_folder_of(&path));
         synced.map_err(failed("sync", &path))?;
+        // A note that is lost or torn only makes us ask again.
+        let note = fs::read_to_string(path.with_extension(SOUGHT)).ok();
+        let note = note.filter(|_| file.metadata().is_ok_and(|it| it.len() > 0));
         Ok(Self {
+            sought_earlier: AtomicU64::new(note.and_then(|it| it.parse().ok()).unwrap_or(0)),
             file,
             bad: BadSectors::default(),
             path,
@@ -163,7 +171,21 @@ impl Slots {
     }
 
     pub fn sought_before(&self) -> Epoch {
-        Epoch(self.sought_before.load(SeqCst))
+        Epoch(
+            self.sought_before
+                .load(SeqCst)
+                .max(self.sought_earlier.load(SeqCst)),
+        )
+    }
+
+    /// Spares later starts the wait for these epochs. It blocks.
+    pub fn remember_sought(&self, before: Epoch) -> Result<(), Error> {
+        let path = self.path.with_extension(SOUGHT);
+        fs::write(&path, before.0.to_string()).map_err(failed("write", &path))
+    }
+
+    pub fn distrust(&self) {
+        self.sought_earlier.store(0, SeqCst);
     }
 
     pub fn note_sought(&self, before: Epoch) {
