@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
+use tidemark_client::unix_ms;
 use tidemark_http::{Account, EpochOrLatest, Json, Path, Query, RETRY_MS, Result};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::attestation::{Attestation, ShortSignature, SignaturePart, Statement};
@@ -18,6 +19,9 @@ use crate::attesting;
 use crate::attesting::{PAGE, Slot};
 use crate::history::History;
 use crate::timers::{FIRST_STANDING_POLL, LONGEST_STANDING_POLL};
+
+/// This long after its epoch's end, others may well have an anchored batch's attestation.
+const ATTESTED_WITHIN_MS: u64 = 5000;
 
 /// A batch's attestation, which is what the contract takes, or the newest that this server has.
 ///
@@ -46,6 +50,17 @@ pub(super) async fn attestation(
         }?;
         let mut newest_first = slots.iter().rev();
         let found = newest_first.find_map(|&(it, slot)| assemble(&history, it, slot?.whole()?));
+        let is_overdue = |&(epoch, slot): &(Epoch, _)| {
+            slot != Some(Slot::Gap)
+                && history.genesis().cutoff_ms(epoch) + ATTESTED_WITHIN_MS < unix_ms()
+        };
+        if found.is_some() && slots[newest_first.len() + 1..].iter().any(is_overdue) {
+            let advice = "This server has yet to gather the attestations of later batches; ask for \
+                          one by its number, or ask another.";
+            return Err(Problem::new(RefusalCode::Recovering, advice)
+                .retry_after(RETRY_MS)
+                .into());
+        }
         Ok((found, matches!(slots[..], [(_, Some(Slot::Gap))])))
     };
     let problem = |advice| Problem::new(RequestCode::NotAttested, advice);

@@ -193,3 +193,15 @@ async fn a_server_that_may_be_behind_the_mesh_or_the_log_calls_no_attestation_th
         "it cannot know how far the mesh is"
     );
 }
+
+#[tokio::test]
+async fn nor_does_one_that_has_caught_up_but_has_yet_to_gather_the_later_attestations() {
+    let (rig, node) = (Rig::start().await, VALIDATORS[0]);
+    let latest = async || rig.mesh.get(node, "/v1/batches/latest/attestation").await;
+    until("an attestation", async || latest().await.ok()).await;
+    rig.mesh.kill(&[node]);
+    let _silent = launch_misdirected(&rig, node);
+    rig.until_ready(node).await;
+    sleep(Duration::from_secs(7)).await;
+    assert!(latest().await.is_err());
+}
