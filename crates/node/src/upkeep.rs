@@ -23,6 +23,7 @@ pub async fn keep_up(
     mut fetched: mpsc::Receiver<Vec<OldBatch>>,
 ) -> Error {
     let (mut run, mut told, mut was_complete) = (Vec::new(), None::<Vec<Range<u64>>>, true);
+    let mut amendments = handle.history.library.watch();
     loop {
         let (shared, has_run) = ((handle.clone(), data_dir.clone()), !run.is_empty());
         if let Ok(Err(error)) = spawn_blocking(move || do_chores(&shared.0, &shared.1, &run)).await
@@ -53,6 +54,7 @@ pub async fn keep_up(
         run = tokio::select! {
             Some(run) = fetched.recv() => run,
             () = handle.history.more_is_missing() => Vec::new(),
+            Ok(()) = amendments.changed() => Vec::new(),
             () = sleep(pause) => Vec::new(),
         };
     }
@@ -61,6 +63,7 @@ pub async fn keep_up(
 fn do_chores(handle: &Handle, data_dir: &Path, run: &[OldBatch]) -> Result<(), Error> {
     let (history, metrics) = (&handle.history, &handle.report.metrics);
     history.check_writes()?;
+    history.check_signatures();
     if run.is_empty() {
         history.check_some();
     }

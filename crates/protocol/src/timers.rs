@@ -115,7 +115,7 @@ pub(crate) const SEARCH_FOR_SIGNED_MS: u64 = 15_000;
 pub(crate) const SIGNED_COPY_TURN_MS: u64 = 1_500;
 
 /// The pause once every source has been asked for one in vain. No signed copy may be left anywhere.
-pub(crate) const SIGNED_COPY_REST_MS: u64 = 60_000;
+pub(crate) const SIGNED_COPY_REST_MS: u64 = 5_000;
 
 /// How long a rescue's orphans wait, after a refusal that may pass.
 pub(crate) const ORPHAN_RETRY_MS: u64 = 250;
