@@ -111,6 +111,9 @@ pub(crate) const SILENCE_COUNTS_MS: u64 = 30_000;
 /// given an unsigned one. After a rescue, there may be no other.
 pub(crate) const SEARCH_FOR_SIGNED_MS: u64 = 15_000;
 
+/// How long a new disk that votes waits for a silent peer to say which old batches it holds.
+pub(crate) const AWAIT_HOLDINGS_MS: u64 = 15_000;
+
 /// How long one source has to give a signed copy of an amendment.
 pub(crate) const SIGNED_COPY_TURN_MS: u64 = 1_500;
 

@@ -41,13 +41,20 @@ impl Follower {
 
     /// Whether the loss of f more disks could destroy a batch that we have yet to fetch. Once that has
     /// not been so, later losses are for those who suffer them to report.
-    pub fn lacks_scarce_batch(&self) -> bool {
+    ///
+    /// A peer that stays down counts among the f itself, and can give us nothing. So it is awaited only
+    /// for a while, but counts again if it comes back.
+    pub fn lacks_scarce_batch(&self, now_ms: u64) -> bool {
+        self.may_lack_scarce_batch(self.timers.silent_peers.is_none_or(|it| now_ms < it))
+    }
+
+    pub(super) fn may_lack_scarce_batch(&self, awaits_the_silent: bool) -> bool {
         if !self.is_refilling || self.backfill.missing().is_empty() {
             return false;
         }
         let scarce = self
             .sources
-            .scarce(self.genesis.at(self.ledger.next_epoch()));
+            .scarce(self.genesis.at(self.ledger.next_epoch()), awaits_the_silent);
         let (first, end) = (scarce.start.max(self.first_wanted).0, scarce.end.0);
         let mut holes = self.backfill.missing().iter();
         holes.any(|hole| hole.start.max(first) < hole.end.min(end))

@@ -64,7 +64,7 @@ impl<M: Machine> Seats<M> {
         let has_forgotten =
             self.setup.key.is_some() && self.seat_records.has_forgotten(self.genesis(), agreements);
         let lacks_scarce_batch =
-            self.seat_records.has_sat_out() && self.follower.lacks_scarce_batch();
+            self.seat_records.has_sat_out() && self.follower.lacks_scarce_batch(now.steady_ms);
         let mut freshness = (self.follower).freshness(now, seat.as_ref(), self.obstacle.is_some());
         if self.must_restart {
             freshness = Freshness::default();
