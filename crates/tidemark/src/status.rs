@@ -11,12 +11,13 @@ use tidemark_types::api::{self, AnchorState, AnchorStatus, HistoryStatus, State}
 use tidemark_types::{Council, Hash, Member};
 
 use crate::mesh::MeshArgs;
-use crate::output::OutputArgs;
+use crate::output::{OutputArgs, PENDING};
 
 /// Show the state of each validator and of the anchor log.
 ///
 /// Exits with 0 if a quorum (over two thirds) of the validators is ready, voting or barred,
-/// and 1 otherwise.
+/// and 1 otherwise. It exits with 3 if there is a quorum, but so few have the whole history that
+/// one more lost disk could take its last copy.
 #[derive(clap::Args)]
 pub struct StatusCommand {
     #[command(flatten)]
@@ -148,10 +149,12 @@ impl StatusCommand {
         }
         let report = json!({ "hearsay": is_hearsay, "epoch": epoch, "era": era, "protocol": version, "ready": ready, "voting": voting, "quorum": quorum, "validators": validators, "anchor": anchor });
         self.output.show(&report, lines.join("\n"))?;
-        Ok(if ready + voting + count(State::Barred) >= quorum {
-            ExitCode::SUCCESS
-        } else {
+        Ok(if ready + voting + count(State::Barred) < quorum {
             ExitCode::FAILURE
+        } else if voting > 0 && ready <= faults {
+            ExitCode::from(PENDING)
+        } else {
+            ExitCode::SUCCESS
         })
     }
 }
