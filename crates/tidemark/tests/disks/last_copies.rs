@@ -4,7 +4,7 @@ use std::process::Command;
 
 use tidemark_types::api::State;
 
-use crate::rig::{PROGRAM, Rig, VALIDATORS, until};
+use crate::rig::{PROGRAM, Rig, VALIDATORS, assert_fails_saying, assert_succeeds, until};
 
 #[tokio::test]
 async fn the_status_does_not_pass_while_one_absent_disk_has_the_only_entries() {
@@ -30,4 +30,26 @@ async fn the_status_does_not_pass_while_one_absent_disk_has_the_only_entries() {
     rig.resume(&VALIDATORS[..1]).await;
     let passes = async || with_a_quorum().await.filter(|it| *it == 0);
     until("the status to pass", passes).await;
+}
+
+#[tokio::test]
+async fn signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they_cannot_know() {
+    let rig = Rig::start().await;
+    let has_some = async || (rig.anchored().await.len() > 5).then_some(());
+    until("some batches", has_some).await;
+    rig.wipe(&VALIDATORS);
+    for node in VALIDATORS {
+        rig.forget_final_batches(node);
+    }
+    let sign_with = |flags: &[&str]| {
+        for node in VALIDATORS {
+            assert_succeeds(rig.sign_rescue(node, &[&["--accept-the-risk"], flags].concat()));
+        }
+        rig.submit_rescue(&VALIDATORS, &[])
+    };
+    // A batch that was on its way to the log makes the first round stale.
+    sign_with(&[]);
+    let end = rig.anchored().await.len().to_string();
+    assert_fails_saying(sign_with(&[]), &format!("add --give-up-before {end}"));
+    assert_succeeds(sign_with(&["--give-up-before", &end]));
 }
