@@ -42,6 +42,8 @@ pub enum Rejection {
     StaleRescue,
     /// The rescue is not signed as it must be.
     UnsignedRescue(Invalid),
+    /// Too few of the rescue's signers have copied some submissions that one of them has left here.
+    Uncopied,
     /// The log does not know enough of what its disk lacks to take this.
     Unsure,
     /// A retired committee signed this epoch's batch, and nothing shows yet that it is real.

@@ -10,6 +10,7 @@ use tidemark_types::{Epoch, Genesis, Handover, Invalid, Rescue, SignedHeader, Si
 use super::{Log, LogWriter, Rejection};
 use crate::awaited::Awaited;
 use crate::pins::Pins;
+use crate::state::Trust;
 
 /// Fewer batches than this are not worth another thread.
 const BATCHES_A_THREAD: usize = 64;
@@ -83,10 +84,30 @@ impl Log {
                 return Err(Rejection::StaleRescue);
             }
             signed.verify(&eras).map_err(Rejection::UnsignedRescue)?;
+            if self.trust == Trust::Nothing && !self.has_copies(&eras, &signed) {
+                return Err(Rejection::Uncopied);
+            }
             self.eras.add(&Handover::Rescue(signed))?;
             // Any batch that was waiting has now been replaced.
             *self.awaited.lock() = Awaited::new(self.genesis.editions());
             self.take_stock(writer)
+        })
+    }
+
+    /// Whether the submissions that a rescue's signers have left here would outlast this disk. Whoever
+    /// collects the signatures checks that too, but may be a liar. A lane that we cannot read shows nothing.
+    fn has_copies(&self, eras: &Genesis, signed: &SignedRescue) -> bool {
+        signed.rescue.reopens(eras).into_iter().all(|epoch| {
+            let (members, keys) = (eras.lanes_of(epoch), signed.signatures.iter());
+            let signers = keys
+                .filter_map(|it| members.validator_with(&it.key))
+                .collect();
+            members.committee().members().all(|lane| {
+                let quorum = members.committee().quorum();
+                self.survivors
+                    .is_copied((epoch, lane), signers, quorum)
+                    .unwrap_or(true)
+            })
         })
     }
 
