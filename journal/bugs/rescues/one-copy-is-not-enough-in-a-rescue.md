@@ -26,6 +26,7 @@ With four validators and the good disks first, it never does. During a change of
 
 **What is left.** The log does not make this check, since the lists in a signer's file are not signed. So a liar that collects the files can post the rescue itself, and skip it.
 By reading, a receipt then breaks only if, besides the loss of more than f disks, the log's deposits are lost or out of reach, and the signers that hold the parcel do not start with the rest.
+[The log has since learned to count the copies](collector-skips-the-check-of-copies.md).
 
 **Test.** `a_receipt_is_honoured_although_the_one_signer_that_says_it_has_a_copy_lies`, and for the fork
 `a_rescue_waits_until_more_than_f_others_have_copied_the_branch_of_a_forked_lane`, in `crates/tidemark/tests/disks/rescue.rs`.

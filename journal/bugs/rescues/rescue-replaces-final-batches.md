@@ -15,6 +15,7 @@ in reach for later batches, and anchor them. If any batch is still missing, `sig
 A rename and a sync in the key folder each epoch, of about 0.5 ms. Each command waits up to 3 s for a
 validator that hangs. If every signer's key folder is old and no holder is in reach, nothing shows that the batches
 existed.
+[Such a rescue now needs consent](rescue-with-old-key-folders-is-silent.md).
 
 **Test.** `a_rescue_keeps_the_final_batches_that_only_an_absent_operator_holds`,
 `a_rescue_keeps_the_final_batches_of_a_running_validator_that_cannot_anchor_them` and the rest of
