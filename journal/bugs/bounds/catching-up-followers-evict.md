@@ -21,6 +21,9 @@ Eviction takes whoever has held the most for the longest, which is whoever is ne
 which readers of the same bytes share. Spares use what the connections leave of the budget, and the least read is dropped first. One that is wanted again
 is written again in its reader's turn, and checked against its hash. This serves streams, old batches, entries and binary batches, compressed or not.
 
+With the fix, 400 latecomers got 10.8 batches each, and 2,750 got 14.4 in a longer run, with no stream cut. 3,400 are more than the server has places for.
+It refused the excess and ended 472 streams, which is about the rate at which addresses take turns.
+
 **Cost.** Each such reply is hashed and copied once more. When slow readers want more different replies than fit, the readers' pool does work again.
 Spares may take a sixteenth of the budget on top of it, so that a flood cannot have a reply written again for every piece. A single reply longer than
 that, 8.75 MiB, is still held whole. A follower that begins behind has a place 4 KiB larger until it has caught up.

@@ -11,5 +11,6 @@ to be lent before a request gives up. By arithmetic, a few dozen addresses are e
 **What was tried.** [The second queue](small-flood-keeps-out-large-requests.md) stops a flood from one address. No order of a queue can stop this one,
 since a stranger's first request looks like anyone's. A validator or a client could start with the first 8 submissions of a request that has waited in
 vain. We have not built that. In the validator, it would let a flood of large forgeries into the place that small honest requests now have to themselves.
+By arithmetic it would only raise the bar: that place serves about 300 requests a second, so a few hundred addresses would still fill it.
 
 **Test.** `nor_does_a_flood_from_two_hundred_addresses`, in `crates/http/tests/ration.rs`.
