@@ -125,7 +125,7 @@ won, and our wrong guesses.
 
 ## Open bugs
 
-[The README](../README.md#known-issues) describes every open bug. [`tests/known`](../tests/known/bugs.toml) has those that a script shows on real processes.
+[The README](../README.md#known-issues) describes every open bug. [`tests/known`](../tests/known/bugs.toml) has those that a script shows on real processes. What a fix left open is on that fix's page, and has no test.
 Each one below has a page, and a test that is expected to fail, but for the replays, whose test passes narrowly.
 
 | bug | found by |

@@ -10,6 +10,7 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `a_vote_outlasts_the_clients_patience_until_its_cutoff` | Now `…_until_its_late_window_ends`, at four ages. | It demanded [the bug](bugs/clients/fleet-gives-up-at-the-cutoff.md). | Stricter: it tries both sides of the limit. |
 | `nothing_is_signed_for_a_forgotten_epoch_and_open_epochs_are_not_forgotten` | Its log serves headers. | The store's floor now needs one. | The same assertions. |
 | `a_liars_words_cannot_steer_a_terminal_or_fill_a_log` | The liar's words go in a URL's path too. | A fragment is now refused. | Stricter: four errors for three. |
+| `a_store_of_the_format_fleet_1_opens_whole` | It sorts the reports. | They no longer end at once, so their order is a race. | As strict: no order is promised. |
 | `orders_that_undo_each_other_do_nothing_the_second_time` | Replacing a key twice moved to the test of refusals. | It demanded [the bug](bugs/registry/replaced-key-registers-again.md). | Stricter: three more refusals. |
 | `registry_apply_can_be_run_again_after_it_was_interrupted`, `a_file_of_orders_that_has_been_carried_out_does_nothing_the_second_time`, and the outside check of amendments | A second run may add one amendment, which must be empty. | Sending nothing [let a draft undo a revocation](bugs/registry/sign-leaves-note-stale.md). | The old count was wrong. As strict about what the registry says. |
 | Two tests of when a share is finished, in `attesting/tests.rs` | Every attestation must be whole, with no time limit. | They demanded [the early erasure](bugs/handovers/handover-attestation-lost.md). | As strict. One still demands that the share is finished in the end. |
@@ -46,6 +47,9 @@ They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over 
 | `relay-skips-after-reorg` | The slow node lags for 5 s, not 1. | The relay must meet it. | Stricter. |
 | `relay-blocked-by-old-gaps` | The relay has 60 s to catch up, not 230. | Time. | Stricter for a fixed relay. |
 
+Two scripts could no longer reach their verdicts, and were rerun from adapted copies. `rescue-with-old-key-folders-is-silent` now demands the refusal, and then
+consents, which is stricter. `join-says-expired-then-applied` changes a limit, since validators now hold its handover back. It judges the same answer, but a member's, and no longer a newcomer's.
+
 ## The promises
 
 The same review found nothing dropped or narrowed in [promises.md](../docs/promises.md). These figures in the guides gave way to a fix:
@@ -56,5 +60,6 @@ The same review found nothing dropped or narrowed in [promises.md](../docs/promi
 | A retired share is erased within about a day. | Only once [a quorum holds its attestations](keeping.md). |
 | Without a quorum, votes are refused after 1.5 s. | [Up to 6 s later](bugs/freshness/slow-syncs-pass-for-no-quorum.md) if hung disks are the cause. |
 | `--allow-benching` goes on regardless. | The validators [wait for a quorum](bugs/handovers/stranger-submits-held-back-handover.md) of the next committee. |
+| A new disk says `recovering` while a silent peer may hold a scarce batch. | [For 15 s](bugs/history/new-disk-unready-while-a-peer-is-down.md), and again if that peer returns with one. |
 | The first batch with a new program completes an upgrade. | [Three batches with every validator](reversible-upgrades.md#cost) do. Until then, a repair can take an epoch longer. |
 | A TypeScript read tries for 30 s. | [Up to five times that](bugs/clients/ts-hedging-floods-slow-link.md) while a long reply keeps arriving. |

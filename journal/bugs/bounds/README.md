@@ -6,8 +6,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
+| [A few hundred followers who were catching up evicted each other without end](catching-up-followers-evict.md) | a tester on real processes |
 | [A stranger who kept asking for a damaged batch filled the anchor log's standard error](damaged-batch-fills-the-log.md) | a review |
 | [Liars that filled their lanes and then flooded the links made resuming take 30 s](flooded-links-slow-resuming.md) | the simulator |
+| [Followers that merely stayed were evicted, because their pings added up](followers-age-into-eviction.md) | a tester on real processes |
 | [Past about 4,000 followers of the stream, they evicted each other without end](followers-evict-each-other.md) | a tester on real processes |
 | [Liars' forks could fill a validator's memory and its write-ahead log](forks-fill-memory.md) | a review |
 | [Liars' forks in a partition made resuming take over two minutes](forks-in-a-partition.md) | a review |

@@ -26,9 +26,11 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A child that was forked while a fleet opened kept its store locked](fork-while-opening-locks-store.md) | a tester on real processes |
 | [An anchor log that hung made votes late](hung-log-makes-votes-late.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](hung-validators-delay-commands.md) | a review |
+| [After an outage, a fleet's late votes kept its timely ones from counting](late-backlog-displaces-timely-votes.md) | a tester on real processes |
 | [One liar could crash the Python client](liar-crashes-python.md) | a review |
 | [A name could not be looked up in the first epochs of an outage](names-fail-in-a-short-outage.md) | a tester on real processes |
 | [A client that started from an observer's URL did not ask it for batches](observer-is-not-asked-for-batches.md) | a tester on real processes |
+| [One validator that was down kept a fleet from ever deleting a vote](one-absentee-stops-tidying.md) | a tester on real processes |
 | [The Rust client stopped waiting for a fate when every validator was `recovering` for a moment](outcomes-gives-up-at-once.md) | a test on a busy machine |
 | [One liar could freeze a fleet with a padded parcel](padded-parcel-stalls-a-fleet.md) | a tester on real processes |
 | [The status page called a sound validator unreachable, if its URL had a password](page-calls-a-sound-validator-unreachable.md) | a tester, in a browser against real processes |
@@ -40,9 +42,12 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One paused validator made Python's `outcomes` fail](python-reads-wait-for-a-paused-validator.md) | a tester on real processes |
 | [Python's `result` failed while the validators were down, although the anchor log had it](python-result-ignores-the-log.md) | a tester on real processes |
 | [In Python one unknown name lost every vote of a `submit_many`](python-unknown-name-loses-votes.md) | a tester on real processes |
+| [Python's fleet forgot votes before `wait` had reported them](python-wait-loses-reports.md) | a tester on real processes |
 | [Python's `result` waited 15 s for silent validators before it asked the anchor log](python-waits-before-asking-the-log.md) | a tester on real processes |
 | [A fleet that was quiet during a handover made its next vote late](quiet-fleet-misses-handover.md) | a tester on real processes |
+| [A fleet reported counted votes as failed](receipted-vote-is-reported-failed.md) | a tester on real processes |
 | [One retired project cost a fleet its other votes, if it started from a URL](refusals-stall-a-url-client.md) | a tester on real processes |
+| [A second hash that a fleet had refused was signed by its next run](refused-second-hash-is-signed-later.md) | a tester on real processes |
 | [A relay posted nothing while it read old gaps](relay-blocked-by-old-gaps.md) | a tester on real processes |
 | [A relay whose delay outlasted its window posted only handovers](relay-delay-over-catch-up.md) | a review |
 | [A key file was refused without saying which form was wanted](relay-key-refusal-names-no-cause.md) | a tester on real processes |
@@ -56,6 +61,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client signed a second hash for a vote that its fleet had resumed](resumed-vote-gets-a-second-hash.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](rust-keeps-a-replaced-number.md) | a review |
 | [Silent name servers stopped a fleet from saving votes](silent-dns-stops-saving.md) | a tester on real processes |
+| [A fleet that restarted with its clock behind deleted its saved votes](slow-clock-drops-saved-votes.md) | a tester on real processes |
 | [A slow anchor log moved a hash into the next epoch](slow-log-moves-a-hash.md) | a review |
 | [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |

@@ -18,6 +18,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An anchor log that was cut off vouched for validators that had left](lagging-log-hides-a-handover.md) | a review |
 | [An old batch passed for the latest on the word of an anchor log that lagged](lagging-log-names-the-latest-batch.md) | a review |
 | [A validator that had just restarted or woken refused a batch that it had served](last-batch-refused-on-coming-back.md) | the project's independent checker |
+| [A validator that had just caught up gave an old attestation as the latest](latest-attestation-is-still-stale.md) | a tester on real processes |
 | [One liar can make a validator that is cut off together with the anchor log deny final batches](liar-feigns-a-pause.md) | a review |
 | [One liar could pass off the batch before the latest as the latest](liar-hides-the-latest-batch.md) | a review |
 | [An emptied anchor log could say that it was ready, and deny the last batch that it had anchored](log-denies-a-batch-that-one-had-final.md) | a review |

@@ -40,6 +40,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Python doubted the present committee, if it was given their URLs without names](python-doubts-the-present-committee.md) | a review, and a tester on real processes |
 | [Python's `follow` waited for ever on validators that had left](python-follows-leavers.md) | a tester on real processes |
 | [A new disk was ready before it had the old attestations](ready-before-attestations.md) | a tester on real processes |
+| [After a mere restart, a validator stayed `voting` while a peer was down](restart-unready-while-a-peer-is-down.md) | a tester on real processes |
 | [A retired coin could return, and the contract then shut out its first term](retired-coin-returns.md) | a tester on real processes |
 | [A retired committee's keys could fill an emptied anchor log with forged old batches](retired-keys-fill-the-log.md) | a review |
 | [A retired committee's keys could plant a batch in an archive](retired-keys-plant-a-batch.md) | a review |

@@ -13,6 +13,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet that fired through one validator was refused although the mesh could carry it](fleet-is-refused-at-one-validator.md) | a tester on real processes |
 | [The gate took a wave before the cutoff for an overload, and refused votes that the mesh could carry](gate-refuses-a-late-wave.md) | a tester on real processes |
 | [A few submissions from each of many keys made honest votes late](many-keys-make-votes-late.md) | the simulator |
+| [Reads of old batches delayed the newest batch on a stream of one project](old-reads-delay-a-projects-stream.md) | a tester on real processes |
 | [An overload came back a few seconds after the flood had gone](overload-comes-back.md) | the project's independent checker |
 | [A key that was assigned 2,000 projects could put only 64 claims in a lane](publisher-is-over-quota.md) | a trace with keys like a price publisher's |
 | [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](refused-wave-is-given-up.md) | the simulator |

@@ -35,4 +35,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A signed draft undid a revocation that `registry apply` had confirmed](sign-leaves-note-stale.md) | a tester on real processes |
 | [A stranger could replace the signatures on the anchor log's amendments](stranger-rewrites-amendments.md) | a tester on real processes |
 | [If only peers had an unsigned amendment, new disks and a rescued mesh still halted](unsigned-amendment-from-peers.md) | a tester on real processes |
+| [One liar could make an amendment's signature vanish](unsigned-amendment-strands-the-log.md) | a review, and then a tester on real processes |
 | [If no copy of an amendment had its signature, new disks never caught up](unsigned-amendments-halt-an-upgrade.md) | a tester on real processes |

@@ -11,6 +11,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A backup copied over the data folder still brought replaced batches back](backup-hides-replaced-batches.md) | a tester on real processes |
 | [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
 | [A rescue that was called off could be given to an anchor log that was being refilled](called-off-rescue.md) | a review |
+| [Whoever collected a rescue could skip the check of copies](collector-skips-the-check-of-copies.md) | a review, and then a tester on real processes |
 | [Damage to a disk brought back two things that a rescue had voided](damage-revives-what-a-rescue-voided.md) | a review |
 | [Signing a rescue again did not mend a deposit that the anchor log's disk had damaged](damaged-deposit-stays-damaged.md) | a tester on real processes |
 | [A rescue is refused if the anchor log's last batch is damaged and no server has the next one](damaged-last-batch-blocks-a-rescue.md) | a tester on real processes, and a review |
@@ -44,6 +45,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescued mesh was stuck for want of an amendment](rescue-lacks-amendment.md) | a review |
 | [A rescue replaced final batches in silence, though a copy was left](rescue-replaces-final-batches.md) | a review |
 | [Operators could sign a rescue again after it had happened, if the log was put back to before it](rescue-signed-twice-on-old-log.md) | a review |
+| [A rescue replaced final batches unasked, and an observer erased the last copy](rescue-with-old-key-folders-is-silent.md) | a review, and then a tester on real processes |
 | [The log anchored a batch before it had the amendment](rescue-without-the-amendment-halts.md) | a review, and then a tester on real processes |
 | [A submission that was sent again after a rescue was listed twice](resent-after-a-rescue.md) | the outside check |
 | [Just after a rescue, each restart waited an epoch for an anchor log that was down](restart-waits-for-the-logs-parcels.md) | a tester on real processes |
@@ -57,3 +59,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An anchor log that was put back to before a rescue could take the batches that the rescue replaced](snapshot-of-the-log-misses-a-rescue.md) | a review |
 | [A copy that survived a rescue in a parcel was listed a second time](survivor-listed-twice.md) | a review |
 | [After a quick rescue, a submission was called too late an epoch early](too-late-too-early.md) | the outside check |
+| [After a rescue, every check passed while one disk had the only entries](voting-hides-the-last-copy.md) | a review, and then a tester on real processes |
