@@ -10,6 +10,7 @@
 The second is longer while many bytes are under way, since the ping may be behind them.
 
 **Not chosen.** A short timeout alone would send an overloaded server everything twice. The kernel's timeouts miss a proxy that acknowledges what it drops.
+The first try (`63d92701`) probed on validators' own connections too, and broke a test of stalled uploads. Those are renewed after any failure already.
 
 **Cost.** One more handshake for each connection to a server that is over a second late with its pings. A client with hundreds of kilobytes under way takes some seconds longer to notice.
 

@@ -36,8 +36,8 @@ pub(super) struct Pulse {
 
 impl Pulse {
     /// Pings a server that owes us a reply and sends nothing. Resolves if it stays silent, or once
-    /// nobody has a use for the connection.
-    pub async fn until_useless(self: &Arc<Self>, mut pings: Option<PingPong>, uri: &Uri) {
+    /// nobody has a use for the connection. New connections are tried only if there is a `uri`.
+    pub async fn until_useless(self: &Arc<Self>, mut pings: Option<PingPong>, uri: Option<&Uri>) {
         let is_awaited = || Arc::strong_count(self) > 1;
         while Arc::weak_count(self) > 0 || is_awaited() {
             let before = self.heard.load(Relaxed);
@@ -68,12 +68,14 @@ impl Pulse {
         }
     }
 
-    async fn until_forgotten(&self, uri: &Uri) {
+    async fn until_forgotten(&self, uri: Option<&Uri>) {
         let queue_ms = || (self.unsent_bytes.load(Relaxed) / SENT_BYTES_A_MS) as u64;
         self.until_silent_for(|| PONG + Duration::from_millis(queue_ms()))
             .await;
         let before = self.heard.load(Relaxed);
-        if answers_afresh(uri).await {
+        if let Some(uri) = uri
+            && answers_afresh(uri).await
+        {
             // A server that has just woken answers on both, in either order.
             sleep(POLL).await;
             if self.heard.load(Relaxed) == before {

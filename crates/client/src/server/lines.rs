@@ -25,8 +25,12 @@ pub(super) struct Lines {
 }
 
 impl Lines {
-    pub fn new(count: NonZeroUsize) -> Self {
-        let connections = || (0..count.get()).map(|_| Connection::new()).collect();
+    pub fn new(count: NonZeroUsize, probes: bool) -> Self {
+        let connections = || {
+            (0..count.get())
+                .map(|_| Connection::probing(probes))
+                .collect()
+        };
         Self {
             main: connections(),
             for_reads: connections(),

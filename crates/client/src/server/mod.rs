@@ -113,7 +113,8 @@ impl Server {
             url,
             authorization,
             submissions,
-            lines: lines::Lines::new(connections),
+            // A server without a client renews its connection after any failure instead.
+            lines: lines::Lines::new(connections, known.is_some()),
             unfinished: Default::default(),
             unconfirmed: false,
             known,
