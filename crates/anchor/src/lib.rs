@@ -18,6 +18,7 @@ mod batches;
 mod config;
 mod eras;
 mod log;
+mod overdue;
 mod patches;
 mod pins;
 mod roll_call;

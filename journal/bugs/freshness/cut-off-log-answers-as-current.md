@@ -13,6 +13,9 @@ still serves what it holds, lists its handovers and takes a rescue.
 **What was weighed.** A second roll call could tell a paused mesh from one that is out of reach. But a paused mesh
 seldom has the quorum to answer it.
 
+Our first rule had only the 10 s, which would have cut readers off in every epoch if agreements took 15 s. So while
+batches keep coming, the log allows six epochs more.
+
 **Cost.** In a pause of the mesh, the log names no latest batch and gives no registry, like a validator.
 `last_unconfirmed` has its last epoch. It now needs a right clock.
 

@@ -7,6 +7,7 @@ mod transitions;
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tidemark_http::Library;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use crate::awaited::Awaited;
 use crate::batches::Batches;
 use crate::eras::Eras;
+use crate::overdue::is_overdue;
 use crate::pins::Pins;
 use crate::roll_call::RollCall;
 use crate::stalls::Stalls;
@@ -72,6 +74,8 @@ pub struct Log {
     /// `None` once a write has failed, which stops all further writes.
     writer: Mutex<Option<LogWriter>>,
     next: watch::Sender<Epoch>,
+    /// When it last took a batch.
+    grew_at: Mutex<Option<Instant>>,
     /// It changes only while the writer is locked.
     state: watch::Sender<State>,
     trust: Trust,
@@ -116,6 +120,13 @@ impl Log {
     /// The amendments that an offered batch is waiting for.
     pub fn awaited(&self) -> Option<MissingAmendments> {
         self.awaited.lock().missing(&self.library.log())
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        let epoch = Duration::from_millis(self.genesis.charter().epoch_ms.into());
+        let due = UNIX_EPOCH + Duration::from_millis(self.genesis.cutoff_ms(self.next()));
+        let silence = self.grew_at.lock().map(|it| it.elapsed());
+        is_overdue(epoch, due.elapsed().unwrap_or_default(), silence)
     }
 
     pub fn state(&self) -> State {

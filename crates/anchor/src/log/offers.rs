@@ -191,6 +191,7 @@ impl Log {
             }
             let hash = last.batch.header.hash();
             writer.tip = Some(hash);
+            *self.grew_at.lock() = Some(Instant::now());
             self.next.send_replace(self.batches.next());
             tracing::info!(from = next.0, to = last.batch.header.epoch.0, %hash, "anchored");
         }

@@ -69,6 +69,7 @@ impl Log {
             genesis,
             eras,
             next: watch::Sender::new(batches.next()),
+            grew_at: Mutex::default(),
             batches,
             rivals: Archive::open(&folder, "rivals")?,
             writer: Mutex::default(),
