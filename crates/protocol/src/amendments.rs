@@ -34,13 +34,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_types::{
-    Amendment, AmendmentKind, AmendmentLog, Epoch, Hash, Membership, MissingAmendments, PublicKey,
-    Registry, SignedAmendment, Terms, ValidatorId, ValidatorSet,
+    Amendment, AmendmentKind, AmendmentLog, Epoch, Hash, Membership, MissingAmendments, Registry,
+    SignedAmendment, Terms, ValidatorId, ValidatorSet,
 };
 
 pub(crate) use self::servers::AmendmentSearch;
 use self::successors::Surveys;
 use self::unsigned::SignatureSearch;
+use crate::Survey;
 use crate::context::Context;
 use crate::fetch::{Fetcher, Urgency};
 use crate::job::Work;
@@ -188,8 +189,8 @@ impl Amendments {
         self.announced.insert(from, (cx.now, proposals));
     }
 
-    pub fn on_survey(&mut self, cx: &Context, amendment: Hash, absent: Vec<PublicKey>) {
-        self.surveys.note(cx.now, amendment, absent);
+    pub fn on_survey(&mut self, cx: &Context, amendment: Hash, survey: Survey) {
+        self.surveys.note(cx.now, amendment, survey);
     }
 
     /// Answers a peer that asks for amendments, if that peer's allowance of our work permits.

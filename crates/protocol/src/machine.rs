@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, PublicKey, Receipt, Refusal,
-    SignedAmendment, Submission, Terms, ValidatorId, ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, Receipt, Refusal, SignedAmendment,
+    Submission, Terms, ValidatorId, ValidatorSet,
 };
 
 use crate::urgency::{SyncTimes, Urgency};
@@ -105,7 +105,7 @@ pub enum Input {
     /// A final header names this amendment. The caller stores it, so the validator does not.
     Applied(Arc<SignedAmendment>),
     /// See [`ShellInput::Survey`](crate::ShellInput::Survey).
-    Survey(Hash, Vec<PublicKey>),
+    Survey(Hash, crate::Survey),
     /// A worker has finished a job.
     Done(Done),
     /// These batches are final. The caller stores them, so the validator does not. Any that the

@@ -5,41 +5,44 @@
 //! too. So each validator announces such an amendment only while it finds a quorum of that committee
 //! ready. A proposal takes a quorum's announcements, so liars cannot stand in for those who withhold.
 //!
-//! The shell *surveys* the next committee's APIs, and reports who is absent. A validator that stays
-//! must also be heard as a peer, since its URL may be unknown.
+//! The shell *surveys* the next committee's APIs. A founder's URL may be unknown, so one that does not
+//! answer counts too, if it has signed to say that it has its share, and is serving as our peer.
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Hash, Member, Membership, PublicKey, ValidatorSet};
+use tidemark_types::{Hash, Member, Membership, ValidatorSet};
 
+use crate::Survey;
 use crate::context::Context;
 
 /// For how long a survey counts. It outlasts the next one, even if that waits for a silent server.
 const SURVEY_COUNTS_MS: u64 = 6000;
 
-/// For each amendment that was surveyed lately, when that was, and who was absent.
+/// The last survey for each amendment, and when it came.
 #[derive(Default)]
-pub(super) struct Surveys(BTreeMap<Hash, (u64, Vec<PublicKey>)>);
+pub(super) struct Surveys(BTreeMap<Hash, (u64, Survey)>);
 
 impl Surveys {
-    pub fn note(&mut self, now: u64, amendment: Hash, absent: Vec<PublicKey>) {
+    pub fn note(&mut self, now: u64, amendment: Hash, survey: Survey) {
         self.0.retain(|_, (at, _)| now < *at + SURVEY_COUNTS_MS);
-        self.0.insert(amendment, (now, absent));
+        self.0.insert(amendment, (now, survey));
     }
 
-    /// Whether an amendment that leads to `next` may be announced, while these peers are heard.
-    pub fn allow(&self, cx: &Context, next: &Membership, heard: ValidatorSet) -> bool {
+    /// Whether an amendment that leads to `next` may be announced, while these peers are serving.
+    pub fn allow(&self, cx: &Context, next: &Membership, serving: ValidatorSet) -> bool {
         let (old, new) = (cx.genesis.council(), next.council());
         // New validators need a new coin. Without one, or a new version, all go on as they were.
         if !cx.tuning.awaits_surveys || (&old.coin, old.version) == (&new.coin, new.version) {
             return true;
         }
-        let Some((at, absent)) = self.0.get(&next.editions().committee.hash) else {
+        let Some((at, survey)) = self.0.get(&next.editions().committee.hash) else {
             return false;
         };
         let is_ready = |member: &&Member| {
             let seat = cx.genesis.validator_with(&member.key);
-            !absent.contains(&member.key) && seat.is_none_or(|it| it == cx.me || heard.contains(it))
+            survey.ready.contains(&member.key)
+                || survey.silent_signers.contains(&member.key)
+                    && seat.is_some_and(|it| serving.contains(it))
         };
         cx.now < at + SURVEY_COUNTS_MS
             && new.validators.iter().filter(is_ready).count() >= next.committee().quorum()
@@ -64,19 +67,30 @@ mod tests {
         let sets = (0..1u32 << committee.size()).map(|bits| {
             ValidatorSet::from_iter(committee.members().filter(|it| bits >> it.0 & 1 == 1))
         });
-        for absent in sets.clone() {
-            for heard in sets.clone() {
-                let mut surveys = Surveys::default();
-                assert!(!surveys.allow(cx, &next, heard));
-                assert!(surveys.allow(cx, &cx.genesis, heard));
-                let keys = absent.iter().map(|it| *next.validator_key(it).unwrap());
-                surveys.note(cx.now, amendment.hash(), keys.collect());
-                let is_down =
-                    |it: &ValidatorId| absent.contains(*it) || *it != cx.me && !heard.contains(*it);
-                let down = committee.members().filter(is_down).count();
-                assert_eq!(surveys.allow(cx, &next, heard), down <= committee.faults());
-                cx.now += SURVEY_COUNTS_MS;
-                assert!(!surveys.allow(cx, &next, heard));
+        let keys = |set: ValidatorSet| {
+            set.iter()
+                .map(|it| *next.validator_key(it).unwrap())
+                .collect()
+        };
+        for ready in sets.clone() {
+            for silent in sets.clone() {
+                for serving in sets.clone() {
+                    let mut surveys = Surveys::default();
+                    assert!(!surveys.allow(cx, &next, serving));
+                    assert!(surveys.allow(cx, &cx.genesis, serving));
+                    let survey = Survey {
+                        ready: keys(ready),
+                        silent_signers: keys(silent),
+                    };
+                    surveys.note(cx.now, amendment.hash(), survey);
+                    let is_up = |it: &ValidatorId| {
+                        ready.contains(*it) || silent.contains(*it) && serving.contains(*it)
+                    };
+                    let up = committee.members().filter(is_up).count();
+                    assert_eq!(surveys.allow(cx, &next, serving), up >= committee.quorum());
+                    cx.now += SURVEY_COUNTS_MS;
+                    assert!(!surveys.allow(cx, &next, serving));
+                }
             }
         }
     }

@@ -5,9 +5,7 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidemark_types::{
-    Epoch, FinalBatch, Hash, News, PublicKey, SignedAmendment, SignedHeader, ValidatorId,
-};
+use tidemark_types::{Epoch, FinalBatch, Hash, News, SignedAmendment, SignedHeader, ValidatorId};
 
 use super::Seats;
 use crate::job::JobResult;
@@ -42,9 +40,8 @@ pub enum ShellInput {
     OfferTurnedAway,
     /// A server's answer to [`Query::Amendments`](crate::Query::Amendments).
     Amendments(Vec<Arc<SignedAmendment>>),
-    /// For a change of committee with this hash: the newcomers that do not answer, and all members that
-    /// answer but could not take their seats.
-    Survey(Hash, Vec<PublicKey>),
+    /// Who is ready for the change of committee with this hash.
+    Survey(Hash, crate::Survey),
     /// The anchor log's last header, if the archive has another for that epoch.
     Rival(Arc<SignedHeader>),
     /// All the epochs before the archive's end that it lacks or cannot read, in order.
@@ -138,8 +135,8 @@ impl<M: Machine> Seats<M> {
             ShellInput::OfferUnderWay => self.follower.on_offer_under_way(now),
             ShellInput::OfferTurnedAway => self.follower.on_offer_turned_away(now),
             ShellInput::Amendments(answer) => self.on_amendments(now, answer),
-            ShellInput::Survey(hash, absent) => {
-                self.give_all(now, || Input::Survey(hash, absent.clone()))
+            ShellInput::Survey(hash, survey) => {
+                self.give_all(now, || Input::Survey(hash, survey.clone()))
             }
             ShellInput::Links(links) => self.follower.on_links(links),
             ShellInput::Rival(theirs) => self.follower.on_rival(&theirs),

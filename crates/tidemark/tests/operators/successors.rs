@@ -7,9 +7,9 @@ use tidemark_client::{Error, Server, unix_ms};
 use tidemark_types::files::{read_genesis, read_key};
 use tidemark_types::{Change, SignedAmendment};
 
-use crate::committee::{hold_ceremony, share_the_directory};
+use crate::committee::{hold_ceremony, prepare_newcomer, share_the_directory};
 use crate::desk::{Desk, error_of, eventually};
-use crate::key_folder::{SIGN, draft_a_new_coin, pass_round, put_in_force};
+use crate::key_folder::{SIGN, draft_a_new_coin, draft_for_a_newcomer, pass_round, put_in_force};
 use crate::network::{Network, get, stand_in, terminate};
 
 #[tokio::test]
@@ -44,15 +44,7 @@ async fn validators_hold_back_a_handover_until_its_newcomers_are_back() {
     pass_round(&network, [ash, birch, cedar, fir, oak], SIGN);
     drop(newcomers);
 
-    let server = Server::at(&format!("http://{}", ports.api(0))).unwrap();
-    let signed = serde_json::from_str(&desk.read("1.json")).unwrap();
-    server.hand_in(&signed).await.unwrap();
-    let genesis = read_genesis(&desk.folder.join("genesis.json")).unwrap();
-    let later = format!("/v1/batches/{}", genesis.epoch_at(unix_ms()).plus(6));
-    eventually("the old committee has gone on", || {
-        get(ports.anchor(), &later).is_some()
-    });
-
+    assert_is_held_back(&network).await;
     let _newcomers = start();
     put_in_force(&network, "--allow-benching");
 }
@@ -142,4 +134,37 @@ fn a_new_key_in_an_old_key_folder_can_become_ready() {
     eventually("it observes", || {
         status().contains(r#""state":"observing""#)
     });
+}
+
+/// Hands in the outsider's `1.json` as anyone could, and sees the mesh go on.
+async fn assert_is_held_back(network: &Network) {
+    let (desk, ports) = (&network.outsider, &network.ports);
+    let server = Server::at(&format!("http://{}", ports.api(0))).unwrap();
+    let signed = serde_json::from_str(&desk.read("1.json")).unwrap();
+    server.hand_in(&signed).await.unwrap();
+    let genesis = read_genesis(&desk.folder.join("genesis.json")).unwrap();
+    let later = format!("/v1/batches/{}", genesis.epoch_at(unix_ms()).plus(6));
+    eventually("the old committee has gone on", || {
+        get(ports.anchor(), &later).is_some()
+    });
+}
+
+#[tokio::test]
+async fn a_founder_that_cannot_be_asked_and_has_not_signed_is_not_taken_to_have_its_share() {
+    let network = Network::founded();
+    let ([ash, birch, _, elm], _processes) = (&network.operators, network.start());
+    // The founders have started without it, and so do not know each other's URLs.
+    share_the_directory(&network);
+    let fir = &prepare_newcomer(&network);
+    let newcomer = draft_for_a_newcomer(&network, fir);
+    eventually("it answers", || {
+        get(network.ports.api(4), "/v1/status").is_some()
+    });
+    pass_round(&network, [ash, birch, elm, fir], SIGN);
+    drop(newcomer);
+    assert_is_held_back(&network).await;
+    assert!(network.log(ash).contains("cedar cannot be asked"));
+
+    let _newcomer = network.spawn(fir, "validator");
+    put_in_force(&network, "--allow-benching");
 }
