@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::timers::LONGEST_LAG;
 
 /// A mesh whose agreements take longer than an epoch still gives a batch within this many epochs.
-const EPOCHS_BETWEEN_BATCHES: u32 = 2;
+const EPOCHS_BETWEEN_BATCHES: u32 = 3;
 /// Its backlog stays within this many, since it then skips some. A log that lags more is catching up.
 const EPOCHS_OF_BACKLOG: u32 = 6;
 
@@ -25,7 +25,7 @@ mod tests {
         let seconds = Duration::from_secs;
         let is_overdue =
             |lag, silence| is_overdue(seconds(12), seconds(lag), Some(seconds(silence)));
-        assert!(!is_overdue(15, 15) && !is_overdue(60, 15));
-        assert!(is_overdue(13, 24) && is_overdue(600, 0));
+        assert!(!is_overdue(15, 27) && !is_overdue(60, 15));
+        assert!(is_overdue(24, 36) && is_overdue(600, 0));
     }
 }
