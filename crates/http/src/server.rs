@@ -1,6 +1,7 @@
 //! Accepts connections, serves HTTP/1.1 or HTTP/2 on each, and closes those that make no progress.
 
 use std::convert::Infallible;
+use std::mem::MaybeUninit;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,13 +13,14 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use rustls::ServerConfig;
 use rustls::server::Acceptor;
+use socket2::SockRef;
 use tidemark_types::BusyReason;
 use tidemark_types::api::{Problem, RequestCode};
 use tokio::io::{AsyncRead, AsyncWrite, join};
 use tokio::sync::watch;
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
@@ -147,8 +149,11 @@ struct ConnectionServer {
 }
 
 impl ConnectionServer {
-    async fn converse(self: Arc<Self>, newcomer: Newcomer, seat: ConnectionSlot) {
+    async fn converse(self: Arc<Self>, mut newcomer: Newcomer, seat: ConnectionSlot) {
         let socket = &newcomer.socket;
+        let was_silent = SockRef::from(socket)
+            .peek(&mut [MaybeUninit::uninit()])
+            .is_err();
         // Wait for the first byte before allocating the HTTP state, which is large, so that a
         // silent connection costs little.
         let mut byte = [0];
@@ -159,6 +164,10 @@ impl ConnectionServer {
             () = seat.0.evicted() => false,
             () = self.stopped() => false,
         };
+        // The client's own silence is no time spent unread.
+        if was_silent {
+            newcomer.queued_at = Instant::now();
+        }
         if spoke && !has_hung_up(socket) && socket.set_nodelay(true).is_ok() {
             Box::pin(self.greet(newcomer, &seat.0)).await;
         }

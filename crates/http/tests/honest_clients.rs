@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::routing::post;
@@ -9,8 +10,10 @@ use axum::{Extension, Router};
 use h2::client::{ResponseFuture, SendRequest};
 use hyper::Request;
 use tidemark_http::{Account, Ration, ServerLimits, listen, serve};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 
 fn start(router: Router, limits: ServerLimits) -> SocketAddr {
     let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
@@ -86,4 +89,24 @@ async fn a_newcomer_whose_submissions_are_genuine_is_not_closed_while_it_awaits_
 #[tokio::test]
 async fn a_newcomers_body_is_not_charged_as_if_it_were_compressed_headers() {
     assert_eq!(served_of_a_hundred(5 << 20, false).await, 100);
+}
+
+#[tokio::test]
+async fn the_silence_of_a_connection_that_was_opened_ahead_of_time_is_no_backlog() {
+    let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+    let handle = async move |Extension(account): Extension<Account>| {
+        tell.send(account.stale_since()).unwrap();
+    };
+    let limits = ServerLimits::default();
+    let body = "x".repeat(limits.turn_bytes);
+    let address = start(Router::new().route("/", post(handle)), limits);
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    sleep(Duration::from_millis(1500)).await;
+    let request = format!(
+        "POST / HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let sent = Instant::now();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    assert!(told.recv().await.unwrap().is_none_or(|since| since >= sent));
 }
