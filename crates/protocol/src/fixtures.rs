@@ -39,8 +39,10 @@ pub struct Network {
     pub coin_shares: Vec<Vec<u8>>,
 }
 
-fn submitter_key(submitter: u32) -> SecretKey {
-    SecretKey::from_seed([100 + submitter as u8; 32])
+pub fn submitter_key(submitter: u32) -> SecretKey {
+    let mut seed = [(100 + submitter) as u8; 32];
+    seed[0] ^= ((100 + submitter) >> 8) as u8;
+    SecretKey::from_seed(seed)
 }
 
 /// A claim about project 0, whose hash is one repeated byte.

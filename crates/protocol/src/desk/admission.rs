@@ -4,14 +4,36 @@
 use tidemark_types::api::DEFAULT_WAIT_MS;
 use tidemark_types::{BusyReason, Epoch, Refusal};
 
+use super::requests::Requests;
 use super::window::Landing;
 use super::{Desk, ParcelWaiters, Waiter};
 use crate::context::Context;
-use crate::machine::{Queues, Request};
+use crate::machine::Queues;
 use crate::peers::Peers;
 
 /// The most submissions that may await an answer. They take about 200 MB.
 const MOST_WAITING: usize = 400_000;
+
+/// The room as one request finds it.
+pub(super) struct Door {
+    queues: Queues,
+    is_full: bool,
+    wait_ms: Option<u64>,
+    retry_ms: u64,
+}
+
+impl Door {
+    /// The refusal for a submission of this epoch, if the queue will not clear in time for it. A late one
+    /// would take a timely one's place in either line, so it needs both to be clear.
+    pub fn refusal(&self, cx: &Context, epoch: Epoch) -> Option<Refusal> {
+        let wait_ms = self.wait_ms.unwrap_or(DEFAULT_WAIT_MS);
+        let clears = match cx.genesis.cutoff_ms(epoch).saturating_sub(cx.unix_ms) {
+            0 => self.queues.longest_ms() == 0,
+            left_ms => self.queues.ms_for(self.wait_ms) <= wait_ms.min(left_ms),
+        };
+        (self.is_full || !clears).then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms))
+    }
+}
 
 impl Desk {
     /// How long a submission that came now would stay in the room.
@@ -27,20 +49,18 @@ impl Desk {
         }
     }
 
-    /// The refusal for a request, if the queue will not clear in time for it.
-    pub(super) fn lack_of_room(&self, cx: &Context, request: &Request) -> Option<Refusal> {
-        let last = request.submissions.iter().map(|it| it.claim.epoch).max()?;
-        let last = last.min(cx.genesis.epoch_at(cx.unix_ms + cx.tuning.skew_ms));
-        let left_ms = cx.genesis.cutoff_ms(last).saturating_sub(cx.unix_ms);
-        let wait_ms = request.wait_ms.unwrap_or(DEFAULT_WAIT_MS);
-        let has_room = self.queues(cx).ms_for(request.wait_ms) <= wait_ms.min(left_ms)
-            && self.waiting().max(self.room.size() as usize) < MOST_WAITING;
-        (!has_room).then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx)))
+    pub(super) fn door(&self, cx: &Context, wait_ms: Option<u64>) -> Door {
+        Door {
+            queues: self.queues(cx),
+            is_full: self.waiting().max(self.room.size() as usize) >= MOST_WAITING,
+            wait_ms,
+            retry_ms: self.retry_ms(cx),
+        }
     }
 
     /// Takes as many from the room as the window has space for, which is twice as many when our
     /// lane is about to close. Those that are left at their cutoff are refused, since they would
-    /// take the places of the next epoch's votes. So are those whose stated wait is over, since the
+    /// take the places of the next epoch's votes. So are those whose wait is over, since the
     /// queue can be longer than was foretold.
     pub(super) fn call_in(&mut self, cx: &mut Context, ended: Option<Epoch>) {
         self.in_flight = self.count_in_flight(cx);
@@ -66,16 +86,15 @@ impl Desk {
                 });
             }
         }
-        let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
-        self.room.retain(|waiter| {
-            let must_leave = Some(waiter.bundle.epoch()) <= ended
-                || waiter.waits_until < cx.now.saturating_sub(2 * cx.tuning.slack_ms);
-            if must_leave {
-                self.requests.refuse(cx, waiter.slots(), refusal);
-            }
-            !must_leave
-        });
+        let (retry_ms, requests) = (self.retry_ms(cx), &mut self.requests);
+        (self.room).retain(|it| stays(cx, requests, it, ended, retry_ms));
         self.check(cx, &called);
+    }
+
+    /// Holds those that our lane has just had no room for to the same deadline as those in the room.
+    pub(super) fn expire_leftovers(&mut self, cx: &mut Context, closed: Option<Epoch>) {
+        let (retry_ms, requests) = (self.retry_ms(cx), &mut self.requests);
+        (self.queue).retain(|it| it.deferred || stays(cx, requests, it, closed, retry_ms));
     }
 
     /// Those that wait for another lane are left out, since they cost the mesh nothing more, and a
@@ -113,4 +132,23 @@ impl Desk {
         self.window
             .on_landing(cx, &parcel, self.in_flight + self.room.size());
     }
+}
+
+/// Refuses a waiter that is overdue. Returns whether it may go on waiting.
+fn stays(
+    cx: &mut Context,
+    requests: &mut Requests,
+    waiter: &Waiter,
+    closed: Option<Epoch>,
+    retry_ms: u64,
+) -> bool {
+    let is_overdue = waiter.is_overdue(cx, closed);
+    if is_overdue {
+        requests.refuse(
+            cx,
+            waiter.slots(),
+            BusyReason::WaitedTooLong.retry_after(retry_ms),
+        );
+    }
+    !is_overdue
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidemark_types::{BusyReason, Epoch};
 
-use super::{Desk, DeskInputs, ParcelWaiters, Placement, Waiter};
+use super::{Desk, DeskInputs, Detour, ParcelWaiters, Placement, Waiter};
 use crate::context::Context;
 use crate::epoch::{OpenEpoch, SubmissionPlace};
 use crate::event::Mark;
@@ -137,16 +137,15 @@ impl Desk {
         // The other submissions that wait on this parcel have already been routed a second time, so
         // this one is too.
         if party.hedged {
-            let not_before = if lane == cx.me {
-                open.epoch.next()
-            } else {
-                waiter.not_before
+            let detour = match lane == cx.me {
+                true => Detour::After(open.epoch),
+                false => Detour::OwnLane(open.epoch),
             };
-            self.queue.push(Waiter {
+            let copy = waiter.on(detour, &mut self.requests);
+            self.queue.extend(copy.map(|it| Waiter {
                 own_lane_only: true,
-                not_before,
-                ..waiter.clone()
-            });
+                ..it
+            }));
         }
     }
 }

@@ -8,9 +8,9 @@
 use foldhash::{HashMap, HashSet};
 use tidemark_types::{BusyReason, RefusalCode, Signature, Submission, SubmitterId};
 
-use super::{Desk, ParcelWaiters, Placement, Waiter, how_many_fit};
+use super::{Desk, ParcelWaiters, Placement, Waiter};
 use crate::context::Context;
-use crate::epoch::{OpenEpoch, is_near_cutoff, pace};
+use crate::epoch::{OpenEpoch, is_near_cutoff, largest_parcel, pace};
 use crate::lane::{Lane, bundle_bytes};
 
 /// A submitter's submissions beyond this many in an epoch go behind everyone else's. Otherwise a few
@@ -22,6 +22,7 @@ const FIRST_FEW: u32 = 5;
 #[derive(Default)]
 struct NextParcel {
     submissions: Vec<Submission>,
+    bytes: u64,
     /// The index at which each bundle begins. A genuine bundle is identified by its signature.
     places: HashMap<Signature, u32>,
     usage: HashMap<SubmitterId, u32>,
@@ -55,12 +56,21 @@ impl Desk {
             // No later vote can pass them now. They get parcels of their own, since peers may accept
             // only the first.
             for next in [later, greedy].into_iter().filter(|it| !it.is_empty()) {
-                self.pack(cx, open, std::mem::replace(&mut going, next), false);
+                self.pack(
+                    cx,
+                    open,
+                    std::mem::replace(&mut going, next),
+                    u64::MAX,
+                    false,
+                );
             }
+            self.pack(cx, open, going, u64::MAX, true);
         } else {
             self.queue.extend(later);
+            let most_bytes = largest_parcel(cx, open.epoch, allowance);
+            self.pack(cx, open, going, most_bytes, false);
+            open.release_tail(cx);
         }
-        self.pack(cx, open, going, closes);
     }
 
     /// Splits the waiters into those within their submitters' [first few](FIRST_FEW), and the rest.
@@ -97,28 +107,24 @@ impl Desk {
         (modest, greedy)
     }
 
-    /// Packs the submissions into as many parcels as the lane has room for. The rest go back in the
-    /// queue, unless they must be refused.
+    /// Packs the submissions into as many parcels of `most_bytes` as the lane has room for. The rest go
+    /// back in the queue, unless they must be refused.
     fn pack(
         &mut self,
         cx: &mut Context,
         open: &mut OpenEpoch,
-        mut waiters: Vec<Waiter>,
+        waiters: Vec<Waiter>,
+        most_bytes: u64,
         close: bool,
     ) {
         let next_epoch_ms = until_cutoff_ms(cx, open);
         let mut draft = NextParcel::default();
         let mut room = if waiters.is_empty() { 0 } else { open.room(cx) };
-        // If some must wait, it is those whose submitters have the most in our lane already.
-        // Otherwise one submitter could keep everyone else waiting behind it, beat after beat.
-        if how_many_fit(&waiters, room.into()) < waiters.len() {
-            let lane = &open.lanes[cx.me];
-            waiters.sort_by_cached_key(|waiter| lane.usage(waiter.bundle.submitter()));
-        }
         for waiter in waiters {
             let (submitter, size) = (waiter.bundle.submitter(), waiter.size());
             // Where the lead is all that a bundle would overrun, a new parcel would not help it.
-            let overflows = draft.size() + size > cx.limits().parcel_submissions;
+            let overflows = draft.size() + size > cx.limits().parcel_submissions
+                || draft.bytes + bytes(&waiter) > most_bytes;
             if overflows || room > 0 && draft.size() == room {
                 self.finish(cx, open, std::mem::take(&mut draft), false);
                 room = open.room(cx);
@@ -226,6 +232,7 @@ impl NextParcel {
     fn add(&mut self, waiter: Waiter) {
         let (bundle, index) = (&waiter.bundle, self.size());
         self.submissions.extend_from_slice(bundle);
+        self.bytes += bytes(&waiter);
         self.places.insert(*bundle.signature(), index);
         *self.usage.entry(bundle.submitter()).or_default() += waiter.size();
         self.waiters.push(Placement::whole(waiter, index));

@@ -2,10 +2,11 @@
 //! by one. This module collects those answers, and makes sure that each request gets exactly one
 //! reply, by its deadline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_types::{BusyReason, Receipt, Refusal};
 
+use super::Detour;
 use crate::context::Context;
 use crate::{Reply, Ticket};
 
@@ -40,6 +41,8 @@ struct PendingRequest {
     answers: Vec<Option<Result<Receipt, Refusal>>>,
     /// Which of the submissions have been put in our lane.
     packed: Vec<bool>,
+    /// The detours that its bundles have taken, each with the index at which the bundle begins.
+    detours: BTreeSet<(usize, Detour)>,
     unanswered: usize,
     deadline: u64,
 }
@@ -72,6 +75,7 @@ impl Requests {
                     ticket,
                     answers: vec![None; size],
                     packed: vec![false; size],
+                    detours: BTreeSet::new(),
                     unanswered: size,
                     deadline,
                 },
@@ -123,6 +127,12 @@ impl Requests {
             packed.fill(true);
             cx.out.packed.push((pending.ticket, packed.len()));
         }
+    }
+
+    /// Returns whether a detour is new to a bundle whose request is still open.
+    pub fn note_detour(&mut self, first: Slot, detour: Detour) -> bool {
+        (self.open.get_mut(&first.request))
+            .is_some_and(|it| it.detours.insert((first.index, detour)))
     }
 
     /// Refuses each submission of a bundle that has no answer yet.

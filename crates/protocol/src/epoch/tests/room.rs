@@ -10,12 +10,8 @@ const WINDOW: usize = 256;
 const PATIENT: Option<u64> = Some(60_000);
 
 impl Scene {
-    /// It is the start of an epoch of 12 s, and the window is full.
-    fn overloaded() -> Self {
-        let limits = Limits {
-            submitter_quota: 10_000,
-            ..Limits::for_submitters(400_000)
-        };
+    /// It is the start of an epoch of 12 s, in a mesh of four.
+    pub(super) fn idle(limits: Limits) -> Self {
         let mut network = Network::of(4);
         let charter = Charter {
             limits,
@@ -25,6 +21,15 @@ impl Scene {
         network.genesis = Genesis::new(charter).unwrap();
         let mut scene = Self::of(network);
         scene.cx.unix_ms = scene.cx.genesis.start_ms(Epoch(0));
+        scene
+    }
+
+    /// The same, but the window is full.
+    fn overloaded() -> Self {
+        let mut scene = Self::idle(Limits {
+            submitter_quota: 10_000,
+            ..Limits::for_submitters(400_000)
+        });
         for submitter in [0, 1] {
             assert_eq!(scene.offer(submitter, WINDOW, None), None);
             scene.pass(200);
@@ -34,18 +39,23 @@ impl Scene {
         scene
     }
 
-    fn pass(&mut self, ms: u64) {
+    pub(super) fn pass(&mut self, ms: u64) {
         self.cx.unix_ms += ms;
         self.run(ms);
     }
 
     /// Sends new submissions. Returns why they were refused at once, if they were.
-    fn offer(&mut self, submitter: u32, count: usize, wait_ms: Option<u64>) -> Option<BusyReason> {
+    pub(super) fn offer(
+        &mut self,
+        submitter: u32,
+        count: usize,
+        wait_ms: Option<u64>,
+    ) -> Option<BusyReason> {
         let request = self.votes(submitter, count, wait_ms);
         self.offer_request(request)
     }
 
-    fn votes(&self, submitter: u32, count: usize, wait_ms: Option<u64>) -> Request {
+    pub(super) fn votes(&self, submitter: u32, count: usize, wait_ms: Option<u64>) -> Request {
         let vote = |number: usize| {
             let hash = Hash::tagged("vote", &(number as u64));
             self.network.bundle(&[Claim {
@@ -62,7 +72,7 @@ impl Scene {
         }
     }
 
-    fn offer_request(&mut self, request: Request) -> Option<BusyReason> {
+    pub(super) fn offer_request(&mut self, request: Request) -> Option<BusyReason> {
         self.cx.out.replies.clear();
         self.desk.admit(
             &mut self.cx,
@@ -75,7 +85,7 @@ impl Scene {
     }
 
     /// Certifies one of our parcels. Returns whose submissions are packed next.
-    fn land(&mut self, height: u32) -> Vec<Ticket> {
+    pub(super) fn land(&mut self, height: u32) -> Vec<Ticket> {
         self.cx.out.packed.clear();
         self.ack(LANE, height, true);
         self.ack(HONEST, height, true);
@@ -201,4 +211,27 @@ fn an_open_window_takes_no_more_of_a_wave_while_a_parcel_is_overdue() {
         scene.cx.out.replies.pop().map(|it| it.ticket),
         Some(Ticket(4))
     );
+}
+
+#[test]
+fn a_request_that_states_no_wait_leaves_the_room_when_the_default_is_over() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, 1, None), None);
+    scene.pass(2_700);
+    assert_eq!(scene.overdue(), []);
+    scene.pass(200);
+    assert_eq!(scene.overdue(), [Ticket(2)]);
+}
+
+#[test]
+fn a_late_vote_passes_a_queue_neither_in_the_other_line_nor_beside_a_timely_one() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, WINDOW, None), None);
+    scene.cx.unix_ms = scene.cx.genesis.cutoff_ms(Epoch(0)) + 1_000;
+    assert_eq!(scene.offer(3, 1, PATIENT), Some(TooManyWaiting));
+
+    let (before, mut mixed) = (scene.desk.waiting(), scene.votes(3, 5, None));
+    mixed.submissions[4].claim.epoch = Epoch(1);
+    scene.offer_request(mixed);
+    assert_eq!(scene.desk.waiting(), before + 1);
 }

@@ -1,0 +1,158 @@
+//! Tests of votes that have left the waiting room, and that our lane cannot carry at once.
+
+use tidemark_types::BusyReason::WaitedTooLong;
+use tidemark_types::{Claim, Submission};
+
+use super::*;
+use crate::Reply;
+use crate::fixtures::submitter_key;
+
+impl Scene {
+    /// The requests that have been refused for waiting too long.
+    pub(super) fn overdue(&self) -> Vec<Ticket> {
+        let is_overdue =
+            |it: &&Reply| matches!(it.answers[0], Err(it) if it.busy == Some(WaitedTooLong));
+        (self
+            .cx
+            .out
+            .replies
+            .iter()
+            .filter(is_overdue)
+            .map(|it| it.ticket))
+        .collect()
+    }
+
+    /// Our lane has a lead of four, which submitters 0 and 1 have used up.
+    fn out_of_lead() -> Self {
+        let mut scene = Self::idle(Limits {
+            parcel_submissions: 4,
+            lead_submissions: 4,
+            ..Limits::for_submitters(20)
+        });
+        scene.offer(0, 1, None);
+        scene.offer(1, 3, None);
+        scene.pass(80);
+        scene
+    }
+
+    /// A wave of different votes.
+    fn wave(&self, numbers: std::ops::Range<u32>) -> Vec<Submission> {
+        let vote = |number: u32| Claim {
+            hash: Hash::tagged("vote", &number),
+            ..claim(number % 16, 0, 0)
+        };
+        numbers
+            .flat_map(|it| self.network.bundle(&[vote(it)]))
+            .collect()
+    }
+
+    /// Lets about a second pass, in which the honest peers ack as much of our lane as they would accept
+    /// while the liar denies having stored it. Returns how many parcels are left without a certificate.
+    fn unacked_after_a_while(&mut self) -> u32 {
+        let (me, mut acked) = (self.cx.me, 0);
+        for _ in 0..6 {
+            let (lane, mut delivery) = (&self.epochs[&Epoch(0)].lanes[me], LaneDelivery::default());
+            for holder in [me, HONEST] {
+                delivery.on_report(holder, vec![lane.next_height(); 4]);
+            }
+            let reachable = [me, HONEST, LIAR].into_iter().collect();
+            let accepted = delivery.confirmed(&self.cx, reachable, (Epoch(0), me), lane);
+            while acked < accepted.0 {
+                self.land(acked);
+                acked += 1;
+            }
+            self.pass(80);
+        }
+        self.open().lanes[me].next_height().0 - acked
+    }
+}
+
+#[test]
+fn a_second_vote_is_not_overtaken_by_later_first_ones() {
+    let mut scene = Scene::out_of_lead();
+    for submitter in [0, 2, 3, 4, 5] {
+        let mut request = scene.votes(submitter, 2, None);
+        request.submissions.remove(0);
+        scene.offer_request(request);
+    }
+    assert_eq!(scene.land(0), [0, 2, 3, 4].map(Ticket));
+}
+
+#[test]
+fn a_vote_that_the_lane_has_no_room_for_is_refused_when_its_wait_is_over_or_the_lane_closes() {
+    let mut scene = Scene::out_of_lead();
+    for (submitter, wait_ms) in [(2, Some(0)), (3, None), (4, Some(60_000))] {
+        assert_eq!(scene.offer(submitter, 1, wait_ms), None);
+    }
+    for (ms, overdue) in [(360, 0), (80, 1), (2_320, 1), (80, 2), (9_000, 2), (400, 3)] {
+        scene.pass(ms);
+        assert_eq!(scene.overdue(), [2, 3, 4].map(Ticket)[..overdue]);
+    }
+}
+
+#[test]
+fn an_orphan_waits_for_room_in_the_lane_beyond_the_default() {
+    let (mut scene, ticket) = (Scene::out_of_lead(), Ticket::ORPHANS);
+    scene.offer_request(Request {
+        ticket,
+        ..scene.votes(2, 1, None)
+    });
+    scene.pass(5_000);
+    assert_eq!(scene.land(0), [ticket]);
+}
+
+#[test]
+fn a_lane_that_falls_quiet_near_the_cutoff_still_shows_the_certificates_that_its_tail_needs() {
+    for sizes in [&[3_000, 3_000, 3_000][..], &[200, 3_000]] {
+        let mut scene = Scene::idle(Limits {
+            submitter_quota: 10_000,
+            ..Limits::for_submitters(20)
+        });
+        scene.cx.unix_ms += 10_100;
+        let mut packed = 0;
+        for size in sizes {
+            let wave = scene.wave(packed..packed + size);
+            (scene.epochs.get_mut(&Epoch(0)).unwrap()).pack(&mut scene.cx, wave, false);
+            packed += size;
+        }
+        scene.offer(17, 1, None);
+        scene.pass(40);
+        assert_eq!(scene.unacked_after_a_while(), 0, "{sizes:?}");
+    }
+}
+
+#[test]
+fn no_parcel_near_the_cutoff_is_more_than_peers_accept_while_a_liar_denies_having_it() {
+    const KEYS: u32 = 760;
+    let mut network = Network::of(4);
+    let charter = Charter {
+        limits: Limits::for_submitters(20),
+        epoch_ms: 12_000,
+        submitters: (0..KEYS).map(|it| submitter_key(it).public()).collect(),
+        ..network.genesis.charter().clone()
+    };
+    network.genesis = Genesis::new(charter).unwrap();
+    let mut scene = Scene::of(network);
+    scene.cx.unix_ms = 10_100;
+    (0..KEYS).for_each(|submitter| assert_eq!(scene.offer(submitter, 5, None), None));
+    scene.pass(40);
+    assert_eq!(scene.cx.out.packed.len(), 5 * KEYS as usize);
+    assert_eq!(scene.unacked_after_a_while(), 0);
+}
+
+#[test]
+fn a_bundle_whose_copies_are_scattered_is_routed_again_only_once() {
+    let mut scene = Scene::out_of_lead();
+    let claims = [claim(2, 0, 1), claim(2, 0, 2)];
+    let first = scene.network.parcel(None, &claims[..1]);
+    let second = scene.network.parcel(Some(&first), &claims[1..]);
+    scene.push(&first, true);
+    scene.push(&second, true);
+    let submissions = scene.network.bundle(&claims);
+    scene.offer_request(Request {
+        submissions,
+        ..scene.votes(2, 0, None)
+    });
+    (0..20).for_each(|_| scene.pass(80));
+    assert_eq!(scene.desk.in_flight(), 4 + 2);
+}
