@@ -124,7 +124,7 @@ In the field, with 8 frozen, a draft of the window counted only 98.3%, where ear
   Its first form forbade a busy quorum in any one second, and failed in the next run: 5 of 7 refused 15 late votes as the links slowed. That too asked more
   than the old check, whose jams had to last 2.4 s and left out slow links. So it now takes 2 s. The window did mistake suddenly slower links for a queue.
   Its goal now follows the longest round trip, which should end that, but we have not run the stricter check again.
-- **Three waits can still overrun.** The default wait is only an estimate, and so is a long one on a new connection. Enforcing both needs a request to name its line apart from its wait.
+- [Every wait is now enforced](bugs/load/bundles-of-six-wait-unseen.md), until a parcel holds the vote.
   A late wave's flight has no bound, by our choice of votes over lag.
 - Keys that fill a line keep others out of that line, and a flood that states no wait slows new connections too.
 - An admitted request is served even if its client hangs up. Its vote still counts.
