@@ -23,6 +23,14 @@ pub(super) struct Door {
 }
 
 impl Door {
+    /// When the wait of a submission of this epoch is over, which for a timely one is by its cutoff.
+    pub fn waits_until(&self, cx: &Context, epoch: Epoch) -> u64 {
+        let left_ms = cx.genesis.cutoff_ms(epoch).checked_sub(cx.unix_ms);
+        let wait_ms = self.wait_ms.unwrap_or(DEFAULT_WAIT_MS);
+        cx.now
+            .saturating_add(wait_ms.min(left_ms.unwrap_or(u64::MAX)))
+    }
+
     /// The refusal for a submission of this epoch, if the queue will not clear in time for it. A late one
     /// would take a timely one's place in either line, so it needs both to be clear.
     pub fn refusal(&self, cx: &Context, epoch: Epoch) -> Option<Refusal> {
@@ -92,9 +100,10 @@ impl Desk {
     }
 
     /// Holds those that our lane has just had no room for to the same deadline as those in the room.
-    pub(super) fn expire_leftovers(&mut self, cx: &mut Context, closed: Option<Epoch>) {
+    /// The few that a closing parcel leaves out have a moment to be packed in the next epoch.
+    pub(super) fn expire_leftovers(&mut self, cx: &mut Context) {
         let (retry_ms, requests) = (self.retry_ms(cx), &mut self.requests);
-        (self.queue).retain(|it| it.deferred || stays(cx, requests, it, closed, retry_ms));
+        (self.queue).retain(|it| it.deferred || stays(cx, requests, it, None, retry_ms));
     }
 
     /// Those that wait for another lane are left out, since they cost the mesh nothing more, and a

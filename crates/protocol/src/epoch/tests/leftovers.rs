@@ -79,12 +79,12 @@ fn a_second_vote_is_not_overtaken_by_later_first_ones() {
 }
 
 #[test]
-fn a_vote_that_the_lane_has_no_room_for_is_refused_when_its_wait_is_over_or_the_lane_closes() {
+fn a_vote_that_the_lane_has_no_room_for_is_refused_soon_after_its_wait_or_its_cutoff() {
     let mut scene = Scene::out_of_lead();
     for (submitter, wait_ms) in [(2, Some(0)), (3, None), (4, Some(60_000))] {
         assert_eq!(scene.offer(submitter, 1, wait_ms), None);
     }
-    for (ms, overdue) in [(360, 0), (80, 1), (2_320, 1), (80, 2), (9_000, 2), (400, 3)] {
+    for (ms, overdue) in [(360, 0), (80, 1), (2_320, 1), (80, 2), (9_000, 2), (600, 3)] {
         scene.pass(ms);
         assert_eq!(scene.overdue(), [2, 3, 4].map(Ticket)[..overdue]);
     }
