@@ -3,22 +3,43 @@
 use std::mem;
 
 use tidemark_protocol::{Input, Message};
-use tidemark_types::{Hash, RefusalCode, SecretKey};
+use tidemark_types::{Epoch, Hash, RefusalCode, SecretKey};
 
 use crate::world::World;
+
+fn in_the_last_epoch_of_a_key() -> (World, Epoch) {
+    let mut world = World::with_registrar();
+    world.run_for(2);
+    let old_key = world.submitter.clone();
+    world.change_the_submitters_key(1);
+    world.submitter = old_key;
+    let newest = |it: &World| *it.log.last().unwrap().header().schedule.newest();
+    world.run_until(|it| newest(it).editions.registry.number == 1);
+    let last = newest(&world).epoch.minus(1);
+    world.run_until(|it| it.epoch() == last && it.log.next() == last);
+    (world, last)
+}
+
+#[test]
+fn a_vote_that_an_earlier_registry_may_yet_count_is_not_refused_for_good() {
+    for has_the_parcel in [true, false] {
+        let (mut world, last) = in_the_last_epoch_of_a_key();
+        world.tamper = Box::new(move |_, to, it| {
+            !matches!(it, Message::Ballot(..))
+                && (has_the_parcel || to != 2 || it.parcels().is_empty())
+        });
+        world.submit(0).unwrap();
+        world.stop(&[0]);
+        world.run_for(1);
+        let refusal = world.submit_for(2, last).unwrap_err();
+        assert_eq!(refusal.code, RefusalCode::Recovering, "{has_the_parcel}");
+    }
+}
 
 #[test]
 fn a_vote_that_the_mesh_has_gets_its_receipt_again_after_its_key_is_replaced() {
     for is_final in [false, true] {
-        let mut world = World::with_registrar();
-        world.run_for(2);
-        let old_key = world.submitter.clone();
-        world.change_the_submitters_key(1);
-        world.submitter = old_key;
-        let newest = |it: &World| *it.log.last().unwrap().header().schedule.newest();
-        world.run_until(|it| newest(it).editions.registry.number == 1);
-        let last = newest(&world).epoch.minus(1);
-        world.run_until(|it| it.epoch() == last && it.log.next() == last);
+        let (mut world, last) = in_the_last_epoch_of_a_key();
         world.submit(0).unwrap();
         world.tamper = Box::new(move |_, _, it| is_final || !matches!(it, Message::Ballot(..)));
         world.run_until(|it| it.epoch() > last && (!is_final || it.hosts[2].data.next() > last));
@@ -28,7 +49,11 @@ fn a_vote_that_the_mesh_has_gets_its_receipt_again_after_its_key_is_replaced() {
         let old_key = mem::replace(&mut world.submitter, SecretKey::from_seed([7; 32]));
         assert_eq!(answer(&mut world), Err(RefusalCode::BadSignature));
         (world.submitter, world.vote) = (old_key, Hash([2; 32]));
-        assert_eq!(answer(&mut world), Err(RefusalCode::BadSignature));
+        let code = match is_final {
+            true => RefusalCode::BadSignature,
+            false => RefusalCode::Recovering,
+        };
+        assert_eq!(answer(&mut world), Err(code));
     }
 }
 
