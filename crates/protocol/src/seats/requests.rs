@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use tidemark_types::{Era, Refusal, RefusalCode};
+use tidemark_types::{Epoch, Era, Refusal, RefusalCode, Submission};
 
 use super::Seats;
 use super::relay::{Relayed, is_handed_over};
@@ -11,8 +11,16 @@ use crate::{Input, Machine, Now, Output, Reply, Request};
 impl<M: Machine> Seats<M> {
     /// Takes in a client's request, which gets exactly one reply.
     pub fn submit(&mut self, now: Now, request: Request) {
-        match self.seat_for(now, &request) {
-            Ok(era) => {
+        match self.seat_for(now) {
+            Ok((era, first_epoch))
+                if request
+                    .submissions
+                    .iter()
+                    .any(|it| it.claim.epoch < first_epoch) =>
+            {
+                self.submit_from(now, era, first_epoch, &request)
+            }
+            Ok((era, _)) => {
                 if self.eras().last() != Some(era) {
                     self.relay.remember(&request);
                 }
@@ -25,24 +33,40 @@ impl<M: Machine> Seats<M> {
         }
     }
 
-    /// The era whose seat takes a request. Around a handover that is the old one, for as long as the
-    /// clock is still in it.
-    fn seat_for(&self, now: Now, request: &Request) -> Result<u64, Refusal> {
+    /// Refuses a request's submissions for the epochs before this one, and relays the rest to a seat.
+    fn submit_from(&mut self, now: Now, era: u64, first_epoch: Epoch, request: &Request) {
+        let refuse = |it: &Submission| match it.claim.epoch < first_epoch {
+            true => Err(self.not_yet()),
+            false => Err(RefusalCode::HandedOver.into()),
+        };
+        let (ticket, answers) = (
+            request.ticket,
+            request.submissions.iter().map(refuse).collect(),
+        );
+        self.relay.remember(request);
+        match self.relay.on_reply(Reply { ticket, answers }) {
+            Relayed::ToClient(reply) => self.replies.push(reply),
+            Relayed::ToNewSeat(rest) => self.give(now, era, Input::Submit(rest)),
+        }
+    }
+
+    /// The era whose seat takes a request, and the first epoch for which it takes votes. Around a
+    /// handover that is the old seat, for as long as the clock is still in its era.
+    fn seat_for(&self, now: Now) -> Result<(u64, Epoch), Refusal> {
         let mut at_work = self.eras().filter(|era| !self.is_over(*era));
         let (Some(first), next) = (at_work.next(), at_work.next()) else {
             return Err(self.refusal_without_seat(now));
         };
         // A newcomer could only list a vote for an earlier era's epoch as late, while that era's
         // committee may still count it.
-        let first_epoch = self.era(first).first_epoch;
-        let is_earlier = request
-            .submissions
-            .iter()
-            .any(|it| it.claim.epoch < first_epoch);
-        if is_earlier && !self.has_begun(now, first) {
-            return Err(self.not_yet());
-        }
-        Ok(next.filter(|it| self.has_begun(now, *it)).unwrap_or(first))
+        let first_epoch = match self.has_begun(now, first) {
+            true => Epoch(0),
+            false => self.era(first).first_epoch,
+        };
+        Ok((
+            next.filter(|it| self.has_begun(now, *it)).unwrap_or(first),
+            first_epoch,
+        ))
     }
 
     /// What a client is told when no seat can take its request.

@@ -63,7 +63,7 @@ fn a_validator_that_stays_never_says_handed_over() {
     let mut world = World::new();
     world.run_for(2);
     world.run_for_ms(1000);
-    world.send(0, world.epoch());
+    world.send(0, &[world.epoch()]);
     let is_done = |(_, input): &(u64, Input)| matches!(input, Input::Done(_));
     world.run_until(|it| it.hosts[0].inbox.iter().any(is_done));
     let held = Vec::from_iter(world.hosts[0].inbox.extract_if(.., |it| is_done(it)));
@@ -97,4 +97,17 @@ fn but_never_in_a_sound_mesh_even_at_a_handover() {
         assert!(!it.seat(0).is_shut);
         it.log.genesis.at(it.log.next().minus(2)).number() == 1
     });
+}
+
+#[test]
+fn a_newcomer_takes_a_vote_for_its_first_epoch_although_an_earlier_one_comes_with_it() {
+    let mut world = World::new();
+    world.start(&[4]);
+    world.run_for(2);
+    world.amend(&[1, 2, 3, 4]);
+    world.run_until(|it| it.log.genesis.at(it.epoch().next()).number() == 1);
+    world.run_for_ms(1000);
+    assert_eq!(world.submit(4).unwrap_err().code, RefusalCode::Recovering);
+    world.send(4, &[world.epoch(), world.epoch().next()]);
+    world.await_answer().unwrap();
 }
