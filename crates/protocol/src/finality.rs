@@ -89,11 +89,11 @@ impl Finality {
                 let attempt = self.attempt(cx, ledger, open, outcome);
                 if !std::mem::replace(&mut attempt.may_sign, true) {
                     cx.report(Event::Stage(open.epoch, Stage::Agreed));
-                    if self.sign_reduced(cx) {
-                        // Our signature may have completed the quorum, so ask for another step to find
-                        // out.
-                        cx.due(cx.now + 1);
-                    }
+                }
+                if self.sign_reduced(cx) {
+                    // Our signature may have completed the quorum, so ask for another step to find
+                    // out.
+                    cx.due(cx.now + 1);
                 }
             }
         } else if self.attempts.is_empty()
@@ -121,19 +121,13 @@ impl Finality {
             .for_each(|signatures| cx.multicast(to, Message::BatchSignatures(signatures.clone())));
     }
 
-    pub fn on_reduced(
-        &mut self,
-        cx: &mut Context,
-        ledger: &Ledger,
-        outcome: &ChosenSubset,
-        reduced: (Batch, bool),
-    ) {
+    /// Keeps a computed batch until it may be signed. Nothing would compute it again.
+    pub fn on_reduced(&mut self, ledger: &Ledger, outcome: &ChosenSubset, reduced: (Batch, bool)) {
         // The epoch may have become final in the meantime, if a peer sent us its final batch.
         if reduced.0.header.previous == ledger.previous()
             && let Some(attempt) = self.attempts.iter_mut().find(|it| it.outcome == *outcome)
         {
             attempt.reduced = Some(reduced);
-            self.sign_reduced(cx);
         }
     }
 
@@ -165,7 +159,7 @@ impl Finality {
 
     /// Signs a batch that has been computed and that the subset allows us to sign. Returns whether
     /// there was one.
-    fn sign_reduced(&mut self, cx: &mut Context) -> bool {
+    pub fn sign_reduced(&mut self, cx: &mut Context) -> bool {
         let mut allowed = self.attempts.iter_mut().filter(|attempt| attempt.may_sign);
         let Some((batch, forked)) = allowed.find_map(|attempt| attempt.reduced.take()) else {
             return false;

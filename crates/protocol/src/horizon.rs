@@ -23,7 +23,7 @@ pub struct Horizon {
     /// Whether the last committee has shown that it went on after a rescue, in place of the handover to
     /// ours, and the log has not been heard since. Only the log can say which of us is right.
     /// It is also set while a log that one validator named tells of a rescue without proof.
-    pub(crate) is_disputed: bool,
+    pub is_disputed: bool,
     /// Whether the process has just started, and is still giving the log time to answer.
     pub(crate) awaits_log: bool,
     /// The archive holds every batch from this epoch on, with its entries.
