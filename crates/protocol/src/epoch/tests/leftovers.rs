@@ -156,3 +156,17 @@ fn a_bundle_whose_copies_are_scattered_is_routed_again_only_once() {
     (0..20).for_each(|_| scene.pass(80));
     assert_eq!(scene.desk.in_flight(), 4 + 2);
 }
+
+#[test]
+fn a_lane_that_kept_us_waiting_long_ago_is_relied_on_again() {
+    for (epochs, packed) in [(1, 1), (10, 0)] {
+        let mut scene = Scene::new(4);
+        scene.shared.peers.suspect(&scene.cx, LANE);
+        scene.run(epochs * scene.cx.epoch_ms());
+        let [parcel, ..] = scene.chain(1);
+        scene.push(&parcel, true);
+        scene.submit(&parcel, true);
+        scene.pass(400);
+        assert_eq!(scene.cx.out.packed.len(), packed, "after {epochs} epochs");
+    }
+}
