@@ -72,6 +72,7 @@ mod validator;
 mod verdicts;
 pub mod wire;
 
+pub use desk::Debts;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use follower::Freshness;

@@ -118,6 +118,8 @@ pub enum Input {
     Backfilled(crate::OldBatch),
     /// Replaces what the validator has been told of the chain's end.
     Horizon(crate::Horizon),
+    /// Replaces what the validator has been told of submitters' debts.
+    Debts(Arc<crate::Debts>),
 }
 
 /// A number that matches a reply to its request. The shell never uses the same one twice.

@@ -1,33 +1,45 @@
-//! Finds the submitters that have more entries in a batch than their allowance permits.
+//! Counts each submitter's entries in a batch, and finds those that have more than their allowance.
 //!
 //! A worker does this for each final batch. `desk/debts.rs` says what becomes of those submitters.
 
-use tidemark_types::{Epoch, FinalBatch, Limits, Registry, SubmitterId};
+use std::sync::Arc;
 
-/// The submitters that overspent in one batch, each with how many epochs' allowances it took.
+use tidemark_types::{Epoch, Limits, Registry, SubmitterId};
+
+/// What was spent in one batch, and the terms of its epoch.
 pub(crate) struct Overspending {
     pub epoch: Epoch,
-    pub submitters: Vec<(SubmitterId, u32)>,
+    pub registry: Arc<Registry>,
+    pub limits: Limits,
+    /// By submitter.
+    pub entries: Vec<u32>,
+    /// Those that overspent.
+    pub submitters: Vec<SubmitterId>,
 }
 
 impl Overspending {
-    /// Finds the submitters that overspent. This reads every entry, so it runs on a worker.
-    pub fn in_batch(batch: &FinalBatch, registry: &Registry, limits: &Limits) -> Self {
+    /// `spenders` has the submitter of each of the batch's entries.
+    pub fn new(
+        epoch: Epoch,
+        spenders: impl Iterator<Item = SubmitterId>,
+        registry: Arc<Registry>,
+        limits: Limits,
+    ) -> Self {
         let mut entries = vec![0u32; registry.submitter_count() as usize];
-        for entry in batch.entries.iter() {
-            if let Some(count) = entries.get_mut(entry.claim.submitter.0 as usize) {
+        for spender in spenders {
+            if let Some(count) = entries.get_mut(spender.0 as usize) {
                 *count += 1;
             }
         }
         let least = limits.least_allowance();
-        let busy = (0..)
-            .map(SubmitterId)
-            .zip(entries)
-            .filter(|(_, count)| *count > least);
-        let spent = busy.map(|(who, count)| (who, count.div_ceil(registry.allowance(who, limits))));
+        let over = ((0..).map(SubmitterId).zip(&entries))
+            .filter(|&(who, &count)| count > least && count > registry.allowance(who, &limits));
         Self {
-            epoch: batch.epoch(),
-            submitters: spent.filter(|(_, epochs)| *epochs > 1).collect(),
+            submitters: over.map(|(who, _)| who).collect(),
+            epoch,
+            registry,
+            limits,
+            entries,
         }
     }
 }

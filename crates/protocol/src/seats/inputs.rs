@@ -65,6 +65,10 @@ impl<M: Machine> Seats<M> {
             Input::Done(Done(JobResult::OldBatches(from, first, run))) => {
                 self.follower.on_old_checked(from, first, run)
             }
+            Input::Done(Done(JobResult::Overspending(spent))) => {
+                Arc::make_mut(&mut self.debts).add(&spent);
+                return self.tell_debts(now);
+            }
             Input::Packet(peer, mut packet) if self.linked_eras().any(|it| it == era) => {
                 self.take_history(now, (era, peer), &mut packet);
                 self.give(now, era, Input::Packet(peer, packet));

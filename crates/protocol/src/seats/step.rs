@@ -118,6 +118,11 @@ impl<M: Machine> Seats<M> {
         true
     }
 
+    pub(super) fn tell_debts(&mut self, now: Now) {
+        let debts = self.debts.clone();
+        self.give_all(now, || Input::Debts(debts.clone()));
+    }
+
     /// Fills in what a seat's heartbeats say of the archive, and counts their word like a peer's.
     fn complete_heartbeats(&mut self, now: Now, era: u64, output: &mut Output) {
         let mut sent = None;
@@ -136,6 +141,9 @@ impl<M: Machine> Seats<M> {
 
     /// A seat signs nothing before its first step, so it is enough to do this before each step.
     fn tell_horizon(&mut self, now: Now) {
+        if self.told.is_none() {
+            self.tell_debts(now);
+        }
         if self.told.as_ref() != Some(self.follower.horizon()) {
             let horizon = self.told.insert(self.follower.horizon().clone()).clone();
             self.give_all(now, || Input::Horizon(horizon.clone()));
