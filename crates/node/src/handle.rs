@@ -94,8 +94,8 @@ impl Handle {
     }
 
     /// Counts a refusal that did not come from [`submit`](Self::submit).
-    pub fn count_refusal(&self, code: RefusalCode) {
-        labelled(&self.report.metrics.refusals, "code", code.name()).inc();
+    pub fn count_refusal(&self, code: RefusalCode, submissions: usize) {
+        labelled(&self.report.metrics.refusals, "code", code.name()).inc_by(submissions as u64);
     }
 
     /// Counts why something was refused as `busy`, other than by [`submit`](Self::submit).

@@ -65,7 +65,7 @@ metrics! {
 
     /// Receipts given.
     receipts: Counter,
-    /// Submissions refused, by code.
+    /// Submissions refused, by code. A request that is refused unparsed is counted by its length.
     refusals: ByLabel<Counter>,
     /// Submissions, and whole requests, refused as busy, by reason.
     busy: ByLabel<Counter>,

@@ -425,3 +425,22 @@ async fn a_validator_whose_disk_hangs_says_busy_in_time() {
     assert_eq!(answers[0].as_ref().unwrap_err().code, RefusalCode::Busy);
     assert_eq!(evidence.unwrap_err().code, RefusalCode::Busy);
 }
+
+#[tokio::test]
+async fn a_request_that_is_refused_unparsed_counts_as_all_its_submissions() {
+    let api = Fixture::start();
+    api.set_queues(9_000, 9_000);
+    let (submissions, sole) = (vec![api.submission(0); 100], true);
+    let request = api.http.post(format!("{}/v1/submissions", api.url));
+    let request = request.header("content-type", BINARY);
+    request
+        .body(encode(&SubmitRequest { submissions, sole }))
+        .send()
+        .await
+        .unwrap();
+    let metrics = api.request("/metrics").await.text().await.unwrap();
+    assert!(
+        metrics.contains("tidemark_refusals_total{code=\"busy\"} 100\n"),
+        "{metrics}"
+    );
+}
