@@ -44,7 +44,7 @@ pub const FURTHEST_UPGRADE: Duration = Duration::from_hours(90 * 24);
 
 /// How long the protocol may take to judge an amendment and write it down.
 pub const AMENDMENT_PATIENCE: Duration = Duration::from_secs(3);
-/// The longest that a read waits to learn that no batch follows our last.
+/// The longest that a read waits to learn that no batch follows our last, unless two round trips take longer.
 pub const LONGEST_CONFIRMATION: Duration = Duration::from_secs(4);
 /// The longest that a request for outcomes waits for their batch.
 pub const OUTCOME_WAIT: Duration = Duration::from_secs(30);

@@ -66,3 +66,18 @@ async fn a_read_that_waits_for_a_confirmation_gets_the_batch_that_comes_meanwhil
     });
     assert_eq!(words, json!([1, 1, 1, 1, "not_agreed", "late", 1]));
 }
+
+#[tokio::test]
+async fn on_slow_links_a_read_waits_for_as_long_as_a_confirmation_takes() {
+    let api = Fixture::just_confirmed();
+    let mut process = api.process(Phase::Serving, true, Vec::new());
+    process.freshness.not_final_before = None;
+    process.seat.as_mut().unwrap().1.patience_ms = 60_000;
+    api.handle.report.stands(api.genesis(), &process);
+    let (reply, ()) = tokio::join!(api.request("/v1/batches/latest"), async {
+        api.turn().await;
+        tokio::time::sleep(crate::timers::LONGEST_CONFIRMATION * 5 / 4).await;
+        api.enter(Phase::Serving, true);
+    });
+    assert_eq!(reply.status(), 200);
+}
