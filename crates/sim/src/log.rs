@@ -73,8 +73,8 @@ pub enum Situation {
     FalseCrowd,
     /// A validator refused a liar's submitter for having used up its quota, or its share of the lane.
     LiarWantedMoreRoom,
-    /// An honest process was running without a batch that was final elsewhere.
-    Behind,
+    /// An honest process was running without a batch that had long been final.
+    LongBehind,
     /// A claim in a bundle got a receipt.
     BundleReceipted,
     /// A claim was refused because its bundle could not be taken whole.

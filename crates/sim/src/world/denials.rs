@@ -1,6 +1,6 @@
 //! Checks that no honest process would deny a batch to a read that began after it was final anywhere.
 
-use tidemark_protocol::{Asked, ShellInput};
+use tidemark_protocol::{Asked, Freshness, ShellInput};
 use tidemark_types::{Epoch, News};
 
 use super::World;
@@ -25,9 +25,11 @@ impl World<'_> {
         };
         process.read.take_if(|(epoch, _)| *epoch != lacked);
         let (_, arrival) = *process.read.get_or_insert((lacked, now));
-        self.log.saw(Situation::Behind);
+        let age_ms = unix_ms - seen.at_ms;
+        if age_ms > 2 * Freshness::LASTS_MS {
+            self.log.saw(Situation::LongBehind);
+        }
         if process.freshness.may_deny(arrival) || process.freshness.may_deny(now) {
-            let age_ms = unix_ms - seen.at_ms;
             let evidence = format_args!("v{id} denies batch {lacked}, final for {age_ms} ms");
             self.log.fail(Rule::NoStaleDenial, evidence);
         }

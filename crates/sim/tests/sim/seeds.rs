@@ -57,7 +57,7 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
         DeletedUpToTheLogsEnd,
         TrueCrowd,
         FalseCrowd,
-        Behind,
+        LongBehind,
         BundleReceipted,
         Unbundled,
     ] {
