@@ -129,10 +129,10 @@ impl Requests {
         }
     }
 
-    /// Returns whether a detour is new to a bundle whose request is still open.
+    /// Notes that a bundle takes a detour. Returns false if it is known to have taken it before.
     pub fn note_detour(&mut self, first: Slot, detour: Detour) -> bool {
         (self.open.get_mut(&first.request))
-            .is_some_and(|it| it.detours.insert((first.index, detour)))
+            .is_none_or(|it| it.detours.insert((first.index, detour)))
     }
 
     /// Refuses each submission of a bundle that has no answer yet.
