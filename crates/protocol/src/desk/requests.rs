@@ -4,9 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_types::{BusyReason, Receipt, Refusal};
+use tidemark_types::{BusyReason, Epoch, Receipt, Refusal};
 
-use super::Detour;
 use crate::context::Context;
 use crate::{Reply, Ticket};
 
@@ -25,6 +24,13 @@ impl Slot {
             ..self
         }
     }
+}
+
+/// Where a bundle is routed next, when a parcel of this epoch that holds it may never get a certificate.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Detour {
+    OwnLane(Epoch),
+    After(Epoch),
 }
 
 #[derive(Default)]
