@@ -21,19 +21,6 @@ pub(super) struct Pass<'a> {
     pub unless_repeat: Option<Refusal>,
 }
 
-/// Whether an open epoch before `carrier` has a registry that lets another key, or any at all, sign this
-/// claim. Its batch may then list a copy that we lack, so no refusal by the carrier's registry is final.
-pub(super) fn may_count_earlier(
-    epochs: &BTreeMap<Epoch, OpenEpoch>,
-    claim: &Claim,
-    carrier: Epoch,
-) -> bool {
-    let epochs = epochs.range(claim.epoch..=carrier);
-    let mut signers = epochs.map(|(_, it)| it.lanes.registry.signer(claim).ok());
-    claim.epoch < carrier
-        && (signers.next_back()).is_some_and(|last| signers.any(|it| it.is_some() && it != last))
-}
-
 impl Desk {
     pub(super) fn screen<'a>(
         &self,
