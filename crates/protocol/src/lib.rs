@@ -37,6 +37,7 @@ mod check;
 mod check_queue;
 mod clock;
 mod context;
+mod debts;
 mod desk;
 mod digest;
 mod epoch;
@@ -72,7 +73,7 @@ mod validator;
 mod verdicts;
 pub mod wire;
 
-pub use desk::Debts;
+pub use debts::Debts;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use follower::Freshness;

@@ -1,6 +1,6 @@
 //! Counts each submitter's entries in a batch, and finds those that have more than their allowance.
 //!
-//! A worker does this for each final batch. `desk/debts.rs` says what becomes of those submitters.
+//! A worker does this for each final batch. `debts.rs` says what becomes of those submitters.
 
 use std::sync::Arc;
 

@@ -10,4 +10,4 @@
 
 **Cost.** A debtor that goes on spending its whole allowance no longer pays anything off.
 
-**Test.** `one_vote_too_many_is_a_debt_of_one_vote`, `an_allowance_that_is_spent_repays_nothing` and `a_new_key_owes_nothing_of_what_a_stolen_one_spent`, in `crates/protocol/src/desk/debts.rs`.
+**Test.** `one_vote_too_many_is_a_debt_of_one_vote`, `an_allowance_that_is_spent_repays_nothing` and `a_new_key_owes_nothing_of_what_a_stolen_one_spent`, in `crates/protocol/src/debts.rs`.
