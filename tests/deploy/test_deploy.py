@@ -53,7 +53,8 @@ class Stack:
     def start(self, name: str, *arguments: str) -> subprocess.Popen[str]:
         """Does what `docker compose run NAME ARGUMENTS` would do."""
         service, address = SERVICES[name], self.addresses[name]
-        (settings,) = re.findall(r"^ENV (.*)", (ROOT / "Dockerfile").read_text(), re.MULTILINE)
+        lines = re.findall(r"^ENV (.*)", (ROOT / "Dockerfile").read_text(), re.MULTILINE)
+        settings = " ".join(lines).replace("/var/lib/tidemark", str(self.volume))
         settings = f"TIDEMARK_PEER_LISTEN=0.0.0.0:7400 {settings}".replace("0.0.0.0", address)
         environment = dict(setting.split("=") for setting in shlex.split(settings))
         environment["PATH"] = f"{Path(os.environ['TIDEMARK']).parent}:{os.defpath}"
