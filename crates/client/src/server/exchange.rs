@@ -54,8 +54,14 @@ impl Server {
             .await
     }
 
-    /// Posts bytes to a route under `/v1/`, which may be as slow, and returns the reply's.
+    /// Posts bytes to a route under `/v1/`, and returns the reply's.
     pub async fn post(&self, route: &str, body: Vec<u8>) -> Result<Bytes, Error> {
+        self.fetch(self.post_request(route, body)?, MAX_REPLY_BYTES)
+            .await
+    }
+
+    /// The same, for bytes that may be [slow](Self::time_for) to leave.
+    pub async fn upload(&self, route: &str, body: Vec<u8>) -> Result<Bytes, Error> {
         let pace = Pace::fixed(Self::time_for(body.len()));
         let (connection, request) = (Connection::unpinged(), self.post_request(route, body)?);
         let reply = async {

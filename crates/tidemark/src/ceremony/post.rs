@@ -155,7 +155,7 @@ async fn exchange_with(
         .difference(&index.letters)
         .filter_map(|it| board.letter(it))
     {
-        match server.post("ceremony/letters", encode(letter)).await {
+        match server.upload("ceremony/letters", encode(letter)).await {
             Err(problem @ Error::Problem(_)) => refused = Err(problem),
             reply => mailed.extend([reply.map(|_| letter.hash())?]),
         }
