@@ -1,11 +1,13 @@
 //! Reads around the sectors that a disk can no longer read.
 //!
 //! Such a sector is given as zeros, so it fails its frame's checksum and is mended like any other damage.
-//! That may overwrite it or cut it off, so a read is first given a second in which to work after all.
+//! That may overwrite it or cut it off, so it must not be mistaken for a disk that is away for a while. It
+//! must fail for a second, and then twice more while the file around it is read.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
@@ -13,9 +15,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 const SECTOR_BYTES: u64 = 512;
-/// If one read finds more bad sectors than this, it is the whole disk that has failed.
-const MOST_BAD: usize = 128;
-const PAUSES_MS: [u64; 4] = [1, 50, 250, 750];
+/// If more of a file's sectors than this fail, it is the disk that has failed, and it may come back.
+const MOST_BAD: usize = 16;
+/// How much must be readable on each side of a sector that is given up, where the file has that much.
+const AROUND_BYTES: u64 = 64 << 10;
+const PAUSES_MS: [u64; 4] = [0, 50, 250, 750];
 const EIO: i32 = 5;
 
 /// The sectors of one file that have been given up.
@@ -25,7 +29,8 @@ pub struct BadSectors(Mutex<BTreeSet<u64>>);
 impl BadSectors {
     /// Reads a stretch of that file, with zeros for any bad sectors.
     pub fn read(&self, file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.read_with(|bytes, at| file.read_exact_at(bytes, at), offset, length)
+        let (size, end) = (|| Ok(file.metadata()?.len()), offset + length as u64);
+        self.read_with(|bytes, at| file.read_exact_at(bytes, at), size, offset..end)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -35,48 +40,72 @@ impl BadSectors {
     fn read_with(
         &self,
         mut read: impl FnMut(&mut [u8], u64) -> io::Result<()>,
-        offset: u64,
-        length: usize,
+        size: impl FnOnce() -> io::Result<u64>,
+        stretch: Range<u64>,
     ) -> io::Result<Vec<u8>> {
-        let mut works = |bytes: &mut [u8], at| match read(bytes, at) {
-            Err(error) if error.raw_os_error() == Some(EIO) => Ok(false),
-            outcome => outcome.map(|()| true),
-        };
-        let (mut bytes, end) = (vec![0; length], offset + length as u64);
-        if works(&mut bytes, offset)? {
+        let mut bytes = vec![0; (stretch.end - stretch.start) as usize];
+        if works(read(&mut bytes, stretch.start))? {
             return Ok(bytes);
         }
-        let sectors = offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
-        let is_new = self.0.lock().range(sectors.clone()).next().is_none();
-        for pause in PAUSES_MS.into_iter().filter(|_| is_new) {
+        for pause in PAUSES_MS {
             sleep(Duration::from_millis(pause));
-            if works(&mut bytes, offset)? {
+            let (bytes, bad) = scan(&mut read, stretch.clone())?;
+            if bad.is_subset(&self.0.lock()) {
                 return Ok(bytes);
             }
         }
-        let mut bad = Vec::new();
-        for sector in sectors {
-            let [from, to] = [sector, sector + 1].map(|it| (it * SECTOR_BYTES).clamp(offset, end));
-            let part = &mut bytes[(from - offset) as usize..(to - offset) as usize];
-            if !works(part, from)? {
-                part.fill(0);
-                bad.push(sector);
-            }
-            if bad.len() > MOST_BAD {
-                return Err(io::Error::from_raw_os_error(EIO));
-            }
+        let end = (stretch.end + AROUND_BYTES).min(size()?).max(stretch.end);
+        let around = stretch.start.saturating_sub(AROUND_BYTES)..end;
+        let (_, earlier) = scan(&mut read, around.clone())?;
+        let (all, bad) = scan(&mut read, around.clone())?;
+        let mut known = self.0.lock();
+        let are_few = known.union(&bad).count() <= MOST_BAD
+            && 2 * SECTOR_BYTES as usize * bad.len() < all.len();
+        if bad != earlier || !are_few {
+            return Err(io::Error::from_raw_os_error(EIO));
         }
-        self.0.lock().extend(bad);
-        Ok(bytes)
+        known.extend(bad);
+        Ok(all[(stretch.start - around.start) as usize..][..bytes.len()].into())
     }
+}
+
+fn works(read: io::Result<()>) -> io::Result<bool> {
+    match read {
+        Err(error) if error.raw_os_error() == Some(EIO) => Ok(false),
+        read => read.map(|()| true),
+    }
+}
+
+/// Reads a stretch a sector at a time, and lists those that fail. It stops once they are too many.
+fn scan(
+    mut read: impl FnMut(&mut [u8], u64) -> io::Result<()>,
+    Range { start, end }: Range<u64>,
+) -> io::Result<(Vec<u8>, BTreeSet<u64>)> {
+    let (mut bytes, mut bad) = (vec![0; (end - start) as usize], BTreeSet::new());
+    for sector in start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
+        let [from, to] = [sector, sector + 1].map(|it| (it * SECTOR_BYTES).clamp(start, end));
+        let part = &mut bytes[(from - start) as usize..(to - start) as usize];
+        if !works(read(part, from))? {
+            part.fill(0);
+            bad.insert(sector);
+        }
+        if bad.len() > MOST_BAD {
+            break;
+        }
+    }
+    Ok((bytes, bad))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Reads from byte 100 of a disk that is full of ones, and fails as it is told.
-    fn read(length: usize, mut fails: impl FnMut(u64, u64) -> bool) -> io::Result<Vec<u8>> {
+    /// Reads from a file of this size that is full of ones, and fails as it is told.
+    fn read(
+        size: u64,
+        stretch: Range<u64>,
+        mut fails: impl FnMut(u64, u64) -> bool,
+    ) -> io::Result<Vec<u8>> {
         let disk = |bytes: &mut [u8], at| {
             bytes.fill(1);
             match fails(at, at + bytes.len() as u64) {
@@ -84,19 +113,33 @@ mod tests {
                 false => Ok(()),
             }
         };
-        BadSectors::default().read_with(disk, 100, length)
+        BadSectors::default().read_with(disk, || Ok(size), stretch)
     }
 
     #[test]
     fn only_the_sector_that_keeps_failing_is_given_up() {
-        let bytes = read(2000, |from, to| from < 1024 && to > 512).unwrap();
+        let bytes = read(9000, 100..2100, |from, to| from < 1024 && to > 512).unwrap();
         assert_eq!(bytes, [&[1; 412][..], &[0; 512], &[1; 1076]].concat());
     }
 
     #[test]
-    fn nothing_is_given_up_for_a_passing_failure_or_a_dead_disk() {
-        let mut failures = 0..4;
-        assert_eq!(read(9, |_, _| failures.next().is_some()).unwrap(), [1; 9]);
-        assert!(read(1 << 20, |_, _| true).is_err());
+    fn an_outage_gives_no_sector_up_however_small_the_read_and_whenever_it_ends() {
+        std::thread::scope(|scope| {
+            for size in [20, 3000, 1 << 20] {
+                for lasts in (0..45).chain([u32::MAX]) {
+                    scope.spawn(move || {
+                        let mut failures = 0..lasts;
+                        let bytes = read(size, 0..12, |_, _| failures.next().is_some());
+                        assert!(bytes.ok().is_none_or(|it| it == [1; 12]));
+                    });
+                }
+            }
+        });
+    }
+
+    /// The kernel still has the file's end in its cache.
+    #[test]
+    fn nor_does_one_that_spares_part_of_the_file() {
+        assert!(read(1 << 20, 0..12, |from, _| from < 16_384).is_err());
     }
 }

@@ -10,7 +10,7 @@ damage.
 
 **Fix.** A read is tried five times in a second. A sector that still fails then reads as zeros, so its checksum fails
 and it is mended like any damage. In the write-ahead log it always counts as a loss, so the validator recovers before it
-votes. Over 64 KiB of bad sectors in one read still stop the server.
+votes. [Wider failures](passing-read-errors-erase-the-archive.md) still stop the server.
 
 **Cost.** A sector that would have worked again after a second is given up too. Damage among the log's last 16 batches
 is still cut off, and then refilled.
