@@ -9,8 +9,7 @@ the rescue needed no `--give-up-before`. It replaced 11 final batches, and a run
 deleted.
 
 **Fix.** A signer's file says if its memory ends before the log does. `rescue submit` refuses unless f + 1 signers
-remember that far, reach
-a server that does, or have given the rest up. Every server also moves replaced batches
+remember that far, or have given the rest up. Every server also moves replaced batches
 to files that it never serves or deletes.
 
 **What was weighed.** Refusing at `sign` would also stop each operator who had merely been down.
