@@ -45,6 +45,8 @@ impl Debts {
                     let left = debt
                         .owed
                         .saturating_sub(between.saturating_mul(debt.allowance));
+                    // A smaller allowance must not make a debt worth more of them.
+                    let left = left * allowance / debt.allowance.max(allowance);
                     let owed = (is_same_key * left + entries).saturating_sub(allowance);
                     let since = spent.epoch.next();
                     *debt = Debt {
@@ -80,7 +82,7 @@ mod tests {
     use std::iter::repeat_n;
     use std::sync::Arc;
 
-    use tidemark_types::{Registration, Registry};
+    use tidemark_types::{ProjectId, Registration, Registry};
 
     use super::*;
     use crate::fixtures::{Network, submitter_key};
@@ -147,6 +149,21 @@ mod tests {
             account.spend(epoch, allowances * ALLOWANCE);
         }
         assert_eq!([5, 6].map(|epoch| account.spend(epoch, 1)), [0, 1]);
+    }
+
+    #[test]
+    fn a_tolerated_debt_stays_so_when_the_key_is_assigned_fewer_projects() {
+        let mut account = Account::new();
+        account.spend(0, 4 * ALLOWANCE);
+        let narrower = Registration {
+            submitter: WHO,
+            key: Some(submitter_key(0).public()),
+            projects: [ProjectId(0)].into(),
+        };
+        Arc::make_mut(&mut account.1)
+            .put_submitter(narrower)
+            .unwrap();
+        assert_eq!([1, 2, 3].map(|epoch| account.spend(epoch, 1)), [1; 3]);
     }
 
     #[test]
