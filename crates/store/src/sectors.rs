@@ -1,8 +1,10 @@
 //! Reads around the sectors that a disk can no longer read.
 //!
 //! Such a sector is given as zeros, so it fails its frame's checksum and is mended like any other damage.
-//! That may overwrite it or cut it off, so it must not be mistaken for a disk that is away for a while. It
+//! That overwrites it, so it must not be mistaken for a disk that is away for a while. It
 //! must fail for a second, and then twice more while the file around it is read.
+//!
+//! Archives and the write-ahead log are not read in this way, since damage can make them cut off sound records.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -31,10 +33,6 @@ impl BadSectors {
     pub fn read(&self, file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (size, end) = (|| Ok(file.metadata()?.len()), offset + length as u64);
         self.read_with(|bytes, at| file.read_exact_at(bytes, at), size, offset..end)
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
     }
 
     fn read_with(

@@ -9,9 +9,10 @@ sound archives to nothing.
 zeros for whatever failed for a second. It looked for a dead disk only within one read, and opening an archive makes
 only small reads. Our test had tried a large one.
 
-**Fix.** A sector is given up only if the 64 KiB on each side are read twice, and the same few sectors fail both times:
-under half of those read, and at most 16 in the file. Anything else is an error, which cuts nothing.
+**Fix.** In an archive or the write-ahead log, a failed read is an error again, and cuts nothing. Only the file of
+attestations still gives a sector up, to fill it again from peers. It does so if the 64 KiB on each side are read twice,
+and the same few sectors fail both times: under half of those read, and at most 16 in the file.
 
-**Cost.** A bad sector in a very small file, or over 8 KiB of them in one file, still stops a start.
+**Cost.** An unreadable sector among the last batches stops a start again.
 
 **Test.** `an_outage_gives_no_sector_up_however_small_the_read_and_whenever_it_ends`, in `crates/store/src/sectors.rs`.

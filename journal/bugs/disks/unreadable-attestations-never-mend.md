@@ -8,7 +8,6 @@ for good, and stayed `voting` after its next start. In one run it failed every s
 **Cause.** A fix of ours (cf46f8bb, never released) refused to overwrite any slot that it could not read, however long
 that lasted.
 
-**Fix.** The file is read [like the others](unreadable-sector-stops-the-start.md), so a sector that keeps failing is
-empty, and is filled again from peers.
+**Fix.** A sector that [keeps failing by itself](passing-read-errors-erase-the-archive.md) counts as empty, and is filled again from peers.
 
 **Test.** `only_the_sector_that_keeps_failing_is_given_up`, in `crates/store/src/sectors.rs`.

@@ -1,6 +1,6 @@
 # One unreadable sector kept a server from starting
 
-**Status:** fixed.  **Found by:** a review, and then a tester on real processes.
+**Status:** open.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** Reads of 512 bytes in a recent batch failed with `EIO`. A validator, and the anchor log, each failed
 three starts of three, although every other server had that batch.
@@ -8,12 +8,10 @@ three starts of three, although every other server had that batch.
 **Cause.** Since [a read that failed once had cut batches off](read-error-cuts-archive.md), no failed read counted as
 damage.
 
-**Fix.** A read is tried five times in a second. A sector that still fails then reads as zeros, so its checksum fails
-and it is mended like any damage. In the write-ahead log it always counts as a loss, so the validator recovers before it
-votes. [Wider failures](passing-read-errors-erase-the-archive.md) still stop the server.
+**Why it is open.** We tried reading a sector that keeps failing as zeros, so that it would be mended like any damage.
+[That erased archives](passing-read-errors-erase-the-archive.md) when a disk was only away. Opening an archive cuts off a
+damaged end, so a safe fix must first fetch the batch from a peer, or keep the file aside.
 
-**Cost.** A sector that would have worked again after a second is given up too. Damage among the log's last 16 batches
-is still cut off, and then refilled.
+**Cost.** That server is down until its disk is replaced. Nothing is lost.
 
-**Test.** Those in `crates/store/src/sectors.rs`, and `tests/known/unreadable-sector-stops-the-start.py` on real
-processes.
+**Test.** `tests/known/unreadable-sector-stops-the-start.py` is expected to fail.
