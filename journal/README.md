@@ -142,18 +142,19 @@ Each one below has a page, and a test that is expected to fail, but for the repl
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | the simulator |
 | [When every link slows down at once, every validator is busy for a moment](bugs/load/slower-links-look-like-a-queue.md) | the second outside checker |
 | [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | a review |
+| [A validator with a new disk completes an upgrade alone, and is stranded](bugs/operating/new-disk-settles-alone.md) | a tester on real processes |
+| [A relay pays its whole limit after an endpoint has swallowed its transactions](bugs/clients/relay-tips-its-whole-cap.md) | a tester on real processes |
+| [One unreadable sector kept a server from starting](bugs/disks/unreadable-sector-stops-the-start.md) | a review, and then a tester on real processes |
 
 These have no test yet:
 
-- A request can [queue past its wait](waiting-room.md#one-goal-for-all-and-waits-that-hold) in a late wave, if it states no wait, or if it states a long one on a new connection.
-  So can a large bundle behind a short lead, which [fails the outside scene `room`](../tests/outside/RESULTS.md).
 - With round trips of 6 s at the rated load, [one epoch counted only 4.7%](one-machine.md). [stretched-links.md](stretched-links.md) has the causes that we know.
 - A mesh can [recover slowly](unread-overload.md#open) from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
 - At ten times the size, liars [can push the lag to 3.8 s](tails.md#what-is-left).
 - A submitter, or a liar that has clients, can [make crowds seem common](crowds.md), so that requests without `sole` pause for about 100 ms.
 - On very slow links, a failover [waits for the first validator's copy](bugs/load/slow-links-multiply-copies.md), so a liar there can make that vote late.
-- A scheduled upgrade can lose a few votes of older clients, or wait for the other operators: see [what is left](scheduled-upgrades.md#what-is-left).
+- A scheduled upgrade can lose a few votes of older clients, or strand a few validators: see what is left [of the first design](scheduled-upgrades.md#what-is-left) and [the second](reversible-upgrades.md#what-is-left).
 - A server's first search for [a last agreed hash](last-agreed.md) after a start reads back through every quiet epoch.
 - A client's first start from a URL on a slow link can make a vote late: see [what is left](starting.md#what-is-left).
 - The first wave after a start [has its first signatures checked by everyone](checks-under-load.md#left-open).

@@ -22,8 +22,8 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | The outside scenes `handover-newcomers-down-*` | They demand no handover while the newcomers are down, and kill them again after it. | They demanded that same bug. | The old ones were wrong. Only `successors.rs` now has newcomers that miss the handover. |
 | `long_replies_pass_whole_through_a_narrow_socket_and_little_is_gathered` | Exactly 32 KiB for short replies, and 16 to 32 for long ones. | Long writes are [no longer gathered](bugs/bounds/unsent-replies-escape-the-budget.md). | The same upper bound. |
 | The simulator's `NoStaleDenial`, and the outside checks of denials and last agreed hashes | No time is excused. | They excused [the bug](bugs/freshness/final-batch-is-denied.md). | Stricter. |
-| The simulator's mark `LongBehind` | Now `Behind`, by any time at all. | It shared the excuse's limit. | **Weaker:** the sweep no longer shows that processes fall seconds behind. |
-| `is_up_to_date`, in the tests of eras | It reads `is_confirmed`. | That is the old rule's new name. | **Weaker:** denials now go by another rule, which these tests do not read. |
+| The simulator's mark `LongBehind` | It became `Behind`, by any time at all. | It shared the excuse's limit. | **Weaker:** the sweep no longer showed that processes fall seconds behind. Restored in `6b977fa1`, at 6 s. |
+| `is_up_to_date`, in the tests of eras | It read only `is_confirmed`. | That is the old rule's new name. | **Weaker:** denials now go by another rule, which these tests did not read. Since `6b977fa1` they read both. |
 | The tests of a lost SIGTERM and a broken pipe, in `process.rs` | No longer expected to fail. | Both are fixed. | Stricter. |
 | `two_peers_whose_addresses_are_both_wrong_find_each_other_through_a_third` | No longer expected to fail. It waits for the link, where it slept for 3 s. | It is fixed, and a sleep is a race. | As strict: no time is promised. |
 | `a_hash_is_not_signed_without_its_blocks_time_or_epoch`, which was expected to fail | Replaced by two tests of the record of signed votes. | It demanded [a cure that we rejected](bugs/clients/epoch-from-the-clock-makes-conflicts.md). | They show that no votes cancel. The clock can still move a vote, and no test says so. |
@@ -31,6 +31,15 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `a_quorum_that_falters_neither_sends_it_back_at_once_nor_holds_it_longer` | No batch arrives. | A batch now holds a validator. | The same deadline. |
 | `a_crash_at_each_step_leaves_the_right_program_running`, `a_validator_without_a_seat_upgrades_only_if_those_who_vote_do` | The label rises, and the copy goes, only once the last validator has followed. | The same. | Each old assertion is still made, later. |
 | `an_error_keeps_its_words_between_a_url_and_an_unrelated_at_sign` | Two of six cases are gone. | They [cannot be told from a login](bugs/secrets/error-quotes-a-password.md). | Those demanded the leak. A new test demands that they are hidden. |
+| The two tests of debts | They count submissions, and not allowances. | [So do debts](bugs/bounds/debt-is-rounded-up.md). | The same bounds. |
+| The planted bug that packs a lane in order of arrival | It is planted in another line. | The old line [was a bug](bugs/load/second-vote-starves.md). | The same test must catch it. |
+| The suite `upgrades` | Only its tests of 25 validators run one at a time. | Time. | No limit changed. |
+| `Stack.start`, in `tests/deploy` | It reads every `ENV` line of the image. | The image gained one. | Only the set-up. |
+| `a_rescue_keeps_the_final_batches_of_a_running_validator_that_cannot_anchor…` | The rescue must be refused until its signers give up any later batches. | It relied on [one server's word](bugs/rescues/one-stale-server-witnesses-a-rescue.md). | As strict: that validator's batches must still be kept. |
+| `nothing_is_given_up_for_a_passing_failure_or_a_dead_disk` | Replaced by a test of 138 outages. | It missed [small reads](bugs/disks/passing-read-errors-erase-the-archive.md). | Stricter about zeros. **Weaker** in one part: a brief failure may now end in an error. |
+| `a_vote_that_the_mesh_has_gets_its_receipt_again_after_its_key_is_replaced`, and the test of `Surveys::allow` | A refusal is `recovering` until the batch is final. A silent member counts only if it has signed. | Each came with a first fix, and demanded its flaw. | As exact. |
+| `a_validator_that_stays_never_says_handed_over` | Another scenario. | The first never reached its fix. | The same demand. |
+| `a_batch_that_cannot_be_read_is_deleted_only_once_its_outline_has_come` | It reads the history back first. | [Damage now demands that](bugs/disks/damaged-disk-is-not-read-back.md). | The same assertion. |
 | `releases` and `stored` | The label is `validator 5`, and folders of format 4 are tried too. | Outlines are a new file. | Stricter. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
 

@@ -8,6 +8,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A few hundred followers who were catching up evicted each other without end](catching-up-followers-evict.md) | a tester on real processes |
 | [A stranger who kept asking for a damaged batch filled the anchor log's standard error](damaged-batch-fills-the-log.md) | a review |
+| [One vote over the allowance cost every second epoch](debt-is-rounded-up.md) | a tester on real processes, and a review |
+| [A tolerated debt locked a key out once it was assigned fewer projects](fewer-projects-multiply-a-debt.md) | a tester on real processes |
 | [Liars that filled their lanes and then flooded the links made resuming take 30 s](flooded-links-slow-resuming.md) | the simulator |
 | [Followers that merely stayed were evicted, because their pings added up](followers-age-into-eviction.md) | a tester on real processes |
 | [Past about 4,000 followers of the stream, they evicted each other without end](followers-evict-each-other.md) | a tester on real processes |
@@ -15,6 +17,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Liars' forks in a partition made resuming take over two minutes](forks-in-a-partition.md) | a review |
 | [Liars that filled their lanes while a validator was away made resuming take minutes](full-lanes-slow-resuming.md) | a review |
 | [One client could make any server hold 1.15 GB](headers-keep-their-buffers.md) | a tester on real processes |
+| [A bundle multiplied each time that it was routed again](hedged-bundle-multiplies.md) | a review |
 | [One large but legal limit aborted every validator for good](huge-lane-parcels.md) | a tester on real processes |
 | [A flood from many addresses could keep a validator's introductions out for half a minute](introductions-wait-behind-strangers.md) | a run of the tests |
 | [A batch that took over 8 s to upload was never anchored, and nor was any after it](large-batch-on-a-slow-link-to-the-log.md) | a review |
@@ -31,6 +34,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [With a very large `lane_parcels`, the anchor log decoded lists of parcels of any length](parcel-list-check-ignores-the-cap.md) | a tester on real processes |
 | [Strangers' lists of parcels took the anchor log to 480 MB](parcels-bloat-the-log.md) | a tester on real processes |
 | [A caller with no key could exhaust a validator's memory through the peer port](peer-port-keeps-whole-datagrams.md) | a tester on real processes |
+| [Requests that queued for the fund took a validator past 300 MB](queued-submissions-pass-the-budget.md) | a tester on real processes |
 | [Readers took the open files that the disk needs](readers-take-the-open-files.md) | a review |
 | [Each restart in an open epoch let liars fill memory and disk with more forks](restarts-add-forks.md) | a review |
 | [Six connections could make every receipt take two seconds](settings-frames-stall-the-api.md) | a tester on real processes |

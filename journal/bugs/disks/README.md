@@ -26,8 +26,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One flipped bit near the end of the anchor log cost it up to 16 batches, which it then denied](log-cuts-its-end.md) | a review |
 | [One bad block can take the anchor log back further than validators keep batches for it](log-cuts-past-its-tail.md) | a tester on real processes |
 | [The anchor log took a backup from before the upgrade for its own folder, even after `touch LABEL`](log-trusts-an-unstamped-copy.md) | a tester on real processes |
+| [445 lost bytes made an honest validator fork](lost-log-end-forks-a-lane.md) | a tester on real processes |
 | [Settings that worked were refused once the disk was new](new-disk-refuses-settings.md) | a tester on real processes |
 | [A key folder from an old backup revived an era that was over](old-key-folder-revives-an-era.md) | a review |
+| [Read errors that lasted a few seconds made a server erase its archive](passing-read-errors-erase-the-archive.md) | a tester on real processes |
 | [A quorum that went back to its backups signed second batches for anchored epochs](quorum-from-backups.md) | the outside check |
 | [One failed read at a start deleted sound final batches](read-error-cuts-archive.md) | a tester on real processes |
 | [A second run published a secret that was not on disk](rerun-trusts-an-unsynced-secret.md) | a tester on real processes |
@@ -36,4 +38,3 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator that keeps little could not restart after a long outage of the anchor log](too-many-open-files.md) | a review |
 | [Intact disks were taken for old ones if f + 1 validators had once started without them](unmounted-disks-taken-for-old.md) | the outside check |
 | [An unreadable sector among the attestations was never mended](unreadable-attestations-never-mend.md) | a tester on real processes |
-| [One unreadable sector kept a server from starting](unreadable-sector-stops-the-start.md) | a review, and then a tester on real processes |

@@ -37,6 +37,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Python called a submission's batch not final, if f + 1 validators lacked its entries](python-waits-at-hollow-validators.md) | a review |
 | [A validator with a quorum denied an anchored batch that it had signed itself](ready-signer-denies-a-batch.md) | a tester on real processes |
 | [A validator was `ready` while it refused every vote](ready-while-refusing-all.md) | a tester on real processes |
+| [A vote with a receipt was refused for good, if its packer had crashed](receipted-vote-is-still-refused.md) | a tester on real processes |
 | [A validator that had once replaced its disk said `recovering` after every restart, while any peer was down](recovering-again-after-a-restart.md) | a tester on real processes |
 | [A refilled anchor log said for a few seconds that it had no amendment which its batches named](refilled-log-denies-an-amendment.md) | a tester on real processes |
 | [A restart made a validator forget that it had signed a batch, which it then denied](restart-forgets-a-signature.md) | a tester on real processes |
@@ -46,6 +47,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator that woke with nobody in reach showed replaced batches for a moment](sleeper-believes-heartbeats-from-before-its-pause.md) | a tester on real processes |
 | [A validator that had just heard of a rescue withheld batches that the rescue had kept](sleeper-withholds-what-a-rescue-kept.md) | the outside check |
 | [Sleepers and observers served batches that a rescue had replaced](sleepers-serve-replaced-batches.md) | the outside check |
+| [On very slow links, no validator ever named the latest batch](slow-links-have-no-latest.md) | a tester on real processes |
 | [A validator with slow links to its peers denied anchored batches](slow-peers-word-is-old.md) | a tester on real processes |
 | [A validator with slow links denied final batches, if the anchor log was on its side of them](slow-quorum-and-a-lagging-log.md) | a tester on real processes |
 | [Slow syncs passed for a missing quorum](slow-syncs-pass-for-no-quorum.md) | a tester on real processes |

@@ -13,6 +13,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client that started from a newcomer's URL could not find the committee without the log](first-url-is-not-asked-for-handovers.md) | a tester on real processes |
 | [An amendment could give a validator a founder's address](founders-address-is-given-twice.md) | a tester on real processes |
 | [Replacing disks in turn destroyed a handover's attestation](handover-attestation-lost.md) | a tester on real processes |
+| [Any change of the council wiped out all debts](handover-forgives-debts.md) | a tester on real processes |
 | [`join` handed over to validators that could not talk to each other](handover-to-another-release.md) | a tester on real processes |
 | [`amend submit` handed over to validators that had lost their disks](handover-to-lost-disks.md) | a tester on real processes |
 | [`amend submit` handed over to validators that had gone down since they signed](handover-to-signers-that-are-down.md) | a review |
@@ -33,6 +34,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [The mesh stopped for good if the newcomers were down while the old committee finished](newcomers-down-at-handover.md) | a review |
 | [An observer that missed a handover believed whoever had the leavers' URLs](observer-believes-leavers.md) | a review |
 | [One character in a URL blocked every proposal, and the anchor log's recovery](odd-address-blocks-proposals.md) | a tester on real processes |
+| [One vote for the old era got a whole request refused at a newcomer](old-item-spoils-a-request.md) | a review |
 | [After a change of committee, an observer's status page accused an honest validator of forking](page-accuses-an-honest-validator.md) | a tester on real processes |
 | [A proposer's hints could override addresses that the operators sign](proposer-overrides-a-signed-address.md) | a review |
 | [Python let the liars of a larger next committee refuse a vote for good](python-counts-the-wrong-committee.md) | a tester on real processes |
@@ -47,4 +49,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [The Rust follower waited for ever on validators that had left](rust-follower-waits-on-leavers.md) | a tester on real processes |
 | [An anchor log that was put back to the middle of a handover took forged last batches of the old committee](snapshot-of-the-log-takes-forged-last-batches.md) | a review |
 | [A stranger who read the mailbox could halt a sound mesh for good](stranger-submits-held-back-handover.md) | a tester on real processes |
+| [The validators' check of the next committee misjudged those who stay](survey-misjudges-those-who-stay.md) | a tester on real processes |
 | [A newcomer whose address was wrong could not be reached, and two such stopped the mesh](unreachable-newcomer.md) | a tester on real processes |

@@ -6,16 +6,22 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
+| [Votes that had left the waiting room had no deadline](bundles-of-six-wait-unseen.md) | a tester on real processes |
 | [After one overloaded epoch the mesh stayed collapsed](collapse-outlasts-overload.md) | the simulator |
 | [Liars slowed receipts by faking crowds for their clients](faked-crowds.md) | the simulator |
 | [Clients that always asked nine validators had each submission delivered over 100 times](fanout-multiplies-copies.md) | a tester on real processes |
 | [The first submissions of a client that asked nine validators were sent round many times](first-fanout-multiplies-copies.md) | the simulator |
 | [A fleet that fired through one validator was refused although the mesh could carry it](fleet-is-refused-at-one-validator.md) | a tester on real processes |
 | [The gate took a wave before the cutoff for an overload, and refused votes that the mesh could carry](gate-refuses-a-late-wave.md) | a tester on real processes |
+| [An idle validator said `busy` on a connection that was opened ahead of time](idle-server-says-busy.md) | a tester on real processes |
+| [Late votes were taken while timely ones queued](late-votes-ride-along.md) | a tester on real processes |
 | [A few submissions from each of many keys made honest votes late](many-keys-make-votes-late.md) | the simulator |
 | [Reads of old batches delayed the newest batch on a stream of one project](old-reads-delay-a-projects-stream.md) | a tester on real processes |
 | [An overload came back a few seconds after the flood had gone](overload-comes-back.md) | the project's independent checker |
 | [A key that was assigned 2,000 projects could put only 64 claims in a lane](publisher-is-over-quota.md) | a trace with keys like a price publisher's |
+| [An idle mesh sat on a burst until the cutoff](quiet-lane-sits-on-votes.md) | a tester on real processes, and a review |
 | [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](refused-wave-is-given-up.md) | the simulator |
+| [A submitter's second vote waited until the whole room had drained](second-vote-starves.md) | the outside checker, and a tester on real processes |
+| [One short pause made a crowd's votes go round twice, for good](suspect-for-ever.md) | a tester on real processes |
 | [A client that asked nine validators without naming them had its first submissions sent round many times](unnamed-crowd-multiplies-copies.md) | the simulator |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](vote-does-not-come-back.md) | a review |

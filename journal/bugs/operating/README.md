@@ -49,3 +49,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`tidemark status` counted validators that lack old batches as ready](status-counts-voting-as-ready.md) | a review |
 | [An anchor log that could never go on drew no warning](stuck-log-is-silent.md) | a tester on real processes |
 | [A cut at an upgrade's first batch stranded a validator](upgrade-strands-one.md) | a review, and then a tester on real processes |
+| [The metrics counted a request that was refused whole as one submission](whole-refusal-counts-once.md) | a tester on real processes |

@@ -35,6 +35,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescue during a change of committee counted a copy that could never be listed](newcomers-copy-counts-in-a-rescue.md) | a tester on real processes |
 | [An emptied anchor log with handovers from before a rescue anchors replaced batches](old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](one-copy-is-not-enough-in-a-rescue.md) | a review |
+| [One stale server passed for f + 1 witnesses of a rescue](one-stale-server-witnesses-a-rescue.md) | a tester on real processes |
 | [After a rescue, a validator's own orphans made its first client wait a whole beat](orphans-take-the-first-beat.md) | a review |
 | [An open status page went on showing a batch that a rescue had replaced](page-keeps-replaced-batch.md) | a tester, in a browser against real processes |
 | [A committee that a rescue had replaced went on giving receipts, although it could reach the rescued mesh](replaced-committee-ignores-the-old-one.md) | the outside check |

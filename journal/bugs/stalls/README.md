@@ -12,7 +12,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After one validator's pause and another's restart, the mesh stayed stopped for an eighth of the pause](dead-connection-after-a-pause.md) | the outside check |
 | [Anchoring stopped if the first address of the log's name was dead](dead-first-address.md) | a tester on real processes |
 | [A mesh did not heal while DNS was down](dns-outage.md) | a review |
+| [One lost reply stopped anchoring for a minute](lost-post-stops-anchoring.md) | a tester on real processes |
 | [Anchoring stopped for as long as a moved log's old address kept its connections](moved-anchor-log.md) | a tester on real processes |
 | [Without name servers, restarts stopped anchoring and then the mesh](names-are-forgotten-without-dns.md) | a review, and then a tester on real processes |
 | [A backlog never got through a slow link to the anchor log](narrow-link-to-log.md) | a tester on real processes |
+| [A batch that was computed while its validator was not serving was never signed](reduction-is-dropped.md) | a review |
+| [Anchoring stopped if a batch took a few seconds to reach the log](slow-link-stops-anchoring.md) | a tester on real processes |
 | [A batch whose upload took over a minute was never anchored](slow-upload-is-cut-at-a-minute.md) | a tester on real processes |
