@@ -170,7 +170,12 @@ async fn the_file_of_authorities_counts_as_it_is_now_however_it_was_saved() {
         format!("{other}{marked}").into_bytes(),
         format!("# Ours\n{ours}").replace('\n', "\n  ").into_bytes(),
         marked.into_bytes(),
+        [b"friendlyName: M\xfcller\n", ours.as_bytes(), b"\0"].concat(),
     ];
+    for off in [ours.clone(), ours.replace('\n', "\n#")] {
+        let form = format!("{other}\n#{off}");
+        assert_eq!(is_trusted_and_faulty(form.as_bytes()).await, (false, false));
+    }
     for form in forms {
         assert_eq!(
             is_trusted_and_faulty(other.as_bytes()).await,
