@@ -17,8 +17,9 @@ use tokio::time::{sleep, timeout};
 use super::handshake;
 use crate::timers::{POLL, PONG, TIMEOUT};
 
-/// A ping may be queued behind our requests, which are taken to leave at this pace at least.
-const SENT_BYTES_A_MS: usize = 128;
+/// A ping may be queued behind our requests, which are taken to leave at this pace at least. That is
+/// one connection's share of a slow uplink.
+const SENT_BYTES_A_SECOND: f64 = 1000.0;
 
 /// Whether a connection is alive. Its task holds this, and so does each request that is under way.
 #[derive(Default)]
@@ -30,8 +31,10 @@ pub(super) struct Pulse {
     pub has_ended: AtomicBool,
     /// How many requests have had no reply, those that were cancelled included.
     pub unanswered: AtomicUsize,
-    /// How many bytes of requests may have yet to leave.
-    unsent_bytes: AtomicUsize,
+    /// How many bytes of requests have been sent.
+    pub sent_bytes: AtomicUsize,
+    /// How many of those are known to have arrived, since they or something later was answered.
+    pub arrived_bytes: AtomicUsize,
 }
 
 impl Pulse {
@@ -48,30 +51,35 @@ impl Pulse {
                 && is_awaited()
                 && let Some(pings) = &mut pings
             {
+                let sent = self.sent_bytes.load(Relaxed);
+                let queued = sent.saturating_sub(self.arrived_bytes.load(Relaxed));
+                // An early ping does not shorten the silence that a server is allowed.
+                let longest = TIMEOUT + TIMEOUT / 2 * has_doubt.into();
                 tokio::select! {
                     biased;
-                    _ = pings.ping(Ping::opaque()) => {}
-                    () = self.until_silent_for(|| TIMEOUT) => return,
-                    () = Box::pin(self.until_forgotten(uri)) => return,
+                    _ = pings.ping(Ping::opaque()) => {
+                        self.arrived_bytes.fetch_max(sent, Relaxed);
+                    }
+                    () = self.until_silent_for(longest) => return,
+                    () = Box::pin(self.until_forgotten(uri, queued)) => return,
                 }
             }
         }
     }
 
-    async fn until_silent_for(&self, time: impl Fn() -> Duration) {
+    async fn until_silent_for(&self, time: Duration) {
         loop {
             let before = self.heard.load(Relaxed);
-            sleep(time()).await;
+            sleep(time).await;
             if self.heard.load(Relaxed) == before {
                 return;
             }
         }
     }
 
-    async fn until_forgotten(&self, uri: Option<&Uri>) {
-        let queue_ms = || (self.unsent_bytes.load(Relaxed) / SENT_BYTES_A_MS) as u64;
-        self.until_silent_for(|| PONG + Duration::from_millis(queue_ms()))
-            .await;
+    async fn until_forgotten(&self, uri: Option<&Uri>, queued_bytes: usize) {
+        let queue = Duration::from_secs_f64(queued_bytes as f64 / SENT_BYTES_A_SECOND);
+        self.until_silent_for(PONG + queue).await;
         let before = self.heard.load(Relaxed);
         if let Some(uri) = uri
             && answers_afresh(uri).await
@@ -83,20 +91,6 @@ impl Pulse {
             }
         }
         pending().await
-    }
-
-    /// Counts a request's bytes as unsent, until the result is dropped.
-    pub fn sending(&self, bytes: usize) -> Sending<'_> {
-        self.unsent_bytes.fetch_add(bytes, Relaxed);
-        Sending(self, bytes)
-    }
-}
-
-pub(super) struct Sending<'a>(&'a Pulse, usize);
-
-impl Drop for Sending<'_> {
-    fn drop(&mut self) {
-        self.0.unsent_bytes.fetch_sub(self.1, Relaxed);
     }
 }
 
