@@ -157,6 +157,12 @@ impl Shared {
                     Err(why) if is_renumbered || self.is_worth_another_try(epoch, why) => {
                         votes.push(vote)
                     }
+                    Err(why @ Failure::Refused(it))
+                        if vote.given.is_resumed && it.code == RefusalCode::TooLate =>
+                    {
+                        let listing = Box::pin(self.listing(vote.claim)).await;
+                        _ = answers.send((vote, listing.ok_or(why)));
+                    }
                     answer => _ = answers.send((vote, answer)),
                 }
             }
@@ -169,6 +175,22 @@ impl Shared {
                 pause = LONGEST_RESEND.min(2 * pause);
             }
         }
+    }
+
+    /// A receipt from the batch that lists a claim, which an earlier run may have sent without hearing back.
+    async fn listing(&self, claim: Claim) -> Option<Receipt> {
+        let last = self.client.fate(&claim).await.ok()?.proofs.pop()?;
+        let (proof, batch) = (last.entries, last.batch.into());
+        let receipt = Receipt::Listed {
+            claim,
+            proof,
+            batch,
+        };
+        self.client
+            .verify(&receipt)
+            .await
+            .is_ok()
+            .then_some(receipt)
     }
 
     /// A vote is too far ahead only if our clock and the validators agree on that.

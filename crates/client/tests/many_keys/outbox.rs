@@ -157,6 +157,33 @@ async fn reports_that_an_interrupted_wait_had_gathered_are_made_by_the_next_run(
 }
 
 #[tokio::test]
+async fn a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window() {
+    let claim = Claim {
+        project: ProjectId(0),
+        epoch: Epoch(0),
+        submitter: SubmitterId(0),
+        hash: vote(0, 1).hash,
+    };
+    let (mesh, is_up, folder) = waking(Network::new(4, 300_000), move |network, asked| {
+        if !asked.route.starts_with("submissions/") {
+            return Reply::answers([Err(RefusalCode::TooLate.into())]);
+        }
+        let proofs = Vec::from_iter(FateProof::new(&network.chain(&[&[claim]])[0], &claim));
+        Reply::json(&api::FateReply {
+            claim,
+            fate: Fate::Backed,
+            held: false,
+            proofs,
+        })
+    });
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    fleet.vote_in(Epoch(0), &[vote(0, 1)]).await.unwrap();
+    drop(fleet);
+    is_up.store(true, SeqCst);
+    assert_eq!(resumed(&mesh, &folder).await, [(vote(0, 1), true)]);
+}
+
+#[tokio::test]
 async fn a_stored_receipt_that_a_rescue_made_void_is_replaced() {
     let network = Network::new(4, 300_000);
     let (rescue, rescued) = network.rescued(network.chain(&[&[]])[0].header().clone());
