@@ -126,7 +126,7 @@ won, and our wrong guesses.
 ## Open bugs
 
 [The README](../README.md#known-issues) describes every open bug. [`tests/known`](../tests/known/bugs.toml) has those that a script shows on real processes. What a fix left open is on that fix's page, and has no test.
-Each one below has a page, and a test that is expected to fail, but for the replays, whose test passes narrowly.
+Each one below has a page, and a test that is expected to fail, but for the replays, whose test passes narrowly. CI leaves out the scripts that could depend on a race.
 
 | bug | found by |
 |---|---|
