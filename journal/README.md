@@ -126,7 +126,7 @@ won, and our wrong guesses.
 ## Open bugs
 
 [The README](../README.md#known-issues) describes every open bug. [`tests/known`](../tests/known/bugs.toml) has those that a script shows on real processes. What a fix left open is on that fix's page, and has no test.
-Each one below has a page, and a test that is expected to fail, but for the replays, whose test passes narrowly. CI leaves out the scripts that could depend on a race.
+Each one below has a page, and a test that is expected to fail, but for the replays, whose test passes narrowly, and the overwritten attestations, which have none. CI leaves out the scripts that could depend on a race.
 
 | bug | found by |
 |---|---|
@@ -145,6 +145,9 @@ Each one below has a page, and a test that is expected to fail, but for the repl
 | [A validator with a new disk completes an upgrade alone, and is stranded](bugs/operating/new-disk-settles-alone.md) | a tester on real processes |
 | [A relay pays its whole limit after an endpoint has swallowed its transactions](bugs/clients/relay-tips-its-whole-cap.md) | a tester on real processes |
 | [One unreadable sector kept a server from starting](bugs/disks/unreadable-sector-stops-the-start.md) | a review, and then a tester on real processes |
+| [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | a review, and then a tester on real processes |
+| [After a rescue, a receipted vote on an intact disk is lost with its bundle](bugs/rescues/orphan-is-lost-with-its-bundle.md) | a review, and then a tester on real processes |
+| [Read errors that pass can make a validator overwrite a retired key's attestations](bugs/disks/passing-read-errors-erase-attestations.md) | a tester on real processes |
 
 These have no test yet:
 

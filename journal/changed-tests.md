@@ -32,7 +32,7 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `a_crash_at_each_step_leaves_the_right_program_running`, `a_validator_without_a_seat_upgrades_only_if_those_who_vote_do` | The label rises, and the copy goes, only once the last validator has followed. | The same. | Each old assertion is still made, later. |
 | `an_error_keeps_its_words_between_a_url_and_an_unrelated_at_sign` | Two of six cases are gone. | They [cannot be told from a login](bugs/secrets/error-quotes-a-password.md). | Those demanded the leak. A new test demands that they are hidden. |
 | The two tests of debts | They count submissions, and not allowances. | [So do debts](bugs/bounds/debt-is-rounded-up.md). | The same bounds. |
-| The planted bug that packs a lane in order of arrival | It is planted in another line. | The old line [was a bug](bugs/load/second-vote-starves.md). | The same test must catch it. |
+| The planted bug that packs a lane in order of arrival | It is planted in another line. | The old line [was a bug](bugs/load/second-vote-starves.md). | The same test must catch it. Nobody has yet seen it do so. |
 | The suite `upgrades` | Only its tests of 25 validators run one at a time. | Time. | No limit changed. |
 | `Stack.start`, in `tests/deploy` | It reads every `ENV` line of the image. | The image gained one. | Only the set-up. |
 | `a_rescue_keeps_the_final_batches_of_a_running_validator_that_cannot_anchor…` | The rescue must be refused until its signers give up any later batches. | It relied on [one server's word](bugs/rescues/one-stale-server-witnesses-a-rescue.md). | As strict: that validator's batches must still be kept. |

@@ -8,6 +8,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [`tidemark batch --project` showed a result for a project that does not exist](batch-invents-a-project.md) | a tester on real processes |
 | [One liar could crash the Python client with a reply that broke half way](broken-reply-crashes-python.md) | a tester on real processes |
+| [A fleet called a vote that had counted too late](counted-vote-is-reported-too-late.md) | a tester on real processes |
 | [Validators that were not yet upgraded refused every request that named its crowd](crowd-refused-by-older-validators.md) | a tester on real processes |
 | [A fleet believed a damaged store](damaged-store-is-believed.md) | a tester on real processes |
 | [A client whose connections died in silence lost an epoch's votes](dead-connections-cost-an-epoch.md) | a tester on real processes |
@@ -63,6 +64,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Silent name servers stopped a fleet from saving votes](silent-dns-stops-saving.md) | a tester on real processes |
 | [A fleet that restarted with its clock behind deleted its saved votes](slow-clock-drops-saved-votes.md) | a tester on real processes |
 | [A slow anchor log moved a hash into the next epoch](slow-log-moves-a-hash.md) | a review |
+| [On a slow uplink a client gave up sound connections](slow-uplink-loses-its-connections.md) | a tester on real processes |
 | [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
 | [TypeScript's `follow` hung at a batch that it could never get](ts-follow-hangs-on-large-batch.md) | a tester on real processes |

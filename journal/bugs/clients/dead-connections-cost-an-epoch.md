@@ -1,6 +1,6 @@
 # A client whose connections died in silence lost an epoch's votes
 
-**Status:** fixed.  **Found by:** a tester on real processes.
+**Status:** fixed, but for large fleets.  **Found by:** a tester on real processes.
 
 **How it showed.** A firewall forgot a fleet's connections. Its next vote, given 11.4 s before the cutoff, failed after 15 s, while a new process had a receipt in 0.1 s.
 

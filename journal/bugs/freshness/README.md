@@ -35,6 +35,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`/v1/outcomes` passed off a batch that it could not read as not final](outcomes-stop-short-in-silence.md) | a review |
 | [After a power cut, a server with nobody in reach withholds anchored batches](power-cut-loses-the-anchored-mark.md) | a tester on real processes |
 | [Python called a submission's batch not final, if f + 1 validators lacked its entries](python-waits-at-hollow-validators.md) | a review |
+| [With short epochs, a ready observer could not name the latest batch](ready-observer-refuses.md) | a test on real processes |
 | [A validator with a quorum denied an anchored batch that it had signed itself](ready-signer-denies-a-batch.md) | a tester on real processes |
 | [A validator was `ready` while it refused every vote](ready-while-refusing-all.md) | a tester on real processes |
 | [A vote with a receipt was refused for good, if its packer had crashed](receipted-vote-is-still-refused.md) | a tester on real processes |

@@ -1,6 +1,6 @@
 # A new disk failed `/readyz` for as long as any peer was down
 
-**Status:** fixed.  **Found by:** a review, and then a tester on real processes.
+**Status:** fixed, but for a liar's claims.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** Six of seven validators kept little. The other lost its disk while one peer was down. After 100
 epochs it still said `recovering`, although it gave every receipt.

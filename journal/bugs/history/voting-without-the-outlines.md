@@ -1,6 +1,6 @@
 # A new disk could not get outlines from the peers that had the last ones
 
-**Status:** fixed.  **Found by:** a tester on real processes.
+**Status:** fixed, but for a disk that reaches no holder.  **Found by:** a tester on real processes.
 
 **How it showed.** All four validators set `keep_epochs`. The log lost its disk and stayed down, and then each
 validator's disk went, once the last said `voting`. Afterwards 41 of 61 anchored batches were on no server.

@@ -1,6 +1,6 @@
 # After a rescue, every check passed while one disk had the only entries
 
-**Status:** fixed.  **Found by:** a review, and then a tester on real processes.
+**Status:** fixed, but for `/readyz`.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** Three of four disks were lost. After the rescue those three said `voting`, and `tidemark status`
 exited with 0. The fourth disk was replaced, and none of 66 receipted votes could be proved.
