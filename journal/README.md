@@ -122,6 +122,7 @@ won, and our wrong guesses.
 | [figures-with-the-gate.md](figures-with-the-gate.md) | all figures from before bundles and the waiting room |
 | [one-machine.md](one-machine.md) | timed in turn with the baseline and `81a23fb`, and the last runs by epoch |
 | [field.md](field.md) | the trial on separate machines |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | what a round of fixes for correctness cost in speed |
 
 ## Open bugs
 
