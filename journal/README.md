@@ -148,7 +148,6 @@ Each one below has a page, and a test that is expected to fail, but for the repl
 | [One unreadable sector kept a server from starting](bugs/disks/unreadable-sector-stops-the-start.md) | a review, and then a tester on real processes |
 | [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | a review, and then a tester on real processes |
 | [After a rescue, a receipted vote on an intact disk is lost with its bundle](bugs/rescues/orphan-is-lost-with-its-bundle.md) | a review, and then a tester on real processes |
-| [Read errors that pass can make a validator overwrite a retired key's attestations](bugs/disks/passing-read-errors-erase-attestations.md) | a tester on real processes |
 
 These have no test yet:
 

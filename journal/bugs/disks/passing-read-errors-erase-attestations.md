@@ -1,15 +1,17 @@
-# Read errors that pass can make a validator overwrite a retired key's attestations
+# Read errors that pass made a validator overwrite a retired key's attestations
 
-**Status:** open, though narrowed.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
 **How it showed.** After a handover, with the old shares erased, reads of `attestations` failed for 8 s at all four validators. Afterwards none had any of the old key's 21 attestations,
 not even the handover's, and all said `ready`. `30db6329` does the same.
 
 **Cause.** A sector that keeps failing reads as empty, and an empty slot is filled with a mark that it is unsigned.
 
-**What was tried.** A sector is now given up only [while the file around it can be read](passing-read-errors-erase-the-archive.md). By reading, that ends the tester's scene, which has not been run again.
-Up to 16 sectors that fail for over a second can still be overwritten. The cure is to write only a whole signature over an unreadable slot.
+**Fix.** A slot that cannot be read passes for unsigned, and only a whole signature or a gap is written over it. That still mends a bad sector.
+Writing the file again before an erasure leaves out what read as zeros.
 
-**Cost.** Peers that have those attestations give them back. If none has, they cannot be made again.
+The first try, `109efad4`, gave a sector up only [while the file around it could be read](passing-read-errors-erase-the-archive.md). That left a few sectors, failing for over a second, to be overwritten.
 
-**Test.** None yet.
+**Cost.** One more read for each empty slot. A bad sector whose attestations no peer has is never mended, and its validator keeps that key's share.
+
+**Test.** `tests/known/passing-read-errors-erase-attestations.py`.

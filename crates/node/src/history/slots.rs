@@ -3,7 +3,8 @@
 //! Slots are filled in any order, and are overwritten, so no store that only appends would do. Each
 //! is a [`frame`], and one that is damaged reads as empty, and is then filled again. A slot
 //! is overwritten only with something better, and shows it only once that is synced, since others erase
-//! their secrets on the word of what we serve.
+//! their secrets on the word of what we serve. One that cannot be read may still hold the last copy of an
+//! attestation. So it passes for unsigned, and gives way only to one that is complete.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -107,12 +108,19 @@ impl Slots {
         // What lies past the file's end is zero, which is no frame.
         bytes.resize(length, 0);
         let unsynced = self.unsynced.lock().clone();
-        let parse = |(epoch, bytes)| {
-            let stored = || decode(frame::parse(bytes, place(eras, epoch))?).ok();
+        let slot = |(epoch, bytes)| {
+            let unreadable = || self.read_one(eras, epoch).err().map(|_| Slot::Unsigned);
+            let stored = || parse(eras, epoch, bytes).or_else(unreadable);
             (epoch, unsynced.get(&epoch).copied().unwrap_or_else(stored))
         };
         let slots = epochs.map(Epoch).zip(bytes.chunks(SLOT_BYTES));
-        Some(slots.map(parse).collect())
+        Some(slots.map(slot).collect())
+    }
+
+    fn read_one(&self, eras: &Genesis, epoch: Epoch) -> io::Result<Option<Slot>> {
+        let mut bytes = [0; SLOT_BYTES];
+        let length = self.file.read_at(&mut bytes, offset(epoch))?;
+        Ok(parse(eras, epoch, &bytes[..length]))
     }
 
     /// So many bytes, or fewer if the file ends.
@@ -127,7 +135,11 @@ impl Slots {
     pub fn write(&self, eras: &Genesis, slots: &[(Epoch, Slot)]) -> Result<bool, Error> {
         let _writing = self.writing.lock();
         let improvement = |&(epoch, new): &(Epoch, Slot)| {
-            let (_, old) = self.read(eras, epoch.0..epoch.next().0)?.pop()?;
+            let old = match self.read_one(eras, epoch) {
+                Ok(old) => old,
+                Err(_) if new.is_incomplete() => return None,
+                Err(_) => Some(Slot::Unsigned),
+            };
             (old.map(Slot::worth) < Some(new.worth())).then_some(((epoch, old), (epoch, Some(new))))
         };
         let (old, new): (BTreeMap<_, _>, _) = slots.iter().filter_map(improvement).unzip();
@@ -164,7 +176,11 @@ impl Slots {
             if bytes.is_empty() {
                 break;
             }
-            (self.file.write_all_at(&bytes, offset)).map_err(failed("write", &self.path))?;
+            // Zeros may stand for what could not be read.
+            let slots = bytes.chunks(SLOT_BYTES).zip((offset..).step_by(SLOT_BYTES));
+            for (slot, at) in slots.filter(|(slot, _)| slot.iter().any(|&it| it != 0)) {
+                (self.file.write_all_at(slot, at)).map_err(failed("write", &self.path))?;
+            }
             self.file.sync_data().map_err(failed("sync", &self.path))?;
         }
         Ok(())
@@ -191,6 +207,10 @@ impl Slots {
     pub fn note_sought(&self, before: Epoch) {
         self.sought_before.store(before.0, SeqCst);
     }
+}
+
+fn parse(eras: &Genesis, epoch: Epoch, bytes: &[u8]) -> Option<Slot> {
+    decode(frame::parse(bytes, place(eras, epoch))?).ok()
 }
 
 fn offset(epoch: Epoch) -> u64 {
