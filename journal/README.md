@@ -151,6 +151,7 @@ Each one below has a page, and a test that is expected to fail, but for the repl
 
 These have no test yet:
 
+- [A newcomer on a very slow link cannot sign its handover](bugs/handovers/slow-newcomer-cannot-sign.md)
 - With round trips of 6 s at the rated load, [one epoch counted only 4.7%](one-machine.md). [stretched-links.md](stretched-links.md) has the causes that we know.
 - A mesh can [recover slowly](unread-overload.md#open) from an overload of the processors, and we have not confirmed that faults alone no longer make it refuse votes.
 - With queues of seconds, a vote at a frozen or lying validator [can miss its cutoff](spreading.md).
