@@ -30,10 +30,16 @@ const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_
 /** The faults that take a server's data from it. */
 const LOSSES = ['wipe', 'rollBack', 'rollBackMachines', 'damage'];
 
-/** A validator refuses once it has heard no quorum for 1.5 s. We allow it twice that. */
-const REFUSE_MS = 3000;
-/** A request's wait and its cutoff bound only its time in the waiting room. We allow this much more, for its flight. */
-const FLIGHT_MS = 3000;
+/** The time for a request to reach a validator's next beat, and for the answer to reach us. */
+const TRANSIT_MS = 500;
+/** A validator refuses once it has heard no quorum for 1.5 s. */
+const REFUSE_MS = 1500 + TRANSIT_MS;
+/** The wait of a request that states none. */
+const DEFAULT_WAIT_MS = 2400;
+/** A submission is packed or refused within 400 ms of its wait or its cutoff. */
+const OVERDUE_MS = 400 + TRANSIT_MS;
+/** One that was packed at that last moment has this much longer for its certificate. */
+const FLIGHT_MS = 1500;
 /** All clocks are this machine's, so only rounding and the validators' own corrections can make a batch look early. */
 const CLOCK_MS = 50;
 /** The refusals that tell a client that its submission can never be taken. */
@@ -556,9 +562,9 @@ class Audit {
         const found = this.all('fault').some((fault) => fault.action === 'findDisks' && fault.servers.includes(server));
         if (!Number.isInteger(server) || action === 'damage' || found) continue;
 
-        // "Five epochs at most", if nothing else happens meanwhile. We allow six.
+        // "Five epochs at most", if nothing else happens meanwhile.
         const started = this.all('fault').find((fault) => fault.at >= at && fault.action === 'start' && fault.servers.includes(server))?.at;
-        const due = started + 6 * epochMs;
+        const due = started + 5 * epochMs;
         const calm = within(this.sound, started, due) && within(this.spans(`up ${server}`, ({ up }) => up.has(server), true), started, due)
           && [...this.eraChanges, ...this.all('fault').filter((fault) => fault.action === 'partition')].every((change) => change.at < started - 3 * epochMs || change.at > due);
         if (calm && ready?.at > due) this.flag('slow_recovery', `${server} took ${ready.at - started} ms`, ready.at);
@@ -579,7 +585,7 @@ class Audit {
 
   /**
    * No validator or observer denies a batch that anyone had shown before we asked. It may say `recovering`, or nothing.
-   * Nor does a server that we have harmed say that it is ready before it has caught up. One that is merely slow to is only counted.
+   * Nor does any server say that it is ready before it has caught up.
    */
   staleness() {
     const stale = (kind, { source, sent, at }, epoch, text) => {
@@ -589,12 +595,7 @@ class Audit {
         return;
       }
       const age = sent - this.anchoredAt(epoch);
-      if (!(age > STALE_MS)) return;
-      const inTouch = (state) => !Number.isInteger(source) || state.eras.some((era) => this.quorate(state, era, { of: source }));
-      const harmed = this.spans(`harmed ${source}`, (state) => !state.up.has(source) || state.forgot.has(source) || !inTouch(state), true);
-      const since = this.anchoredAt(epoch) - 2 * this.genesis.epoch_ms;
-      if (harmed.some(({ from, to }) => from < at && to > since)) this.blame(source, kind, `${source} in ${this.when(at)}: ${text} batch ${epoch}, anchored ${age} ms before we asked`, at);
-      else this.count('stale answers of servers that we had not harmed');
+      if (age > STALE_MS) this.blame(source, kind, `${source} in ${this.when(at)}: ${text} batch ${epoch}, anchored ${age} ms before we asked`, at);
     };
     for (const event of this.all('probe')) {
       const { what, epoch, said } = event;
@@ -669,14 +670,14 @@ class Audit {
    */
   waitingRoom() {
     const crushes = this.all('crush').map(({ from, at }) => ({ from, to: at }));
-    for (const { validator, sent, at, waitMs, items } of this.all('ask').filter((ask) => this.honest(ask.validator))) {
+    for (const { validator, sent, at, waitMs = DEFAULT_WAIT_MS, items } of this.all('ask').filter((ask) => this.honest(ask.validator))) {
       const busy = items.find(({ code }) => code === 'busy');
       const evidence = `${validator}, asked in ${this.when(sent)} with a wait of ${waitMs} ms, gave ${(busy ?? items[0]).code ?? 'a receipt'} after ${at - sent} ms`;
       if (busy && !(busy.retryMs >= 0)) this.flag('no_retry_time', evidence, at);
-      if (waitMs === undefined || !within(crushes, sent, at)) continue;
+      if (!within(crushes, sent, at)) continue;
       const timeLeft = (now) => Math.max(0, Math.min(sent + waitMs, this.net.time(items[0].claim.epoch + 1)) - now);
       const overrun = at - sent - timeLeft(sent);
-      if (overrun > FLIGHT_MS) this.flag('kept_waiting', evidence, at);
+      if (overrun > OVERDUE_MS + (items.every(({ code }) => code) ? 0 : FLIGHT_MS)) this.flag('kept_waiting', evidence, at);
       if (busy && 2 * busy.retryMs < timeLeft(at)) this.flag('turned_away', `${evidence}, for a queue of ${busy.retryMs} ms`, at);
       this.count(`in a crush, with a wait of ${waitMs} ms: ${(busy ?? items[0]).code ?? 'receipts'} ${at - sent > 1000 ? 'after' : 'within'} 1 s`);
       this.figures.longest_overrun_ms = Math.max(this.figures.longest_overrun_ms ?? 0, overrun);
