@@ -114,6 +114,7 @@ won, and our wrong guesses.
 | [simulated-costs.md](simulated-costs.md) | charging for work and bytes in the simulator, and searching for the worst attack |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side |
 | [changed-tests.md](changed-tests.md) | each test that changed with a fix, and whether it is as strict |
+| [contradictions.md](contradictions.md) | where two documents disagreed, and which stands |
 | [links.md](links.md) | delays, cuts and processes without root |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [waves.md](waves.md) | waves and fleets in the benchmark |

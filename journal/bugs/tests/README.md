@@ -19,3 +19,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [The tests on real processes starved each other](tests-starve-each-other.md) | a run of the tests |
 | [Five tests could fail by chance](tests-that-failed-by-chance.md) | a review, and runs of the tests themselves |
 | [The test of power cuts could leave its made-up append whole](torn-append-that-was-whole.md) | a run of the tests |
+| [The check of a rescue timed the other tests' load](rescue-check-measures-its-neighbours.md) | a run of the tests |
