@@ -81,7 +81,14 @@ export async function startDevnet(load) {
     return epochs;
   }
 
-  return { ...json("chain.json"), inFolder, json, start, run, get, now, agreedThrough, pid: devnet.pid };
+  /** The ids of the devnet's processes that run this command. */
+  function children(command) {
+    const read = (file) => readFileSync(`/proc/${file}`, "utf8");
+    const all = read(`${devnet.pid}/task/${devnet.pid}/children`).trim().split(" ").map(Number);
+    return all.filter((pid) => read(`${pid}/cmdline`).split("\0")[1] === command);
+  }
+
+  return { ...json("chain.json"), inFolder, json, start, run, get, now, agreedThrough, children };
 }
 
 /** Waits until the contract has each epoch, and does `meanwhile` between looks. */

@@ -29,11 +29,9 @@ async function changeTheKey() {
 
 /** Kills the devnet's processes that run this command, and waits until their URLs are dead. */
 async function kill(command, urls) {
-  const read = (file) => readFileSync(`/proc/${file}`, "utf8");
-  const children = read(`${devnet.pid}/task/${devnet.pid}/children`).trim().split(" ");
-  const doomed = children.filter((pid) => read(`${pid}/cmdline`).split("\0")[1] === command);
+  const doomed = devnet.children(command);
   assert.equal(doomed.length, urls.length);
-  for (const pid of doomed) process.kill(Number(pid), "SIGKILL");
+  for (const pid of doomed) process.kill(pid, "SIGKILL");
   for (const url of urls) {
     await eventually(`the end of ${url}`, async () => (await fetch(url).catch(() => "gone")) === "gone");
   }

@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
+import net from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { keccak256, parseEther, parseGwei, toHex } from "viem";
+import { keccak256, parseEther, parseGwei, parseTransaction, toHex } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { constructorArguments } from "../calls.js";
 import { compiled, path, startChain, writtenByRust } from "./chain.js";
@@ -48,6 +49,30 @@ async function setUp(context) {
     relay,
     mineAt,
   };
+}
+
+/** Returns the URL of an endpoint that passes each call on to `url`, unless `intercept` has answered it. */
+async function startProxy(url, intercept) {
+  const proxy = createServer(async (request, response) => {
+    const [headers, body] = [{ "content-type": "application/json" }, await text(request)];
+    if (intercept(JSON.parse(body), response)) return;
+    const reply = fetch(url, { method: "POST", headers, body }).then((it) => it.text());
+    response.end(await reply.catch(String));
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${proxy.address().port}`;
+}
+
+/** Returns another URL for a server, whose replies take 300 ms. */
+async function slowLinkTo(url) {
+  const { hostname, port } = new URL(url);
+  const link = net.createServer((near) => {
+    const far = net.connect(port, hostname).on("data", (bytes) => setTimeout(() => near.write(bytes), 300));
+    near.on("close", () => far.destroy()).pipe(far);
+    for (const end of [near, far]) end.on("error", () => near.destroy()).on("close", () => near.destroy());
+  });
+  await once(link.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${link.address().port}`;
 }
 
 test("the relay's copy of the bytecode is what the source compiles to", () => {
@@ -159,6 +184,23 @@ test("it posts only the batches that it is told to", async (context) => {
   assert.ok(posted.every(isChosen), String(posted));
 });
 
+test("after a pause it posts nothing older than it is told to, however slowly it reads", async (context) => {
+  const { contract, relay } = await setUp(context);
+  const mesh = devnet.json("mesh.json");
+  const [anchor, ...validators] = await Promise.all([mesh.anchor, ...mesh.validators].map(slowLinkTo));
+  writeFileSync(devnet.inFolder("slow.json"), JSON.stringify({ ...mesh, anchor, validators }));
+  const posted = async () => (await contract.events("Posted")).map(({ args }) => Number(args.epoch));
+  const running = relay("--catch-up 2 --mesh slow.json");
+  await eventually("a posting", async () => (await posted()).length > 0);
+  running.signal("SIGSTOP");
+  const pausedIn = devnet.now();
+  const missed = (await devnet.agreedThrough(pausedIn + 30)).filter((epoch) => epoch > pausedIn);
+  running.signal("SIGCONT");
+  await eventually("a new posting", async () => (await posted()).some((epoch) => epoch >= missed.at(-1)));
+  const tooOld = (await posted()).filter((epoch) => missed.slice(0, -5).includes(epoch));
+  assert.deepEqual(tooOld, []);
+});
+
 test("an empty account is named, and works once it is funded", async (context) => {
   const { client, contract, relay } = await setUp(context);
   await client.setBalance({ address: ash.address, value: 1n });
@@ -209,15 +251,48 @@ test("it gets past an endpoint that loses replies and quotes its URL, and shows 
 test("it waits out a rate limit that never lets a whole round through", async (context) => {
   const { url, contract, relay } = await setUp(context);
   let count = 0;
-  const proxy = createServer(async (request, response) => {
-    if (++count % 5 === 0) return response.writeHead(429).end("Too Many Requests");
-    const [headers, body] = [{ "content-type": "application/json" }, await text(request)];
-    const reply = fetch(url, { method: "POST", headers, body }).then((it) => it.text());
-    response.end(await reply.catch(String));
-  });
-  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
-  relay("", ash, `http://127.0.0.1:${proxy.address().port}`);
+  const proxy = await startProxy(
+    url,
+    (_, response) => ++count % 5 === 0 && response.writeHead(429).end("Too Many Requests"),
+  );
+  relay("", ash, proxy);
   await untilPosted(contract, (await soFar()).slice(0, 3));
+});
+
+test("it offers its whole limit only if a lower bid is the reason why a transaction waits", async (context) => {
+  const { url, client, contract, relay, mineAt } = await setUp(context);
+  await client.setAutomine(false);
+  await mineAt("10");
+  let swallowed = 0;
+  const proxy = await startProxy(url, ({ id, method, params }, response) => {
+    // The third raise would be the last.
+    const swallows = method === "eth_sendRawTransaction" && parseTransaction(params[0]).nonce === 0 && ++swallowed < 6;
+    return swallows && response.end(JSON.stringify({ jsonrpc: "2.0", id, result: keccak256(params[0]) }));
+  });
+  relay("--max-fee 30", ash, proxy);
+  await untilPosted(contract, (await soFar()).slice(0, 1), () => mineAt("10"));
+  for (const { transactionHash: hash } of await contract.events("Posted")) {
+    const { effectiveGasPrice } = await client.getTransactionReceipt({ hash });
+    assert.ok(effectiveGasPrice < parseGwei("13"), `it paid ${effectiveGasPrice}`);
+  }
+});
+
+test("it refuses other code that gives the right answers, unless it is told that code's hash", async (context) => {
+  const { url, client, contract, relay } = await setUp(context);
+  const { address } = contract;
+  const code = await client.getCode({ address });
+  const other = code.replace(keccak256(toHex("BadSignature()")).slice(2, 10), "00000000");
+  await client.setCode({ address, bytecode: other });
+  const refusing = relay();
+  await eventually("a verdict", () => /relaying|error/.test(refusing.output));
+  assert.match(refusing.output, /is not the code that this program deploys/);
+  const command = `relay --rpc ${url} --contract ${address} --key ${ash.file} --code-hash ${keccak256(code)}`;
+  assert.match(await devnet.run(command, { code: 1 }), /is not the code/);
+  await relay(`--code-hash ${keccak256(other)}`).says("relaying");
+
+  // A checkout with other line ends compiles to the same code, with another hash of the source at its end.
+  await client.setCode({ address, bytecode: code.slice(0, -86) + "11".repeat(32) + code.slice(-22) });
+  await relay("", birch).says("relaying");
 });
 
 test("it refuses a delay after which no batch would be recent enough", async (context) => {

@@ -22,26 +22,29 @@ pub struct Backlog {
     statements: BTreeMap<Epoch, Statement>,
     /// The epochs whose batches have been read.
     read: Range<u64>,
+    /// How many final batches after those have yet to be read.
+    unread: usize,
     /// The era of the last rescue that was known then.
     rescue: Option<u64>,
 }
 
 impl Backlog {
-    /// Oldest first.
-    pub fn statements(&self) -> impl Iterator<Item = &Statement> {
-        self.statements.values()
+    /// Those that are surely among the latest `size`, oldest first.
+    pub fn statements(&self, size: usize) -> impl Iterator<Item = &Statement> {
+        let too_old = (self.statements.len() + self.unread).saturating_sub(size);
+        self.statements.values().skip(too_old)
     }
 
     /// Reads on in the new batches, and then in older ones, until it has `size`.
     pub async fn update(&mut self, client: &Client, size: usize) -> Result<()> {
         let rescue = client.eras().last_restart().map(|it| it.era);
         // A rescue may have replaced some of them.
-        if self.read.is_empty() || self.rescue != rescue {
-            let Epoch(recent) = client.recent_epoch().await?;
+        if self.read.is_empty() || self.rescue != rescue || self.unread >= size {
+            let recent = recent_epoch(client).await?;
             (self.statements, self.read, self.rescue) = (BTreeMap::new(), recent..recent, rescue);
         }
         let newer = self.read.end..;
-        read(client, newer, |statement| {
+        let newer = read(client, newer, |statement| {
             self.read.end += 1;
             self.statements.extend(statement.map(|it| (it.epoch, it)));
             if self.statements.len() > size {
@@ -49,7 +52,11 @@ impl Backlog {
             }
             true
         })
-        .await?;
+        .await;
+        self.unread = match newer {
+            Ok(Reading::Done) => 0,
+            _ => (recent_epoch(client).await? + 1).saturating_sub(self.read.end) as usize,
+        };
         if self.statements.len() < size {
             let older = (0..self.read.start).rev();
             read(client, older, |statement| {
@@ -59,8 +66,22 @@ impl Backlog {
             })
             .await?;
         }
-        Ok(())
+        newer.map(drop)
     }
+}
+
+async fn recent_epoch(client: &Client) -> Result<u64> {
+    if let Ok(recent) = client.recent_epoch().await {
+        return Ok(recent.0);
+    }
+    // Nobody names the latest batch during an outage, but only anchored ones can be posted.
+    let anchored_before = client.anchor().anchor_status().await?.next;
+    Ok(anchored_before.min(client.current_epoch()).minus(1).0)
+}
+
+enum Reading {
+    Done,
+    OutOfTime,
 }
 
 /// Hands over each epoch's statement, or none for a gap, until one is not final, `take` wants no more
@@ -69,22 +90,22 @@ async fn read(
     client: &Client,
     epochs: impl Iterator<Item = u64>,
     mut take: impl FnMut(Option<Statement>) -> bool,
-) -> Result<()> {
+) -> Result<Reading> {
     let (begun, mut epochs, mut gaps) = (Instant::now(), epochs.peekable(), 0);
     while begun.elapsed() < TURN && epochs.peek().is_some() {
         let next = epochs.by_ref().take(WIDEST.min(gaps + 1));
         for reply in join_all(next.map(|it| client.batch(Epoch(it)))).await {
             let Some(header) = reply?.map(|it| it.batch.header) else {
-                return Ok(());
+                return Ok(Reading::Done);
             };
             gaps = if header.is_gap() { gaps + 1 } else { 0 };
             let statement = (gaps == 0).then(|| Statement::of(&client.eras(), &header));
             if !take(statement.transpose()?) {
-                return Ok(());
+                return Ok(Reading::Done);
             }
         }
     }
-    Ok(())
+    Ok(Reading::OutOfTime)
 }
 
 /// The handovers to another key, oldest first.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use alloy::primitives::{Address, Bytes, TxKind, hex, keccak256};
+use alloy::primitives::{Address, B256, Bytes, TxKind, hex, keccak256};
 use alloy::sol_types::{SolCall, SolValue};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -14,6 +14,8 @@ use crate::wallet::Call;
 
 /// What `contracts/build.js` compiles. It is committed, so that building the relay needs no `solc`.
 const BYTECODE: &str = include_str!("Tidemark.hex");
+/// The compiler ends the code with a note of its version and the source's hash, which is never run.
+const METADATA_BYTES: usize = 53;
 /// The most posted epochs that are remembered. Forgetting them costs only a call for each.
 const MOST_REMEMBERED: usize = 1 << 20;
 
@@ -36,6 +38,10 @@ alloy::sol! {
 /// The transaction that deploys a network's contract.
 pub fn creation(genesis: &Genesis) -> Result<Call> {
     let key = Bytes::from(Attesters::of(&genesis.eras()[0].membership)?.key().0);
+    creation_with(genesis, key)
+}
+
+fn creation_with(genesis: &Genesis, key: Bytes) -> Result<Call> {
     let arguments = (genesis.hash().0, key).abi_encode_params();
     Ok(Call {
         to: TxKind::Create,
@@ -55,8 +61,14 @@ pub struct Contract<'a> {
 }
 
 impl<'a> Contract<'a> {
-    /// Checks that the contract at this address is this network's.
-    pub async fn at(endpoint: &'a Endpoint, address: Address, eras: &Genesis) -> Result<Self> {
+    /// Checks that the contract at this address is this network's, and that its code is ours, or has the
+    /// hash that the operator names.
+    pub async fn at(
+        endpoint: &'a Endpoint,
+        address: Address,
+        code_hash: Option<B256>,
+        eras: &Genesis,
+    ) -> Result<Self> {
         let mut contract = Self {
             block: endpoint.latest_block().await?,
             first: Epoch(0),
@@ -74,7 +86,29 @@ impl<'a> Contract<'a> {
         });
         let foreign =
             || format!("the contract at {address} trusts a key that is not this network's");
-        contract.first = era.with_context(foreign)?.first_epoch;
+        let era = era.with_context(foreign)?;
+        contract.first = era.first_epoch;
+
+        let block = contract.block.by_hash();
+        let code: Bytes = endpoint
+            .call("eth_getCode", (address, block.clone()))
+            .await?;
+        let is_known = match code_hash {
+            Some(hash) => keccak256(&code) == hash,
+            None => {
+                // A trial of the deployment returns the code, with this network's constants in it.
+                let key = Attesters::of(&era.membership)?.key().0.into();
+                let trial = json!({ "data": creation_with(eras, key)?.input });
+                let ours: Bytes = endpoint.call("eth_call", (trial, block)).await?;
+                let end = ours.len().saturating_sub(METADATA_BYTES);
+                code.len() == ours.len() && code[..end] == ours[..end]
+            }
+        };
+        ensure!(
+            is_known,
+            "the code at {address} is not the code that this program deploys, and may take forged \
+             batches: check the address. Only if you compiled it yourself, give its hash with --code-hash"
+        );
         Ok(contract)
     }
 

@@ -27,6 +27,16 @@ impl Fees {
         Self { tip, max }.within(cap)
     }
 
+    /// Whether it is the last bid, which offers all of the `cap`.
+    pub fn is_last(self, cap: u128) -> bool {
+        self.tip == cap
+    }
+
+    /// Whether it offers at least this tip at this base fee.
+    pub fn pays(self, base: u128, tip: u128) -> bool {
+        self.tip >= tip && self.max >= base + tip
+    }
+
     /// A bid that nothing could replace must win any block that the `cap` can pay for, so it offers all.
     fn within(self, cap: u128) -> Self {
         if self.max <= highest_replaceable(cap) {

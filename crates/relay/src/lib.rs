@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-pub use alloy::primitives::Address;
+pub use alloy::primitives::{Address, B256};
 use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::Client;
 use tidemark_types::Epoch;
@@ -66,7 +66,7 @@ pub async fn deploy(client: &Client, chain: &Chain) -> Result<Address> {
             warn!("{error:#}");
         }
     }
-    Contract::at(&endpoint, address, &client.eras()).await?;
+    Contract::at(&endpoint, address, None, &client.eras()).await?;
     Ok(address)
 }
 
@@ -75,6 +75,7 @@ pub async fn run(
     client: &Client,
     chain: &Chain,
     address: Address,
+    code_hash: Option<B256>,
     choice: &Choice,
 ) -> Result<Infallible> {
     ensure!(
@@ -84,7 +85,7 @@ pub async fn run(
     let (endpoint, eras) = (&Endpoint::new(&chain.rpc)?, client.eras());
     let mut relay = Relay {
         wallet: Wallet::open(endpoint, chain, &eras).await?,
-        contract: Contract::at(endpoint, address, &eras).await?,
+        contract: Contract::at(endpoint, address, code_hash, &eras).await?,
         backlog: Backlog::default(),
         client,
         endpoint,
@@ -133,7 +134,7 @@ impl Relay<'_> {
             }
         }
         let successor = handover.as_ref().and_then(|it| it.successor.as_ref());
-        let batches = self.backlog.statements().filter(|it| {
+        let batches = self.backlog.statements(self.choice.catch_up).filter(|it| {
             it.successor.is_none()
                 && it.epoch.0 % self.choice.every == 0
                 && successor.is_none_or(|next| it.epoch < next.first_epoch)

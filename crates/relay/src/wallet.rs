@@ -26,6 +26,8 @@ pub const IN_FLIGHT: usize = 16;
 const STUCK_BLOCKS: u64 = 3;
 /// One that has waited this long is sent again as it is, in case the node has dropped it.
 const RESEND_AFTER: Duration = Duration::from_secs(10);
+/// This share of a block's gas may pay less than the going tip, since builders are also paid in other ways.
+const CHEAP_PERCENTILE: u8 = 25;
 const NO_PARAMS: [(); 0] = [];
 
 /// A chain, and how to pay for transactions on it.
@@ -52,6 +54,8 @@ struct Waiting {
     fees: Fees,
     /// The last bid that a node took, or found too low. Only such a bid is ever outbid.
     weighed: Option<Fees>,
+    /// Whether it found that bid too low.
+    was_too_low: bool,
     /// The latest block when `fees` were bid, or first weighed.
     bid_at: U64,
     sent_at: Instant,
@@ -145,7 +149,14 @@ impl<'a> Wallet<'a> {
         let is_held_up = before.any(|it| it.weighed != Some(it.fees));
         let (gas, wanted) = match stuck.weighed {
             Some(weighed) if is_held_up => (stuck.gas, weighed),
-            Some(weighed) => (stuck.gas, weighed.raised(first, self.max_fee)),
+            Some(weighed) => {
+                // The last bid costs all that we may pay, and the price may not be what is wrong.
+                let raised = weighed.raised(first, self.max_fee);
+                let is_needless = raised.is_last(self.max_fee)
+                    && !stuck.was_too_low
+                    && weighed.pays(block.base_fee_per_gas.to(), self.going_tip(block).await?);
+                (stuck.gas, if is_needless { weighed } else { raised })
+            }
             // If it would revert by now, its nonce must still be used.
             None => (
                 self.gas(block, &stuck.call).await.unwrap_or(stuck.gas),
@@ -172,6 +183,7 @@ impl<'a> Wallet<'a> {
             gas,
             fees,
             weighed: None,
+            was_too_low: false,
             bid_at: block.number,
             sent_at: Instant::now(),
         });
@@ -196,12 +208,26 @@ impl<'a> Wallet<'a> {
     }
 
     async fn first_bid(&self, block: &Block) -> Result<Fees> {
+        let tip = self.suggested_tip().await?;
+        Ok(Fees::first(block.base_fee_per_gas.to(), tip, self.max_fee))
+    }
+
+    async fn suggested_tip(&self) -> Result<u128> {
         let tip: U64 = (self.endpoint.call("eth_maxPriorityFeePerGas", NO_PARAMS)).await?;
-        Ok(Fees::first(
-            block.base_fee_per_gas.to(),
-            tip.to(),
-            self.max_fee,
-        ))
+        Ok(tip.to())
+    }
+
+    /// The suggested tip, or a higher one if it was paid for most of the gas in each of the last blocks.
+    async fn going_tip(&self, block: &Block) -> Result<u128> {
+        #[derive(Debug, serde::Deserialize)]
+        struct History {
+            #[serde(default)]
+            reward: Vec<Vec<U64>>,
+        }
+        let asked = (U64::from(STUCK_BLOCKS), block.number, [CHEAP_PERCENTILE]);
+        let History { reward } = self.endpoint.call("eth_feeHistory", asked).await?;
+        let paid = reward.into_iter().flatten().min().unwrap_or_default();
+        Ok(self.suggested_tip().await?.max(paid.to()))
     }
 
     /// The first of the `bids` that the account can pay for, after the transactions before `place`.
@@ -240,27 +266,33 @@ impl<'a> Wallet<'a> {
         let signed = Bytes::from(transaction.into_signed(signature).encoded_2718());
         let sent = self.endpoint.call("eth_sendRawTransaction", [signed]).await;
         let waiting = &mut self.waiting[place];
-        if sent.as_ref().err().is_none_or(was_weighed) && waiting.weighed != Some(waiting.fees) {
-            (waiting.weighed, waiting.bid_at) = (Some(waiting.fees), block.number);
+        if sent.as_ref().err().is_none_or(was_weighed) {
+            waiting.was_too_low = sent.as_ref().is_err_and(|it| says(it, &TOO_LOW));
+            if waiting.weighed.replace(waiting.fees) != Some(waiting.fees) {
+                waiting.bid_at = block.number;
+            }
         }
         sent
     }
 }
 
-/// Whether a node refused a transaction because it has it already, or wants a higher bid. Nodes have no
-/// codes for that, and each kind has its own words.
+const KNOWN: [&str; 3] = ["alreadyknown", "alreadyimported", ":knowntransaction"];
+const TOO_LOW: [&str; 6] = [
+    "underpriced",
+    "replace",
+    "feetoolow",
+    "captoolow",
+    "pricetoolow",
+    "pricebelow",
+];
+
+/// Whether a node refused a transaction because it has it already, or wants a higher bid.
 fn was_weighed(refusal: &Error) -> bool {
-    const WORDS: [&str; 9] = [
-        "alreadyknown",
-        "alreadyimported",
-        ":knowntransaction",
-        "underpriced",
-        "replace",
-        "feetoolow",
-        "captoolow",
-        "pricetoolow",
-        "pricebelow",
-    ];
+    says(refusal, &KNOWN) || says(refusal, &TOO_LOW)
+}
+
+/// Nodes have no codes for their refusals, and each kind has its own words.
+fn says(refusal: &Error, words: &[&str]) -> bool {
     let refusal = refusal.to_string().to_lowercase().replace([' ', '_'], "");
-    WORDS.iter().any(|it| refusal.contains(it))
+    words.iter().any(|it| refusal.contains(it))
 }

@@ -5,7 +5,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use tidemark_relay::{Address, Chain, Choice};
+use tidemark_relay::{Address, B256, Chain, Choice};
 
 use crate::mesh::MeshArgs;
 use crate::serve::Logs;
@@ -27,6 +27,9 @@ pub struct RelayCommand {
     /// The contract's address.
     #[arg(long, value_name = "ADDRESS", required_unless_present = "deploy")]
     contract: Option<Address>,
+    /// The Keccak-256 of the contract's code, if you compiled it with other settings than ours.
+    #[arg(long, value_name = "HASH", conflicts_with = "deploy")]
+    code_hash: Option<B256>,
     /// Only deploy a contract, and print its address.
     #[arg(long, conflicts_with = "contract")]
     deploy: bool,
@@ -75,7 +78,7 @@ impl RelayCommand {
             delay: self.delay,
         };
         tokio::select! {
-            Err(error) = tidemark_relay::run(&client, &chain, contract, &choice) => Err(error),
+            Err(error) = tidemark_relay::run(&client, &chain, contract, self.code_hash, &choice) => Err(error),
             () = tidemark_node::terminated() => Ok(()),
         }
     }

@@ -10,7 +10,6 @@
 Offering only what the limit leaves above the base fee would freeze again if that fee fell and tips rose.
 
 **Cost.** A last bid pays `--max-fee` in full: 50 gwei in that scene. So does a first bid while gas costs over ten elevenths of the limit.
-A tester on real processes found the worst case. An endpoint took transactions for 70 blocks and passed none on, and 16 postings then paid 50 gwei, where 10.02 had done.
-We keep that cost: any lower last tip can freeze, and `--max-fee` is what the operator agreed to pay.
+At first it [made that bid needlessly](relay-tips-its-whole-cap.md).
 
 **Test.** `bids_reach_any_tip_that_the_cap_leaves_room_for_however_the_base_fee_has_moved`, and `tests/known/relay-tip-frozen-at-cap.js`.
