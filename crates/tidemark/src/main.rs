@@ -176,7 +176,10 @@ fn main() -> ExitCode {
             let line = line.replace(char::is_control, " ") + "\n";
             let _ = stderr::Stderr.write_all(line.as_bytes());
         }
-        ExitCode::FAILURE
+        match error.is::<output::NotYet>() {
+            true => output::PENDING.into(),
+            false => ExitCode::FAILURE,
+        }
     });
     let _ = stderr::Stderr.flush();
     code

@@ -12,6 +12,11 @@ use tidemark_types::files::{create_whole, make_durable};
 /// It is 3 because `clap` exits with 2 for a usage error.
 pub const PENDING: u8 = 3;
 
+/// An error that ends a command with [`PENDING`].
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NotYet(pub String);
+
 #[derive(clap::Args)]
 pub struct OutputArgs {
     // Off by default, because people read text more easily. Turn it on when a program reads the

@@ -155,9 +155,12 @@ impl Join {
             }
             let board = &part.post.board;
             ticker.show(board, troubles.clone())?;
-            match applied {
+            match applied.zip(approver.as_ref()) {
                 _ if needs_share && share.is_none() => {}
-                Some((era, first)) => break show_applied(&self.output, era, first)?,
+                Some(((era, first), approver)) => {
+                    show_applied(&self.output, era, first)?;
+                    break approver.await_anchoring(era).await?;
+                }
                 None if part.post.owes_endorsement(key.public()) => {}
                 None if approver.is_none() => break self.show_founded(&part)?,
                 None => {}
