@@ -15,6 +15,7 @@
 
 mod awaited;
 mod batches;
+mod bridge;
 mod config;
 mod eras;
 mod log;
@@ -29,6 +30,7 @@ mod stalls;
 mod stamp;
 mod state;
 mod survivors;
+mod testimonies;
 mod timers;
 
 use std::sync::Arc;

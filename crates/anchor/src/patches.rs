@@ -67,6 +67,7 @@ impl Patches {
         self.copies.append(&[encode(copy)])?;
         self.places.lock().insert(epoch, place);
         self.damaged.lock().remove(&epoch);
+        tracing::info!(%epoch, "replaced a damaged batch with a copy");
         Ok(())
     }
 }

@@ -8,10 +8,9 @@
 //! it. A parcel is stored once, however many chains have it. Only one branch can get certificates, so a
 //! lane's files hold no more than one full lane, and one lead for each validator.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::iter::successors;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -19,9 +18,7 @@ use parking_lot::Mutex;
 use tidemark_store::failed;
 use tidemark_types::api::Deposit;
 use tidemark_types::files::sync_folder_of;
-use tidemark_types::{
-    Epoch, Genesis, Hash, Parcel, ParcelHeader, ValidatorId, ValidatorSet, decode, encode,
-};
+use tidemark_types::{Epoch, Genesis, Hash, Parcel, ParcelHeader, ValidatorId, decode, encode};
 
 use crate::seldom::Seldom;
 
@@ -81,33 +78,6 @@ impl Survivors {
             answer.push(parcel);
         }
         Ok(answer)
-    }
-
-    /// Whether a quorum of a rescue's signers have left each of a lane's submissions that any of them has.
-    ///
-    /// A signer leaves again what it has copied. It can leave only one branch of a forked lane, so one that
-    /// has left another branch is given the benefit of the doubt.
-    pub fn is_copied(
-        &self,
-        (epoch, lane): (Epoch, ValidatorId),
-        signers: ValidatorSet,
-        quorum: usize,
-    ) -> io::Result<bool> {
-        let lane = Lane::open(&self.folder.lock(), epoch, lane)?;
-        let left = lane
-            .deposits
-            .iter()
-            .filter(|it| signers.contains(it.keeper));
-        let tips = Vec::from_iter(left.map(|it| it.tip));
-        let is_copied = |tip: &Hash| {
-            let (mut holders, mut has_submissions) = (tips.clone(), false);
-            for parcel in successors(lane.read(*tip), |it| lane.read(it.header().previous)) {
-                holders.retain(|it| *it != parcel.header().previous);
-                has_submissions |= !parcel.submissions.is_empty();
-            }
-            holders.len() >= quorum || !has_submissions
-        };
-        Ok(BTreeSet::from_iter(&tips).into_iter().all(is_copied))
     }
 
     /// Keeps a verified chain if it lengthens what its keeper has left of that lane, and drops those of

@@ -35,6 +35,7 @@ mod rescue;
 mod sieve;
 mod signature;
 mod submission;
+mod testimony;
 
 pub use ack::{Ack, Acks};
 pub use amendment::{
@@ -67,6 +68,7 @@ pub use rescue::{Rescue, Restart, SignedRescue};
 pub use sieve::Sieve;
 pub use signature::{Arithmetic, Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
+pub use testimony::{Objections, SignedTestimony, Testimony};
 
 /// Why a signed object or a proof failed verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,8 +13,8 @@ and drops it, and then cannot read the last batch, whose hash it needs. The seco
 damaged. It checks the eras against the last batch that it can read, and takes the next batch on its signatures, after the usual roll call. That batch names
 the damaged one's hash, so validators can then mend it. No format has changed.
 
-**Cost.** Until that next batch comes, the log takes [no rescue](../rescues/damaged-last-batch-blocks-a-rescue.md) and no copy of the damaged batch. It cannot check that one batch's link, so if a quorum has signed
-a rival history, which takes more than f faults, the log may go on with it. It records the rival once the copies reach back to a sound batch. The damaged
+**Cost.** Until that next batch comes, the log takes [no rescue](../rescues/damaged-last-batch-blocks-a-rescue.md) and no copy of the damaged batch. It did not check that one batch's link, and so
+[could go on with a rival history](../rescues/log-anchors-another-history.md). The damaged
 batches themselves were still lost if no server had kept them, until validators came to [keep every header and its results](../history/rot-in-the-log-outlasts-the-copies.md).
 
 **Test.** `one_bad_block_never_takes_the_log_back_further_than_validators_keep_batches_for_it` and

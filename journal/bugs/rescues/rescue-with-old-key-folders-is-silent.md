@@ -14,7 +14,7 @@ to files that it never serves or deletes.
 
 **What was weighed.** Refusing at `sign` would also stop each operator who had merely been down.
 
-**Cost.** Such a rescue takes a second round of signing. Only `submit` checks this, and not the log.
+**Cost.** Such a rescue takes a second round of signing. At first [only `submit` checked this](collector-skips-the-rest.md).
 
 **Test.** `signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they_cannot_know`, in
 `crates/tidemark/tests/disks/last_copies.rs`, and `replaced_batches_are_set_aside_once_and_never_served`.

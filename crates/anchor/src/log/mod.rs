@@ -2,6 +2,7 @@
 
 mod offers;
 mod opening;
+mod rescues;
 mod rivals;
 mod transitions;
 
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 
 use crate::awaited::Awaited;
 use crate::batches::Batches;
+use crate::bridge::Bridge;
 use crate::eras::Eras;
 use crate::overdue::is_overdue;
 use crate::pins::Pins;
@@ -46,14 +48,22 @@ pub enum Rejection {
     UnsignedRescue(Invalid),
     /// Too few of the rescue's signers have copied some submissions that one of them has left here.
     Uncopied,
+    /// Too few of its signers can tell whether it replaces final batches.
+    Unwitnessed,
+    /// The testimony is not a validator's.
+    UnsignedTestimony,
     /// The log does not know enough of what its disk lacks to take this.
     Unsure,
     /// A retired committee signed this epoch's batch, and nothing shows yet that it is real.
     Unpinned(Epoch),
+    /// The log's last batch is damaged, and nothing shows yet that this one follows it.
+    Unlinked,
     /// The log lacks an amendment that this epoch's batch names.
     Unamended(Epoch),
     /// The answer is not a validator's, or is for an earlier roll call.
     UnsignedAnswer,
+    /// A testimony could not be written or read.
+    Unkept(std::io::Error),
     /// The disk failed.
     Disk(tidemark_store::Error),
     /// The disk failed earlier, and nothing more may be written.
@@ -65,6 +75,7 @@ pub struct Log {
     genesis: Genesis,
     eras: Eras,
     pub batches: Batches,
+    bridge: Mutex<Bridge>,
     rivals: Archive,
     /// The amendments that the batches name.
     pub library: Library,
@@ -87,8 +98,8 @@ pub struct Log {
 
 struct LogWriter {
     /// The hash of the last anchored header, which the next batch must name as its predecessor.
-    /// `None` if that batch was damaged at this start, and has no landmark. Then the next batch says
-    /// what the hash was.
+    /// `None` if that batch was damaged at this start, and has no landmark. Then the log needs a
+    /// [`Bridge`].
     tip: Option<Hash>,
     /// The hashes of the rival headers that have been recorded.
     rivals: HashSet<Hash>,
@@ -120,6 +131,15 @@ impl Log {
     /// The amendments that an offered batch is waiting for.
     pub fn awaited(&self) -> Option<MissingAmendments> {
         self.awaited.lock().missing(&self.library.log())
+    }
+
+    /// The damaged batches of which the log can take a copy now.
+    pub fn damaged(&self) -> Vec<Epoch> {
+        let mut epochs = self.batches.patches.wanted();
+        if let (Some(last), Some((wanted, _))) = (epochs.first_mut(), self.bridge.lock().wanted()) {
+            *last = wanted;
+        }
+        epochs
     }
 
     pub fn is_overdue(&self) -> bool {

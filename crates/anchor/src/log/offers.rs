@@ -1,16 +1,12 @@
-//! Checks the batches and rescues that are offered, and stores those that pass.
+//! Checks the batches that are offered, and stores those that pass.
 
-use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
 use tidemark_types::api::Offer;
-use tidemark_types::{Epoch, Genesis, Handover, Invalid, Rescue, SignedHeader, SignedRescue};
+use tidemark_types::{Epoch, Genesis, Handover, Invalid, SignedHeader};
 
 use super::{Log, LogWriter, Rejection};
-use crate::awaited::Awaited;
-use crate::pins::Pins;
-use crate::state::Trust;
 
 /// Fewer batches than this are not worth another thread.
 const BATCHES_A_THREAD: usize = 64;
@@ -60,63 +56,6 @@ impl Log {
         })
     }
 
-    /// Takes a rescue, unless the log has it already. On success it is on disk.
-    pub fn rescue(&self, signed: Arc<SignedRescue>) -> Result<(), Rejection> {
-        self.write(|writer| {
-            let eras = self.eras().announced_before(self.next());
-            let is_this =
-                |it: &Handover| matches!(it, Handover::Rescue(it) if it.rescue == signed.rescue);
-            if eras.handovers_after(0).any(is_this) {
-                return Ok(());
-            }
-            if !self.state().takes_rescues() {
-                return Err(Rejection::Unsure);
-            }
-            // A log that is being refilled may know of eras that its batches have yet to reach. It
-            // gets ready before it has reached one only if the newest committee has given that up.
-            let is_ahead = |it: &Handover| match it {
-                Handover::Batch(signed) => signed.header.epoch >= self.next(),
-                Handover::Rescue(signed) => signed.rescue.first_epoch() > self.next(),
-            };
-            let due = Rescue::after(&eras, self.last()?.map(|last| last.header));
-            let known = writer.pins.as_ref().map_or(&eras, Pins::eras);
-            if signed.rescue != due || known.handovers_after(0).any(is_ahead) {
-                return Err(Rejection::StaleRescue);
-            }
-            signed.verify(&eras).map_err(Rejection::UnsignedRescue)?;
-            if self.trust == Trust::Nothing && !self.has_copies(&eras, &signed) {
-                return Err(Rejection::Uncopied);
-            }
-            self.eras.add(&Handover::Rescue(signed))?;
-            // Any batch that was waiting has now been replaced.
-            *self.awaited.lock() = Awaited::new(self.genesis.editions());
-            self.take_stock(writer)
-        })
-    }
-
-    /// Whether the submissions that a rescue's signers have left here would outlast this disk. Whoever
-    /// collects the signatures checks that too, but may be a liar. A lane that we cannot read shows nothing.
-    fn has_copies(&self, eras: &Genesis, signed: &SignedRescue) -> bool {
-        signed.rescue.reopens(eras).into_iter().all(|epoch| {
-            let (members, keys) = (eras.lanes_of(epoch), signed.signatures.iter());
-            let signers = keys
-                .filter_map(|it| members.validator_with(&it.key))
-                .collect();
-            members.committee().members().all(|lane| {
-                let quorum = members.committee().quorum();
-                self.survivors
-                    .is_copied((epoch, lane), signers, quorum)
-                    .unwrap_or(true)
-            })
-        })
-    }
-
-    fn last(&self) -> tidemark_store::Result<Option<SignedHeader>> {
-        let last = self.next().0.checked_sub(1);
-        last.map(|last| Ok(self.batches.read(Epoch(last))?.batch))
-            .transpose()
-    }
-
     fn extend(&self, writer: &mut LogWriter, offers: &[Offer]) -> Result<(), Rejection> {
         let next = self.next();
         let (repeats, fresh) =
@@ -132,7 +71,7 @@ impl Log {
         // those before it.
         if let Some(Offer { batch: last, .. }) = repeats.last() {
             let hash = last.header.hash();
-            if Some(hash) != writer.tip {
+            if Some(hash) != writer.tip && !self.bridge.lock().has(&last.header) {
                 let anchored = self.batches.read(last.header.epoch)?.batch;
                 if hash != anchored.header.hash() {
                     return self.reject_rival(writer, anchored, last);
@@ -173,6 +112,10 @@ impl Log {
         let fault = self.first_fault(fresh);
         let sound = &fresh[..fault.map_or(fresh.len(), |(epoch, _)| (epoch.0 - next.0) as usize)];
         if let Some(last) = sound.last() {
+            if writer.tip.is_none() {
+                self.bridge.lock().begin(&first.header);
+                return Err(Rejection::Unlinked);
+            }
             let (named, held) = (
                 last.batch.header.schedule.newest().editions,
                 self.library.log(),
@@ -202,9 +145,11 @@ impl Log {
     /// Keeps a copy of a damaged batch, if it is the one that the next batch names.
     fn mend(&self, writer: &mut LogWriter, copy: &Offer) -> Result<(), Rejection> {
         let epoch = copy.batch.header.epoch;
-        let anchored = match epoch.next() {
-            after if after == self.next() => writer.tip.ok_or(Rejection::Unsure)?,
-            after => self.batches.read(after)?.batch.header.previous,
+        let bridged = self.bridge.lock().wanted().filter(|it| it.0 == epoch);
+        let anchored = match bridged {
+            Some((_, hash)) => hash,
+            None if epoch.next() == self.next() => writer.tip.ok_or(Rejection::Unsure)?,
+            None => self.batches.read(epoch.next())?.batch.header.previous,
         };
         if copy.batch.header.hash() != anchored {
             return Err(Rejection::Invalid(epoch, Invalid::Coverage));
@@ -212,15 +157,23 @@ impl Log {
         if let Some((_, why)) = self.first_fault(std::slice::from_ref(copy)) {
             return Err(Rejection::Invalid(epoch, why));
         }
-        // The next batch may have been taken while there was no tip to check it against.
-        if epoch > Epoch(0)
-            && let Ok(Offer { batch: before, .. }) = self.batches.read(epoch.minus(1))
+        let before = (epoch.0.checked_sub(1)).map(|it| self.batches.read(Epoch(it)));
+        if let Some(Ok(Offer { batch: before, .. })) = &before
             && before.header.hash() != copy.batch.header.previous
         {
-            return self.reject_rival(writer, before, &copy.batch);
+            return self.reject_rival(writer, before.clone(), &copy.batch);
         }
-        self.batches.patches.add(copy)?;
-        tracing::info!(%epoch, "replaced a damaged batch with a copy");
+        if bridged.is_none() {
+            return Ok(self.batches.patches.add(copy)?);
+        }
+        self.bridge.lock().lengthen(copy);
+        if before.is_none_or(|it| it.is_ok()) {
+            let copies = self.bridge.lock().take();
+            for copy in copies {
+                self.batches.patches.add(&copy)?;
+                writer.tip = Some(copy.batch.header.hash());
+            }
+        }
         Ok(())
     }
 

@@ -38,7 +38,7 @@ impl Log {
         let batches = Batches::open(&folder)?;
         let (last, spares) = (batches.last_sound()?, Spares::open(&genesis, config)?);
         let eras = Eras::open(&folder, &genesis, spares, saved, last.as_ref())?;
-        let (stamp, is_own_folder) = Stamp::open(&folder, unopened)?;
+        let (stamp, findings) = Stamp::open(&folder, unopened, config.trust_folder)?;
         // What was cut off as torn may have been damage, and the batches after it.
         let is_whole = batches.bytes() == found;
         if !is_whole {
@@ -46,15 +46,22 @@ impl Log {
         }
         // Even a new network's log waits for a quorum. Only the clock could say that it is new, and a
         // machine that has just been replaced may not have set its clock yet.
-        let state = if is_own_folder || saved.is_some() {
+        let state = if findings.is_own || saved.is_some() {
             State::Starting
         } else {
             State::Recovering
         };
         // Saved handovers may be from before a rescue, so by themselves they vouch for nothing.
         let trust = match config.trust_folder {
-            true if is_own_folder && is_whole => Trust::Folder,
-            true if is_own_folder || saved.is_some() => Trust::Handovers,
+            true if findings.is_word_spent => {
+                tracing::warn!(
+                    "ignoring --trust-folder, which the last start had too: if you mean it anew, first \
+                     start the log once without it"
+                );
+                Trust::Nothing
+            }
+            true if findings.is_own && is_whole => Trust::Folder,
+            true if findings.is_own || saved.is_some() => Trust::Handovers,
             _ => Trust::Nothing,
         };
         let mut log = Self {
@@ -71,6 +78,7 @@ impl Log {
             next: watch::Sender::new(batches.next()),
             grew_at: Mutex::default(),
             batches,
+            bridge: Mutex::default(),
             rivals: Archive::open(&folder, "rivals")?,
             writer: Mutex::default(),
             folder,

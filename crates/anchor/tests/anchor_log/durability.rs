@@ -153,10 +153,35 @@ async fn a_rival_history_that_follows_a_damaged_last_batch_is_recorded_and_mends
     let rivals = network.chain(17, 2);
     damage_the_end(&network, async || lose_landmarks(&network)).await;
     let (log, _running) = network.start().await;
-    assert_eq!(log.offer(&rivals[16..]).await, Ok(17));
+    log.offer(&rivals[16..]).await.unwrap_err();
     let refusal = log.offer(&rivals[15..16]).await.unwrap_err();
     assert!(refusal.is(RequestCode::Rival), "{refusal:?}");
-    assert_eq!(log.status().await.damaged, [Epoch(15)]);
+    let status = log.status().await;
+    assert_eq!((status.next, status.damaged), (Epoch(16), vec![Epoch(15)]));
+}
+
+#[tokio::test]
+async fn a_log_that_lost_its_last_hash_goes_on_once_copies_lead_back_to_a_sound_batch() {
+    let network = Network::new(4);
+    let chain = damage_the_end(&network, async || lose_landmarks(&network)).await;
+    let records = network.config.data_dir.join("batches.records");
+    let mut bytes = fs::read(&records).unwrap();
+    let each = bytes.len() / chain.len();
+    bytes[13 * each + 100..].fill(0xff);
+    fs::write(&records, bytes).unwrap();
+    let (log, _running) = network.start().await;
+
+    // Validators keep offering the next batch, and each copy that the log asks for.
+    for epoch in [15, 14, 13] {
+        log.offer(&chain[16..]).await.unwrap_err();
+        assert_eq!(log.status().await.damaged, [Epoch(epoch as u64)]);
+        assert_eq!(log.offer(&chain[epoch..=epoch]).await, Ok(16));
+    }
+    assert_eq!(log.offer(&chain[16..]).await, Ok(17));
+    for Offer { batch, .. } in &chain[13..] {
+        let path = format!("/v1/batches/{}", batch.header.epoch);
+        assert_eq!(log.get::<BatchReply>(&path).await.unwrap().batch, *batch);
+    }
 }
 
 #[tokio::test]

@@ -486,3 +486,25 @@ async fn a_log_from_a_snapshot_takes_no_rescue_that_was_called_off() {
     let refusal = log.rescue(&network.rescue(&chain[4], 3)).await.unwrap_err();
     assert!(refusal.is(RefusalCode::Recovering));
 }
+
+#[tokio::test]
+async fn the_operators_word_is_not_taken_again_if_it_was_left_in_a_services_file() {
+    let network = Network::new(4);
+    let chain = network.chain(3, 1);
+    network.start().await.1.stop().await;
+    let (_, running) = network.start_trusting_the_folder().await;
+    network.client().await;
+    running.stop().await;
+
+    // Any later start may be on a snapshot, from before a rescue that replaced these batches.
+    for _ in 0..2 {
+        let (log, running) = network.start_trusting_the_folder().await;
+        log.offer(&chain).await.unwrap_err();
+        network.client().await;
+        running.stop().await;
+    }
+
+    network.start_alone().await.1.stop().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
+    assert_eq!(log.offer(&chain).await, Ok(3));
+}

@@ -15,7 +15,8 @@ use tidemark_types::api::{
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
     Epoch, Evidence, Handover, Hash, Invalid, MissingAmendments, Parcel, RefusalCode,
-    SignedAmendment, SignedHeader, SignedRescue, ValidatorId, ValidatorSet, decode, encode,
+    SignedAmendment, SignedHeader, SignedRescue, SignedTestimony, ValidatorId, ValidatorSet,
+    decode, encode,
 };
 use tokio::time::timeout;
 
@@ -120,6 +121,11 @@ impl Server {
     /// Offers the anchor log a rescue, and returns the epoch that it needs next.
     pub async fn offer_rescue(&self, signed: &SignedRescue) -> Result<Epoch, Error> {
         Ok(parse::<AnchorReply>(&self.post("rescues", encode(signed)).await?)?.next)
+    }
+
+    /// Gives the anchor log the testimony of a rescue's signer.
+    pub async fn testify(&self, signed: &SignedTestimony) -> Result<(), Error> {
+        self.post("testimonies", encode(signed)).await.map(drop)
     }
 
     /// The old batches that a validator lacks, and has not been able to fetch.

@@ -51,5 +51,29 @@ async fn signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they
     sign_with(&[]);
     let end = rig.anchored().await.len().to_string();
     assert_fails_saying(sign_with(&[]), &format!("add --give-up-before {end}"));
+    rig.post_rescue().await.unwrap_err();
     assert_succeeds(sign_with(&["--give-up-before", &end]));
+}
+
+/// The three may have made later batches without the fourth and the log.
+#[tokio::test]
+async fn so_must_those_that_have_only_fetched_the_logs_last_batches_since() {
+    let rig = Rig::start().await;
+    let has_some = async || (rig.anchored().await.len() > 5).then_some(());
+    until("some batches", has_some).await;
+    let lost = &VALIDATORS[..3];
+    rig.wipe(lost);
+    lost.iter().for_each(|it| rig.forget_final_batches(*it));
+    rig.launch(lost);
+    for &node in lost {
+        let next_at = async |node| Some(rig.status(node).await?.next);
+        let has_all =
+            async || (next_at(node).await? == next_at(VALIDATORS[3]).await?).then_some(());
+        until("the fourth's batches", has_all).await;
+    }
+    rig.mesh.kill(&VALIDATORS);
+    for node in [VALIDATORS; 2].concat() {
+        rig.sign_rescue(node, &["--accept-the-risk"]);
+    }
+    assert_fails_saying(rig.submit_rescue(&VALIDATORS, &[]), "add --give-up-before");
 }
