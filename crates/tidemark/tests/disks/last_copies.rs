@@ -58,11 +58,28 @@ async fn signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they
 /// The three may have made later batches without the fourth and the log.
 #[tokio::test]
 async fn so_must_those_that_have_only_fetched_the_logs_last_batches_since() {
-    let rig = Rig::start().await;
-    let has_some = async || (rig.anchored().await.len() > 5).then_some(());
-    until("some batches", has_some).await;
-    let lost = &VALIDATORS[..3];
+    assert_fetching_makes_no_witness(false).await;
+}
+
+#[tokio::test]
+async fn and_those_that_have_fetched_them_onto_a_backup_of_the_whole_machine() {
+    assert_fetching_makes_no_witness(true).await;
+}
+
+async fn assert_fetching_makes_no_witness(has_old_data: bool) {
+    let (rig, lost) = (Rig::start().await, &VALIDATORS[..3]);
+    rig.mesh.kill(lost);
+    let backups = Vec::from_iter(
+        lost.iter()
+            .map(|it| rig.mesh.disk(*it).back_up("backup").unwrap()),
+    );
+    rig.resume(lost).await;
+    rig.save().await;
+    rig.until_final(3, rig.client.current_epoch().plus(5)).await;
     rig.wipe(lost);
+    for (node, backup) in lost.iter().zip(&backups).filter(|_| has_old_data) {
+        rig.mesh.disk(*node).restore(backup).unwrap();
+    }
     lost.iter().for_each(|it| rig.forget_final_batches(*it));
     rig.launch(lost);
     for &node in lost {
