@@ -22,10 +22,11 @@ def main():
             mesh.start_validator(i)
         mesh.ready()
 
-        def status(authorities):
+        def status(authorities, **env):
             (tls / "trusted.pem").write_bytes(authorities)
             where = "--mesh", f"https://127.0.0.1:{port}", "--network", mesh.status(0)["genesis"]
-            return mesh.run("status", *where, env={"SSL_CERT_FILE": str(tls / "trusted.pem")})
+            env = env or {"SSL_CERT_FILE": str(tls / "trusted.pem")}
+            return mesh.run("status", *where, env=env)
 
         root, other = read("root.pem"), read("other.pem")
         if status(root).returncode:
@@ -41,7 +42,10 @@ def main():
             done = status(other + root if CONTROL else form)
             print(f"{name}: exit {done.returncode} {done.stderr.strip()}")
             misread += done.returncode != 0 and (done.stderr == untrusted or "mark" in name)
-        return misread > 0, f"{misread} of {len(forms)} files of authorities were misread"
+        (tls / "folder").mkdir()
+        (tls / "folder/root.pem").write_bytes(root)
+        misread += status(other, SSL_CERT_FILE="", SSL_CERT_DIR=str(tls / "folder")).returncode != 0
+        return misread > 0, f"{misread} of {len(forms) + 1} files of authorities were misread"
 
 
 judge(main)

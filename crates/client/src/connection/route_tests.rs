@@ -141,10 +141,6 @@ async fn a_proxy_that_refuses_is_named_without_its_password() {
 
 #[tokio::test]
 async fn the_file_of_authorities_counts_as_it_is_now_however_it_was_saved() {
-    let pem = |der: &[u8]| {
-        let text = data_encoding::BASE64_MIME.encode(der);
-        format!("-----BEGIN CERTIFICATE-----\n{text}-----END CERTIFICATE-----")
-    };
     let (port, certificate) = tls_server(|_| {}).await;
     let (ours, other) = (pem(&certificate), pem(&tls_server(|_| {}).await.1));
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -200,6 +196,28 @@ async fn the_file_of_authorities_counts_as_it_is_now_however_it_was_saved() {
             "{form}"
         );
     }
+}
+
+/// `chmod` mends a file in this way too, but root, who may run the tests, can read any.
+#[test]
+fn a_faulty_file_of_authorities_is_read_again_although_its_length_and_times_are_the_same() {
+    let certificate = rcgen::generate_simple_self_signed([]).unwrap().cert;
+    let (sound, file) = (
+        pem(certificate.der()),
+        tempfile::NamedTempFile::new().unwrap(),
+    );
+    let mut trust = trust::Trust::new(Some(file.path().into()));
+    for (text, is_faulty) in [(" ".repeat(sound.len()), true), (sound, false)] {
+        std::fs::write(&file, text).unwrap();
+        file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
+        trust.tls();
+        assert_eq!(trust.fault.is_some(), is_faulty);
+    }
+}
+
+fn pem(der: &[u8]) -> String {
+    let text = data_encoding::BASE64_MIME.encode(der);
+    format!("-----BEGIN CERTIFICATE-----\n{text}-----END CERTIFICATE-----")
 }
 
 #[test]

@@ -10,7 +10,7 @@ use rustls::{ClientConfig, RootCertStore};
 use rustls_native_certs::load_certs_from_paths;
 use tidemark_types::files::read_certificates;
 
-/// The public authorities, and those in `SSL_CERT_FILE`.
+/// The public authorities, and those in `SSL_CERT_FILE` and `SSL_CERT_DIR`.
 pub(super) static TRUST: LazyLock<Mutex<Trust>> = LazyLock::new(|| {
     let file = env::var_os("SSL_CERT_FILE").filter(|it| !it.is_empty());
     Trust::new(file.map(Into::into)).into()
@@ -22,7 +22,7 @@ pub(super) struct Trust {
     stamp: Option<Stamp>,
     /// The authorities of the last file that had no fault.
     private: Vec<CertificateDer<'static>>,
-    tls: Arc<ClientConfig>,
+    tls: Option<Arc<ClientConfig>>,
     /// What is wrong with the file.
     pub fault: Option<String>,
 }
@@ -40,7 +40,7 @@ impl Trust {
             file,
             stamp: None,
             private: Vec::new(),
-            tls: trusting(&[]).into(),
+            tls: None,
             fault: None,
         }
     }
@@ -48,25 +48,31 @@ impl Trust {
     /// The settings for a new connection, by the file as it is now. A broken file takes no authority away.
     pub fn tls(&mut self) -> Arc<ClientConfig> {
         if let Some(file) = &self.file {
-            let before = std::mem::replace(&mut self.stamp, stamp(file));
-            if before != self.stamp || before.is_none() && self.fault.is_none() {
+            let has_changed = std::mem::replace(&mut self.stamp, stamp(file)) != self.stamp;
+            // A fault can go although the file stays the same, as when it is made readable.
+            if has_changed || self.fault.is_some() || self.stamp.is_none() {
                 let (mut private, whole) = read_certificates(file);
-                self.fault = whole.err().map(|it| it.to_string());
-                match self.fault {
+                let fault = whole.err().map(|it| it.to_string());
+                match fault {
                     Some(_) => private.extend_from_slice(&self.private),
                     None => self.private.clone_from(&private),
                 }
-                for folder in env::var_os("SSL_CERT_DIR")
-                    .iter()
-                    .flat_map(env::split_paths)
-                {
-                    private.extend(load_certs_from_paths(None, Some(&folder)).certs);
+                if has_changed || fault != self.fault {
+                    (self.tls, self.fault) = (Some(trusting_folders_and(private)), fault);
                 }
-                self.tls = trusting(&private).into();
             }
         }
-        self.tls.clone()
+        let tls = (self.tls).get_or_insert_with(|| trusting_folders_and(Vec::new()));
+        tls.clone()
     }
+}
+
+fn trusting_folders_and(mut private: Vec<CertificateDer<'static>>) -> Arc<ClientConfig> {
+    let folders = env::var_os("SSL_CERT_DIR");
+    for folder in folders.iter().flat_map(env::split_paths) {
+        private.extend(load_certs_from_paths(None, Some(&folder)).certs);
+    }
+    trusting(&private).into()
 }
 
 /// Trusts the built-in public authorities, which need no files, and these besides.
