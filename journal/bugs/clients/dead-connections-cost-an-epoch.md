@@ -1,6 +1,6 @@
 # A client whose connections died in silence lost an epoch's votes
 
-**Status:** fixed, but for large fleets.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
 **How it showed.** A firewall forgot a fleet's connections. Its next vote, given 11.4 s before the cutoff, failed after 15 s, while a new process had a receipt in 0.1 s.
 
@@ -12,6 +12,6 @@ The second is longer while many bytes are under way, since the ping may be behin
 **Not chosen.** A short timeout alone would send an overloaded server everything twice. The kernel's timeouts miss a proxy that acknowledges what it drops.
 The first try (`63d92701`) probed on validators' own connections too, and broke a test of stalled uploads. Those are renewed after any failure already.
 
-**Cost.** One more handshake for each connection to a server that is over a second late with its pings. Each kilobyte under way adds a second, so **a large fleet still takes about 13 s to notice,** and its votes of that epoch are late.
+**Cost.** One more handshake for each connection to a server that is over a second late with its pings. [Large fleets](large-fleet-dead-connections.md) needed a further fix.
 
 **Tests.** `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`.

@@ -4,13 +4,14 @@
 //! like one that is overloaded. Such a server must not be sent its requests again. So a silent connection
 //! is given up early only if the server answers on a new one.
 
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use h2::{Ping, PingPong};
 use hyper::Uri;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +20,7 @@ use crate::timers::{POLL, PONG, TIMEOUT};
 
 /// A ping may be queued behind our requests, which are taken to leave at this pace at least. That is
 /// one connection's share of a slow uplink.
-const SENT_BYTES_A_SECOND: f64 = 1000.0;
+const SENT_BYTES_A_SECOND: usize = 1000;
 
 /// Whether a connection is alive. Its task holds this, and so does each request that is under way.
 #[derive(Default)]
@@ -35,36 +36,87 @@ pub(super) struct Pulse {
     pub sent_bytes: AtomicUsize,
     /// How many of those are known to have arrived, since they or something later was answered.
     pub arrived_bytes: AtomicUsize,
+    pinger: Option<Mutex<Pinger>>,
+}
+
+struct Pinger {
+    pings: PingPong,
+    /// If a ping is under way, how many bytes were sent before it.
+    behind: Option<usize>,
+}
+
+impl Pinger {
+    /// Sends a ping, unless one is under way, and returns how many bytes were sent before that.
+    fn ping(&mut self, sent_bytes: usize) -> usize {
+        *self.behind.get_or_insert_with(|| {
+            // This fails only if the connection has closed, and its task then ends.
+            _ = self.pings.send_ping(Ping::opaque());
+            sent_bytes
+        })
+    }
 }
 
 impl Pulse {
+    /// Without `pings`, the server may be silent for any time.
+    pub fn new(pings: Option<PingPong>) -> Self {
+        let pinger = |pings| {
+            Mutex::new(Pinger {
+                pings,
+                behind: None,
+            })
+        };
+        Self {
+            pinger: pings.map(pinger),
+            ..Self::default()
+        }
+    }
+
+    /// Sends a ping ahead of a request of this length, if that makes the queue a long one. A later ping
+    /// would wait in the queue, and so its silence would not tell a dead connection from a slow one.
+    pub fn ping_ahead_of(&self, bytes: usize) {
+        let queued = self.queued_before(self.sent_bytes.load(Relaxed));
+        let is_used_again = self.heard.load(Relaxed) > 0;
+        if is_used_again
+            && (queued..queued + bytes).contains(&SENT_BYTES_A_SECOND)
+            && let Some(pinger) = &self.pinger
+        {
+            pinger.lock().ping(self.sent_bytes.load(Relaxed));
+            self.has_doubt.notify_one();
+        }
+    }
+
     /// Pings a server that owes us a reply and sends nothing. Resolves if it stays silent, or once
     /// nobody has a use for the connection. New connections are tried only if there is a `uri`.
-    pub async fn until_useless(self: &Arc<Self>, mut pings: Option<PingPong>, uri: Option<&Uri>) {
+    pub async fn until_useless(self: &Arc<Self>, uri: Option<&Uri>) {
         let is_awaited = || Arc::strong_count(self) > 1;
         while Arc::weak_count(self) > 0 || is_awaited() {
             let before = self.heard.load(Relaxed);
             let has_doubt = timeout(TIMEOUT / 2, self.has_doubt.notified())
                 .await
                 .is_ok();
-            if (has_doubt || self.heard.load(Relaxed) == before)
-                && is_awaited()
-                && let Some(pings) = &mut pings
+            let is_silent = (has_doubt || self.heard.load(Relaxed) == before) && is_awaited();
+            if let Some(pinger) = &self.pinger
+                && (is_silent || pinger.lock().behind.is_some())
             {
-                let sent = self.sent_bytes.load(Relaxed);
-                let queued = sent.saturating_sub(self.arrived_bytes.load(Relaxed));
+                let sent = pinger.lock().ping(self.sent_bytes.load(Relaxed));
                 // An early ping does not shorten the silence that a server is allowed.
                 let longest = TIMEOUT + TIMEOUT / 2 * has_doubt.into();
                 tokio::select! {
                     biased;
-                    _ = pings.ping(Ping::opaque()) => {
+                    _ = poll_fn(|it| pinger.lock().pings.poll_pong(it)) => {
+                        pinger.lock().behind = None;
                         self.arrived_bytes.fetch_max(sent, Relaxed);
                     }
                     () = self.until_silent_for(longest) => return,
-                    () = Box::pin(self.until_forgotten(uri, queued)) => return,
+                    () = Box::pin(self.until_forgotten(uri, self.queued_before(sent))) => return,
                 }
             }
         }
+    }
+
+    /// How many of the first bytes that were sent may have yet to arrive.
+    fn queued_before(&self, sent_bytes: usize) -> usize {
+        sent_bytes.saturating_sub(self.arrived_bytes.load(Relaxed))
     }
 
     async fn until_silent_for(&self, time: Duration) {
@@ -78,7 +130,7 @@ impl Pulse {
     }
 
     async fn until_forgotten(&self, uri: Option<&Uri>, queued_bytes: usize) {
-        let queue = Duration::from_secs_f64(queued_bytes as f64 / SENT_BYTES_A_SECOND);
+        let queue = Duration::from_secs_f64(queued_bytes as f64 / SENT_BYTES_A_SECOND as f64);
         self.until_silent_for(PONG + queue).await;
         let before = self.heard.load(Relaxed);
         if let Some(uri) = uri
