@@ -61,10 +61,15 @@ impl Client {
             })
         };
         let now = self.furthest_epoch();
-        let Some(first) = self.result_at(None, project).await? else {
+        let Some(mut first) = self.result_at(None, project).await? else {
             return certain(None);
         };
         let seen = self.latest_epoch(first.batch.header.epoch, now).await?;
+        if first.batch.header.epoch < seen
+            && let Ok(Some(later)) = self.result(seen, project).await
+        {
+            first = later;
+        }
         if first.batch.header.epoch == seen && (will_do(&first) || from >= seen) {
             return certain(Some(first).filter(will_do));
         }

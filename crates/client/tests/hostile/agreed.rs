@@ -161,3 +161,18 @@ async fn a_slow_clock_does_not_make_the_batch_before_the_latest() {
     });
     assert_eq!(mesh.client.latest().await.unwrap().unwrap().epoch, NOW);
 }
+
+#[tokio::test]
+async fn nobodys_word_is_needed_either_if_the_latest_batch_comes_during_the_search() {
+    let mesh = Mesh::start(Network::new(7, 300_000), &[], |network, asked| {
+        let epoch = NOW.minus(1);
+        let chain = network.chain(&[&[], &[], &[], &[], &[Claim { epoch, ..CLAIM }]]);
+        match &*asked.route {
+            "batches/latest/results/3" => naming(network, 2),
+            "batches/4/results/3" => Reply::json(&crate::reading::result(&chain[4])),
+            route if route.starts_with("projects") => refusing(RequestCode::NotKept),
+            _ => log_in_touch(network, asked),
+        }
+    });
+    assert_eq!(last(&mesh.client, 1, 0).await.unwrap(), (Some(4), true));
+}
