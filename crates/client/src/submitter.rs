@@ -1,12 +1,14 @@
 //! [`Submitter`], the usual way to use the client: it signs and submits with one key.
 
+use std::time::Duration;
+
 use parking_lot::RwLock;
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, ProjectId, PublicKey, Receipt, RefusalCode, SecretKey, Submission,
     SubmitterId, ValidatorId, sign_bundles,
 };
 
-use crate::{Client, EraRoster, Error, Failure, First, Keyring, SignError};
+use crate::{Client, EraRoster, Error, Failure, First, Keyring, SignError, unix_ms};
 
 /// One snapshotter. All the submitters of one [`Client`] share what they learn of the validators.
 pub struct Submitter {
@@ -21,6 +23,24 @@ impl Client {
     /// Looks up the submitter with this key. It asks one of the nearest validators first.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
+    }
+
+    /// Fails if a vote for this epoch would be refused as too early for as long as our patience lasts.
+    /// Call it before signing, since a hash with a mistaken time would bar the true one of that epoch.
+    /// Our clock may be behind, so the newest batch must show it too.
+    pub async fn check_not_too_early(&self, epoch: Epoch) -> Result<(), Failure> {
+        let genesis = self.genesis();
+        let early_ms = |now_ms| {
+            let ms = genesis.start_ms(epoch).saturating_sub(now_ms);
+            Some(ms).filter(|&it| Duration::from_millis(it) > self.options.patience)
+        };
+        if early_ms(unix_ms()).is_some()
+            && let Ok(newest) = Box::pin(self.recent_epoch()).await
+            && let Some(ms) = early_ms(genesis.cutoff_ms(newest.next()))
+        {
+            return Err(Failure::Refused(RefusalCode::TooEarly.retry_after(ms)));
+        }
+        Ok(())
     }
 
     /// Like [`submitter`](Self::submitter), without the lookup, for a caller that knows the

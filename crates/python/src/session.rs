@@ -176,6 +176,9 @@ impl Session {
         terms: Terms,
     ) -> PyResult<Vec<PyResult<Receipt>>> {
         let submitter = self.submitter(key).await?;
+        if let Err(why) = self.client.check_not_too_early(Epoch(terms.0)).await {
+            return Ok(projects.iter().map(|_| Err(no_receipt(why))).collect());
+        }
         let give_up_at = Instant::now() + LOOK_UP;
         let numbers =
             stream::iter(projects).map(|it| self.project(it, give_up_at - Instant::now()));

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use tidemark_client::{Error, SignError};
+use tidemark_types::api::BatchReply;
 use tidemark_types::{Hash, ProjectId, SubmitterId};
 
 use crate::mesh::{Mesh, NOW, Network, Reply, submitter_key};
@@ -44,5 +45,20 @@ async fn a_blocks_time_gives_its_epoch_and_a_time_in_the_wrong_unit_is_refused()
     assert_eq!(epoch_at(start_ms).unwrap(), NOW);
     for wrong in [start_ms / 1000, start_ms * 1000] {
         assert!(matches!(epoch_at(wrong), Err(Error::BlockTime(_))));
+    }
+}
+
+#[tokio::test]
+async fn an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock() {
+    for (newest, is_too_early) in [(NOW.minus(1), true), (NOW.plus(2), false)] {
+        let mesh = Mesh::start(Network::new(4, 300_000), &[], move |network, _| {
+            let mut header = network.chain(&[&[]])[0].header().clone();
+            header.epoch = newest;
+            Reply::json(&BatchReply::new(network.sign(header), None))
+        });
+        mesh.client.check_not_too_early(NOW).await.unwrap();
+        assert!(mesh.log().is_empty());
+        let verdict = mesh.client.check_not_too_early(NOW.plus(3)).await;
+        assert_eq!(verdict.is_err(), is_too_early);
     }
 }

@@ -1,0 +1,13 @@
+# A vote with a mistaken time barred the true vote of that epoch
+
+**Status:** fixed.  **Found by:** a tester on real processes.
+
+**How it showed.** `submit` was given a block time many epochs ahead. Every validator refused the vote, and when that epoch came, the true one was refused as a second hash.
+
+**Cause.** The hash was signed and recorded first. The record must stand, since a liar that has seen the signature can send it on later.
+
+**Fix.** `submit` and Python's `submit` sign nothing for an epoch that will not begin within their patience. The clock and the newest batch must both show that, so a slow clock loses no vote.
+
+**Cost.** A machine whose clock is over 15 s behind may ask for the newest header before a vote. `--sign-only` and `sign` ask nobody, and still sign.
+
+**Test.** `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock`.
