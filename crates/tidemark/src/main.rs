@@ -11,6 +11,7 @@ mod keys;
 mod mesh;
 mod output;
 mod projects;
+mod reading;
 mod registry;
 #[cfg(feature = "relay")]
 mod relay;
@@ -30,6 +31,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tidemark_types::files::{holds_a_secret, without_secrets};
+
+use crate::reading::or_cannot_tell;
 
 /// We use jemalloc because it returns freed memory to the operating system. The system's allocator
 /// would keep the memory that it took during a flood of clients.
@@ -93,10 +96,10 @@ impl Command {
             Self::Devnet(args) => args.run(),
             Self::Submit(args) => args.run(),
             Self::Verify(args) => mesh::block_on(args.run()),
-            Self::Score(args) => mesh::block_on(args.run()),
-            Self::Projects(args) => mesh::block_on(args.run()).map(success),
-            Self::Agreed(args) => mesh::block_on(args.run()),
-            Self::Batch(args) => mesh::block_on(args.run()),
+            Self::Score(args) => or_cannot_tell(mesh::block_on(args.run())),
+            Self::Projects(args) => or_cannot_tell(mesh::block_on(args.run())),
+            Self::Agreed(args) => or_cannot_tell(mesh::block_on(args.run())),
+            Self::Batch(args) => or_cannot_tell(mesh::block_on(args.run())),
             Self::Status(args) => mesh::block_on(args.run()),
             Self::Registry(command) => mesh::block_on(command.run()),
             Self::Keygen(args) => args.run().map(success),

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use tidemark_client::{Error, LastAgreed};
+use tidemark_client::LastAgreed;
 use tidemark_types::api::ListedProject;
 use tidemark_types::{Access, Epoch};
 
@@ -13,6 +13,8 @@ use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, PENDING};
 
 /// List the projects, and how many submitters may vote on each, from the verified registry.
+///
+/// Exits with 3 if it cannot tell, as in an outage.
 #[derive(clap::Args)]
 pub struct ProjectsCommand {
     #[command(flatten)]
@@ -22,7 +24,7 @@ pub struct ProjectsCommand {
 }
 
 impl ProjectsCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<ExitCode> {
         for listed in self.mesh.light_client().await?.projects().await? {
             let ListedProject {
                 project,
@@ -39,7 +41,7 @@ impl ProjectsCommand {
             let line = format!("Project {project} ({name}) is {access}: {voters} may vote");
             self.output.show(&listed, line)?;
         }
-        Ok(())
+        Ok(ExitCode::SUCCESS)
     }
 }
 
@@ -70,21 +72,10 @@ impl AgreedCommand {
             from,
             ..
         } = &self;
-        let search = async {
-            let client = self.mesh.light_client().await?;
-            let number = client.existing_project(project).await?;
-            anyhow::Ok((
-                client.last_agreed(number, backers.get(), *from).await?,
-                client,
-            ))
-        };
-        let (LastAgreed { agreed, confirmed }, client) = match search.await {
-            Err(error) if error.downcast_ref().is_some_and(may_pass) => {
-                eprintln!("Cannot tell: {error:#}");
-                return Ok(PENDING.into());
-            }
-            found => found?,
-        };
+        let client = self.mesh.light_client().await?;
+        let number = client.existing_project(project).await?;
+        let LastAgreed { agreed, confirmed } =
+            client.last_agreed(number, backers.get(), *from).await?;
         match &agreed {
             Some(it) => {
                 let (epoch, result) = (it.batch.header.epoch, batch::result(&it.result));
@@ -104,15 +95,5 @@ impl AgreedCommand {
             return Ok(PENDING.into());
         }
         Ok(agreed.map_or(ExitCode::FAILURE, |_| ExitCode::SUCCESS))
-    }
-}
-
-/// Whether the servers are the trouble, and may do better later. If not, what was asked is wrong.
-fn may_pass(error: &Error) -> bool {
-    use Error::{AmbiguousUrl, File, Genesis, NotTheLog, OtherNetwork, Url, ValidatorCount};
-    match error {
-        File { .. } | Genesis(_) | ValidatorCount { .. } => false,
-        Url(_) | AmbiguousUrl(_) | OtherNetwork(_) | NotTheLog(_) => false,
-        error => !error.is_for_good(),
     }
 }

@@ -20,7 +20,8 @@ const PROGRESS: Duration = Duration::from_secs(2);
 /// Count how many of each key's votes were backed, outvoted or late, and the epochs that it missed
 ///
 /// It reads and verifies every batch of those epochs, and the few after them that list their late
-/// votes, which it waits for if need be. It exits with 1 if a key is not registered.
+/// votes, which it waits for if need be. It exits with 1 if a key is not registered, and with 3 in
+/// an outage.
 #[derive(clap::Args)]
 pub struct ScoreCommand {
     /// A .key file, a folder of them, or a file with a public key on each line.

@@ -33,7 +33,7 @@ impl RegistryCommand {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Self::Apply(args) => args.run().await?,
-            Self::Show(args) => return args.run().await,
+            Self::Show(args) => return crate::reading::or_cannot_tell(args.run().await),
             Self::Draft(args) => args.run().await?,
             Self::Review(copies) => return copies.review().await,
             Self::Sign(args) => args.run().await?,

@@ -1,0 +1,26 @@
+//! What the commands that read say while every server is down.
+
+use crate::network::Network;
+
+#[test]
+fn a_read_that_no_server_answers_exits_with_3_and_a_mistake_with_1() {
+    let network = Network::founded();
+    let desk = &network.outsider;
+    std::thread::scope(|scope| {
+        for line in [
+            "batch",
+            "batch 0",
+            "batch --project later",
+            "registry show",
+            "projects",
+            "agreed 0",
+            "score 0.key --from 0 --to 0",
+        ] {
+            scope.spawn(move || {
+                let output = desk.attempt(line);
+                assert_eq!(output.status.code(), Some(3), "{line}: {output:?}");
+                desk.refuses(&format!("{line} --mesh missing.json"), "missing.json");
+            });
+        }
+    });
+}
