@@ -72,9 +72,7 @@ impl Client {
         subject: Subject<'_>,
         look_up: impl Future<Output = Result<Option<u32>, Error>>,
     ) -> Result<Option<u32>, Error> {
-        if self.is_out_of_touch() && self.numbers.lock().get(subject).is_some() {
-            Box::pin(self.get_in_touch()).await?;
-        }
+        self.confirm_remembered(&[subject]).await?;
         if self.numbers_since_rescue().get(subject).is_none() {
             Box::pin(self.read_registry_if_it_pays()).await;
         }
@@ -90,11 +88,12 @@ impl Client {
         Ok(number)
     }
 
-    /// A number that can be used without asking anyone. A key's needs no news of rescues, since a
-    /// signature with the wrong number is only refused.
+    /// A number that can be used without asking anyone.
     pub(crate) fn known_number(&self, subject: Subject) -> Option<u32> {
-        let number = self.numbers_since_rescue().get(subject);
-        number.filter(|_| matches!(subject, Subject::Key(_)) || !self.is_out_of_touch())
+        subject.number_in(self.genesis().registry()).or_else(|| {
+            let number = self.numbers_since_rescue().get(subject);
+            number.filter(|_| !self.is_out_of_touch())
+        })
     }
 
     /// Like [`newest_membership`](Self::newest_membership), and remembers all its numbers. Many votes
@@ -115,6 +114,11 @@ impl Client {
         &self,
         subjects: &[Subject<'_>],
     ) -> Result<(Vec<Option<u32>>, bool), Error> {
+        self.confirm_remembered(subjects).await?;
+        let known = Vec::from_iter(subjects.iter().map(|it| self.known_number(*it)));
+        if !known.contains(&None) {
+            return Ok((known, true));
+        }
         let rescue = self.begin_look_up();
         let Some(witnessed) = self.ask_witnesses(subjects.to_vec()).await else {
             let (membership, is_current) = self.read_registry().await?;
@@ -191,6 +195,15 @@ impl Client {
         let charter = self.genesis().charter();
         let quiet_ms = u64::from(charter.limits.window - 1) * u64::from(charter.epoch_ms);
         unix_ms() > self.numbers.lock().in_touch_ms + quiet_ms
+    }
+
+    /// Makes sure that no rescue has been missed, if any of these numbers is remembered from long ago.
+    async fn confirm_remembered(&self, subjects: &[Subject<'_>]) -> Result<(), Error> {
+        let is_remembered = |it: &Subject| self.numbers.lock().get(*it).is_some();
+        if self.is_out_of_touch() && subjects.iter().any(is_remembered) {
+            Box::pin(self.get_in_touch()).await?;
+        }
+        Ok(())
     }
 
     /// Learns of any rescue, from the log or from a current header, whichever comes first.

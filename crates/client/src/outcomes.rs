@@ -2,17 +2,30 @@
 //! `/v1/outcomes`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 use tidemark_types::{Claim, Epoch, Fate, Invalid, ValidatorId, decode, encode};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::timers::{EARLIEST, LONGEST_WAIT, OVERDUE, PAUSE};
 use crate::{Client, Error, Server, unix_ms};
+
+/// The fates that have been proved so far.
+type Settled = Mutex<BTreeMap<Claim, Fate>>;
+
+/// Cuts claims into requests, each for one epoch.
+fn requests(claims: &[Claim]) -> Vec<Vec<Claim>> {
+    let mut sorted = claims.to_vec();
+    sorted.sort_unstable_by_key(|claim| claim.epoch);
+    let epochs = sorted.chunk_by(|a, b| a.epoch == b.epoch);
+    (epochs.flat_map(|it| it.chunks(MAX_CLAIMS)).map(Vec::from)).collect()
+}
 
 impl Client {
     /// Waits until the fate of each submission is settled, verifies the proofs, and returns the
@@ -32,13 +45,34 @@ impl Client {
         claims: &[Claim],
         first: &Server,
     ) -> Result<Vec<Fate>, Error> {
-        let mut sorted = claims.to_vec();
-        sorted.sort_unstable_by_key(|claim| claim.epoch);
-        let requests = sorted.chunk_by(|a, b| a.epoch == b.epoch);
-        let requests = requests.flat_map(|claims| claims.chunks(MAX_CLAIMS));
-        let settled = try_join_all(requests.map(|claims| self.settle(claims, first))).await?;
-        let fates: BTreeMap<_, _> = settled.into_iter().flatten().collect();
+        let settled = Settled::default();
+        let requests = requests(claims);
+        try_join_all(requests.iter().map(|it| self.settle(it, first, &settled))).await?;
+        let fates = settled.into_inner();
         Ok(claims.iter().map(|claim| fates[claim]).collect())
+    }
+
+    /// The same, but a fate that cannot be proved fails alone.
+    pub(crate) async fn each_outcome_from(
+        &self,
+        claims: &[Claim],
+        first: &Server,
+    ) -> Vec<Result<Fate, Arc<Error>>> {
+        let settle = |claims: Vec<Claim>| async move {
+            let settled = Settled::default();
+            let end = self
+                .settle(&claims, first, &settled)
+                .await
+                .map_err(Arc::new);
+            let fates = settled.into_inner();
+            claims.into_iter().map(move |claim| match &end {
+                Err(why) if !fates.contains_key(&claim) => (claim, Err(why.clone())),
+                _ => (claim, Ok(fates[&claim])),
+            })
+        };
+        let ended = join_all(requests(claims).into_iter().map(settle)).await;
+        let fates = BTreeMap::from_iter(ended.into_iter().flatten());
+        claims.iter().map(|claim| fates[claim].clone()).collect()
     }
 
     /// Waits for one batch after another, until all these claims are settled. They must name the
@@ -47,17 +81,17 @@ impl Client {
         &self,
         claims: &[Claim],
         preferred: &Server,
-    ) -> Result<Vec<(Claim, Fate)>, Error> {
+        settled: &Settled,
+    ) -> Result<(), Error> {
         let mut first = preferred.clone();
         let (mut pending, mut wait_for) = (claims.to_vec(), claims[0].epoch);
-        let mut settled = Vec::new();
         while !pending.is_empty() {
             let claims = std::mem::take(&mut pending);
             let proved;
             (first, proved) = self.proved_in_time(&claims, wait_for, first).await?;
             for (claim, proved) in claims.into_iter().zip(proved) {
                 match proved {
-                    Proved::Settled(fate) => settled.push((claim, fate)),
+                    Proved::Settled(fate) => _ = settled.lock().insert(claim, fate),
                     Proved::NotBefore(epoch) => {
                         pending.push(claim);
                         wait_for = epoch;
@@ -65,7 +99,7 @@ impl Client {
                 }
             }
         }
-        Ok(settled)
+        Ok(())
     }
 
     /// Repeats [`proved_by_any`](Self::proved_by_any) while the validators cannot answer just now.

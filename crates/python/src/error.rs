@@ -85,7 +85,9 @@ pub fn failed_vote(error: VoteError) -> PyErr {
     match error {
         VoteError::NotOurKey => invalid(error),
         VoteError::Early(_) => refused(Problem::new(RefusalCode::TooEarly, error.to_string())),
-        VoteError::Undecided(_) => Unavailable::new_err(error.to_string()),
+        VoteError::Undecided(_) | VoteError::Unprovable(_) => {
+            Unavailable::new_err(error.to_string())
+        }
         VoteError::LookUp(why) => exception(&why),
         VoteError::Unsigned(why) => unsigned(why),
         VoteError::NoReceipt(why) => no_receipt(why),

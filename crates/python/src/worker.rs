@@ -126,6 +126,7 @@ pub fn before_fork() {
         let workers = WORKERS.lock();
         let ours = workers.iter().filter(|it| !it.is_inherited());
         ours.filter_map(|it| it.upgrade()).for_each(|it| halt(&it));
+        tidemark_client::names::NAMES.finish_lookups();
     }
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** It first asks for that vote's fate, and makes a receipt of the proof.
 
-**Cost.** A read for each such vote. If no validator can prove its fate, it is still reported as `too_late`.
+**Cost.** A read for each such vote. At first, [a fate that nobody proved](fate-unproved-is-too-late.md) was still reported as `too_late`.
 
 **Tests.** `a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window`.

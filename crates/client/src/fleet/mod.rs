@@ -11,6 +11,7 @@ mod reporting;
 mod sending;
 mod store;
 mod tidying;
+mod unheard;
 mod waiting;
 
 use std::collections::{BTreeSet, HashMap};
@@ -23,8 +24,8 @@ use parking_lot::Mutex;
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, Invalid, Project, ProjectId, PublicKey, Receipt, SecretKey,
 };
-use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 
 pub use self::keys::{STORE_NAME, read_keys};
@@ -32,7 +33,7 @@ use self::reporting::Given;
 pub use self::reporting::Voting;
 use self::store::{Row, Store};
 pub use self::store::{SavedVote, StoreError};
-use crate::{Client, Error, Failure, SignError, may_be_of_a_later_era};
+use crate::{Client, Error, Failure, Server, SignError, may_be_of_a_later_era};
 
 /// How many of the latest votes a fleet's store keeps by default. See journal/building-on-it.md.
 pub const KEEP_VOTES: u64 = 1_000_000;
@@ -69,6 +70,8 @@ pub enum VoteError {
     Early(Epoch),
     #[error("it may have a receipt, which the next run will find out: {0}")]
     Undecided(Box<VoteError>),
+    #[error("it may have been counted, but that can no longer be proved: {0}")]
+    Unprovable(Box<VoteError>),
     #[error(transparent)]
     LookUp(#[from] Arc<Error>),
     #[error(transparent)]
@@ -117,6 +120,8 @@ struct Shared {
     unnumbered: Mutex<BTreeSet<(Epoch, Row)>>,
     /// Some votes have ended, so the store is probably idle.
     has_delivered: Notify,
+    expired_senders: Semaphore,
+    fate_reads: Semaphore,
     expiry: tokio::sync::Mutex<expiry::Expiry>,
 }
 
@@ -147,6 +152,8 @@ impl Fleet {
             keys: keys.into_iter().map(|it| (it.public(), it)).collect(),
             store: Store::open(store, client.genesis().clone()).await?,
             has_delivered: Notify::new(),
+            expired_senders: Semaphore::new(sending::EXPIRED_AT_ONCE),
+            fate_reads: Semaphore::new(unheard::FATES_AT_ONCE),
             expiry: Default::default(),
             unnumbered: Mutex::default(),
             to_look_up,
@@ -260,9 +267,17 @@ impl Fleet {
 
     /// The same for any claims.
     pub async fn fates(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
+        (self.shared.client.outcomes_from(claims, &self.home())).await
+    }
+
+    /// The same, but a fate that cannot be proved fails alone.
+    pub async fn each_fate(&self, claims: &[Claim]) -> Vec<Result<Fate, Arc<Error>>> {
+        (self.shared.client.each_outcome_from(claims, &self.home())).await
+    }
+
+    fn home(&self) -> Server {
         let (client, roster) = (&self.shared.client, self.shared.client.roster());
-        let first = roster.server(client.suspects.choice(&roster));
-        client.outcomes_from(claims, first).await
+        roster.server(client.suspects.choice(&roster)).clone()
     }
 
     /// Deletes the votes and receipts before an epoch, so that their space is used again, and signs
@@ -337,9 +352,10 @@ impl Shared {
     }
 }
 
-/// Frees the tasks that have ended.
+/// Frees the tasks that have ended, or that closing has cancelled.
 fn reap(tasks: &mut JoinSet<()>) {
     while let Some(ended) = tasks.try_join_next() {
-        ended.expect("a fleet's tasks do not panic");
+        let has_panicked = ended.is_err_and(|it| it.is_panic());
+        assert!(!has_panicked, "a fleet's tasks do not panic");
     }
 }

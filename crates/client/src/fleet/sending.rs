@@ -9,10 +9,13 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::store::{Change, OutboxRow, Row};
+use super::store::{Before, Change, OutboxRow, Row};
 use super::{Given, Shared, StoreError, VoteError};
 use crate::timers::{FIRST_RESEND, LONGEST_RESEND};
 use crate::{Failure, SignError, unix_ms};
+
+/// How many keys' votes are sent at once after their late windows. A long outage can leave a million.
+pub(super) const EXPIRED_AT_ONCE: usize = 1024;
 
 /// A vote whose key and project have been given their numbers.
 pub(super) struct Numbered {
@@ -23,10 +26,10 @@ pub(super) struct Numbered {
     pub rescue: Option<u64>,
 }
 
-/// A vote that may be signed, with any receipt that the store has for it.
-pub(super) type Allowed = (Numbered, Option<Receipt>);
+/// A vote that may be signed, with what the store had of it.
+pub(super) type Allowed = (Numbered, Before);
 /// What the mesh said to a vote.
-type Answer = (Numbered, Result<Receipt, Failure>);
+pub(super) type Answer = (Numbered, Result<Receipt, Failure>);
 
 impl Shared {
     /// Adds rows to the outbox, and binds the `numbered` votes' places to their hashes, in one
@@ -62,11 +65,14 @@ impl Shared {
         let mut allowed = Vec::new();
         for (vote, verdict) in numbered.into_iter().zip(verdicts) {
             // What the client has no room to remember, the store remembers.
-            match verdict.map(|receipt| (self.client.record(&vote.claim), receipt)) {
+            match verdict.map(|before| (self.client.record(&vote.claim), before)) {
+                Err(SignError::Forgotten(_)) if vote.given.is_resumed => {
+                    allowed.push((vote, Before::Deleted));
+                }
                 Err(why) | Ok((Err(why @ SignError::SecondHash { .. }), _)) => {
                     self.end(vote.row, vote.given, Err(why.into()));
                 }
-                Ok((_, receipt)) => allowed.push((vote, receipt)),
+                Ok((_, before)) => allowed.push((vote, before)),
             }
         }
         Ok(allowed)
@@ -75,16 +81,24 @@ impl Shared {
     /// Gets receipts for the votes that have no valid one, saves those, and reports every vote.
     pub(super) async fn deliver(self: Arc<Self>, votes: Vec<Allowed>) {
         let mut by_signer = BTreeMap::<_, Vec<_>>::new();
-        for (vote, receipt) in votes {
+        for (vote, before) in votes {
             // No new vote waits while a stored receipt is checked.
             let (claim, key) = (vote.claim, vote.given.vote.key);
-            let signer = (claim.epoch, claim.submitter, key, receipt.is_some());
-            by_signer.entry(signer).or_default().push((vote, receipt));
+            let has_receipt = matches!(before, Before::Receipted(_));
+            let signer = (claim.epoch, claim.submitter, key, has_receipt);
+            by_signer.entry(signer).or_default().push((vote, before));
         }
         let ((answers, mut arriving), mut senders) = (unbounded_channel(), JoinSet::new());
         // The latest epoch goes first, since its votes can still be counted.
-        for votes in by_signer.into_values().rev() {
-            senders.spawn(self.clone().insist(votes, answers.clone()));
+        for ((epoch, ..), votes) in by_signer.into_iter().rev() {
+            let (shared, answers) = (self.clone(), answers.clone());
+            senders.spawn(async move {
+                let _turn = match shared.is_open(epoch) {
+                    true => None,
+                    false => Some(shared.expired_senders.acquire().await),
+                };
+                Box::pin(shared.insist(votes, answers)).await;
+            });
         }
         drop(answers);
 
@@ -105,7 +119,7 @@ impl Shared {
                 }
             }
         }
-        senders.join_all().await;
+        super::reap(&mut senders);
         self.has_delivered.notify_one();
     }
 
@@ -117,14 +131,21 @@ impl Shared {
     }
 
     /// Signs one key's claims for one epoch, and sends them for as long as a batch could list them.
-    async fn insist(self: Arc<Self>, allowed: Vec<Allowed>, answers: UnboundedSender<Answer>) {
+    async fn insist(&self, allowed: Vec<Allowed>, answers: UnboundedSender<Answer>) {
         let mut votes = Vec::new();
-        for (vote, stored) in allowed {
-            match stored {
-                Some(receipt) if self.verify_stored(&receipt).await.is_ok() => {
-                    self.end(vote.row, vote.given, Ok(receipt));
+        // A batch may list what was sent before, or in time, whatever the last answer is.
+        let (mut unheard, mut has_tried_in_time) = (BTreeSet::new(), false);
+        for (vote, before) in allowed {
+            match before {
+                Before::Receipted(receipt) if self.verify_stored(&receipt).await.is_ok() => {
+                    self.end(vote.row, vote.given, Ok(*receipt));
                 }
-                _ => votes.push(vote),
+                Before::Deleted => Box::pin(self.find_out(vote, &answers)).await,
+                Before::Nothing => votes.push(vote),
+                _ => {
+                    unheard.insert(vote.claim);
+                    votes.push(vote);
+                }
             }
         }
         let (genesis, mut pause) = (self.client.genesis(), FIRST_RESEND);
@@ -148,20 +169,25 @@ impl Shared {
             };
             let claims = Vec::from_iter(votes.iter().map(|it| it.claim));
             let submitter = self.client.numbered_submitter(submitter, secret.clone());
+            // The last try begins after the late window, so that it learns of any listing.
+            let is_in_time = self.is_open(epoch);
+            has_tried_in_time |= is_in_time;
             let said = submitter
                 .submit(&sign_bundles(&claims, genesis, secret))
                 .await;
             let is_renumbered = rescue != self.client.last_rescue();
             for (vote, answer) in std::mem::take(&mut votes).into_iter().zip(said) {
                 match answer {
-                    Err(why) if is_renumbered || self.is_worth_another_try(epoch, why) => {
-                        votes.push(vote)
-                    }
-                    Err(why @ Failure::Refused(it))
-                        if vote.given.is_resumed && it.code == RefusalCode::TooLate =>
+                    Err(why)
+                        if is_renumbered || is_in_time && self.is_worth_another_try(epoch, why) =>
                     {
-                        let listing = Box::pin(self.listing(vote.claim)).await;
-                        _ = answers.send((vote, listing.ok_or(why)));
+                        votes.push(vote);
+                    }
+                    Err(Failure::Refused(it))
+                        if it.code == RefusalCode::TooLate
+                            && (has_tried_in_time || unheard.contains(&vote.claim)) =>
+                    {
+                        Box::pin(self.find_out(vote, &answers)).await;
                     }
                     answer => _ = answers.send((vote, answer)),
                 }
@@ -177,27 +203,11 @@ impl Shared {
         }
     }
 
-    /// A receipt from the batch that lists a claim, which an earlier run may have sent without hearing back.
-    async fn listing(&self, claim: Claim) -> Option<Receipt> {
-        let last = self.client.fate(&claim).await.ok()?.proofs.pop()?;
-        let (proof, batch) = (last.entries, last.batch.into());
-        let receipt = Receipt::Listed {
-            claim,
-            proof,
-            batch,
-        };
-        self.client
-            .verify(&receipt)
-            .await
-            .is_ok()
-            .then_some(receipt)
-    }
-
     /// A vote is too far ahead only if our clock and the validators agree on that.
     fn is_worth_another_try(&self, epoch: Epoch, why: Failure) -> bool {
         let is_far_ahead = epoch > self.client.current_epoch().next()
             && matches!(why, Failure::Refused(it) if it.code == RefusalCode::TooEarly);
-        may_pass(why) && self.is_open(epoch) && !is_far_ahead
+        may_pass(why) && !is_far_ahead
     }
 }
 

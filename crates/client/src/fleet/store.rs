@@ -55,6 +55,8 @@ const UNANSWERED: TableDefinition<Place, &str> = TableDefinition::new("unanswere
 const RECEIPTS: TableDefinition<Place, (bool, &[u8])> = TableDefinition::new("receipts");
 /// Most of a receipt is its parcel's acks, which many receipts share.
 const PARCELS: TableDefinition<ParcelPlace, &[u8]> = TableDefinition::new("parcels");
+/// The epochs whose receipts have all been found honoured, ahead of their deletion.
+const HONOURED: TableDefinition<u64, ()> = TableDefinition::new("honoured");
 const CACHE_BYTES: usize = 32 << 20;
 pub(super) const CLOSED: &str = "it is closed";
 const START_AFRESH: &str = "Move it away to begin a new one, and give that no other hash for an epoch that these keys have voted in";
@@ -83,6 +85,17 @@ pub(super) struct Change {
     pub new: Vec<OutboxRow>,
     /// What each key is about to sign, with any objection of the client's.
     pub claims: Vec<(Row, PublicKey, Claim, Result<(), SignError>)>,
+}
+
+/// What the store had of a claim.
+pub(super) enum Before {
+    Nothing,
+    /// It may have been sent.
+    Saved,
+    /// The same, but its epoch has been deleted, so it must not be signed again.
+    Deleted,
+    /// It has this receipt, which is not verified.
+    Receipted(Box<Receipt>),
 }
 
 /// A vote's place in the outbox, which travels with its report.
@@ -182,12 +195,11 @@ impl Store {
         }
     }
 
-    /// Saves the new rows, and the claims that contradict no saved one and meet no objection. Each claim
-    /// comes back as any receipt that it has already, which is not verified.
+    /// Saves the new rows, and the claims that contradict no saved one and meet no objection.
     pub async fn save_votes(
         &self,
         change: Change,
-    ) -> Result<Vec<Result<Option<Receipt>, SignError>>, StoreError> {
+    ) -> Result<Vec<Result<Before, SignError>>, StoreError> {
         self.write(move |transaction| {
             let mut outbox = transaction.open_table(OUTBOX)?;
             for (row, epoch, vote) in &change.new {
@@ -200,7 +212,8 @@ impl Store {
             let parcels = transaction.open_table(PARCELS)?;
             let save = |(row, key, claim, objection): (Row, PublicKey, Claim, Result<(), _>)| {
                 let Claim { project, epoch, .. } = claim;
-                let verdict = match saved.get(place(&claim))?.map(|it| Hash(it.value().0)) {
+                let signed = saved.get(place(&claim))?.map(|it| Hash(it.value().0));
+                let verdict = match signed {
                     Some(signed) if signed != claim.hash => Err(SignError::SecondHash {
                         project,
                         epoch,
@@ -215,7 +228,10 @@ impl Store {
                 if verdict.is_ok() && receipt.is_none() {
                     saved.insert(place(&claim), (claim.hash.0, key.0))?;
                 }
-                Ok(verdict.map(|()| receipt))
+                Ok(verdict.map(|()| match receipt {
+                    Some(receipt) => Before::Receipted(receipt.into()),
+                    None => signed.map_or(Before::Nothing, |_| Before::Saved),
+                }))
             };
             change.claims.into_iter().map(save).collect()
         })
@@ -343,6 +359,21 @@ impl Store {
         self.write(move |it| thin_out(it, epoch, &honoured)).await
     }
 
+    pub async fn note_honoured(&self, epoch: Epoch) -> Result<(), StoreError> {
+        self.write(move |it| Ok(it.open_table(HONOURED)?.insert(epoch.0, ()).map(drop)?))
+            .await
+    }
+
+    /// The last epoch up to this one that was [noted](Self::note_honoured).
+    pub async fn last_honoured(&self, up_to: Epoch) -> Result<Option<Epoch>, StoreError> {
+        self.with_database(move |database| {
+            let table = database.begin_read()?.open_table(HONOURED)?;
+            let last = table.range(..=up_to.0)?.next_back().transpose()?;
+            Ok(last.map(|it| Epoch(it.0.value())))
+        })
+        .await
+    }
+
     pub async fn forget_before(&self, epoch: Epoch) -> Result<(), StoreError> {
         self.write(move |it| forget_before(it, epoch)).await
     }
@@ -451,6 +482,7 @@ fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<Row> {
         None => return Err("another program, or a later release, has made it".into()),
     }
     transaction.open_table(FLOOR)?;
+    transaction.open_table(HONOURED)?;
     transaction.open_table(RECEIPTS)?;
     transaction.open_table(PARCELS)?;
     let votes = transaction.open_table(VOTES)?;
@@ -475,6 +507,7 @@ fn thin_out(
     honoured: &BTreeSet<Claim>,
 ) -> Fallible<u64> {
     raise_floor(transaction, epoch.next())?;
+    transaction.open_table(HONOURED)?.remove(epoch.0)?;
     let mut votes = transaction.open_table(VOTES)?;
     let mut receipts = transaction.open_table(RECEIPTS)?;
     let (mut spent, mut remaining) = (Vec::new(), 0);
@@ -499,6 +532,7 @@ fn thin_out(
 
 fn forget_before(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
     raise_floor(transaction, epoch)?;
+    (transaction.open_table(HONOURED)?).retain_in(..epoch.0, |_, ()| false)?;
     (transaction.open_table(VOTES)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
     (transaction.open_table(RECEIPTS)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
     (transaction.open_table(PARCELS)?).retain_in(..(epoch.0, [0; 32]), |_, _| false)?;

@@ -3,6 +3,9 @@
 //! A receipt is the only proof against a mesh that has dropped a vote. So it is deleted only once a
 //! verified batch shows that its promise was kept, and the anchor log has that batch, so that no rescue
 //! can replace it. No vote waits for that check.
+//!
+//! If the servers keep fewer epochs than the store does, that batch is gone by then. A fleet that has met
+//! with this checks each epoch ahead of time, and notes the verdict.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,6 +23,9 @@ impl Shared {
         // So many votes are left before that epoch. The next run checks them again.
         let (mut left, mut next) = (0, Epoch(0));
         let mut unsettled = Epoch(0);
+        // The first epoch that is still to be checked ahead, if any is.
+        let last_noted = self.store.last_honoured(Epoch(u64::MAX)).await;
+        let mut unchecked = last_noted.ok().flatten().map(Epoch::next);
         loop {
             self.has_delivered.notified().await;
             // A store that fails is reported by the next vote.
@@ -34,7 +40,10 @@ impl Shared {
                 }
                 let honoured = match Box::pin(self.honoured(epoch)).await {
                     Ok(honoured) => honoured,
-                    Err(Error::Unread(_, why)) if is_gone(&why) => BTreeSet::new(),
+                    Err(Error::Unread(_, why)) if is_gone(&why) => {
+                        unchecked.get_or_insert(unsettled.minus(1));
+                        BTreeSet::new()
+                    }
                     Err(_) => break,
                 };
                 let Ok(remaining) = self.store.thin_out(epoch, honoured).await else {
@@ -42,7 +51,38 @@ impl Shared {
                 };
                 (left, next) = (left + remaining, epoch.next());
             }
+            if let Some(from) = &mut unchecked {
+                // After a failure, the next vote has it tried again.
+                _ = Box::pin(self.check_ahead(from)).await;
+            }
         }
+    }
+
+    /// Notes each settled epoch whose receipts were all honoured, and moves `from` past it.
+    async fn check_ahead(&self, from: &mut Epoch) -> Result<(), Error> {
+        while let Some(epoch) = self.store.excess(*from, 0).await?
+            && epoch < self.oldest_open()
+            && epoch < self.oldest_unsettled().await
+        {
+            let promises = self.promises(epoch).await?;
+            match self.honoured(epoch).await {
+                Ok(honoured) if promises.iter().all(|it| honoured.contains(&it.1)) => {
+                    self.store.note_honoured(epoch).await?;
+                }
+                Err(Error::Unread(_, why)) if is_gone(&why) => {}
+                other => _ = other?,
+            }
+            *from = epoch.next();
+        }
+        Ok(())
+    }
+
+    /// An epoch's receipted claims, each after its deadline.
+    async fn promises(&self, epoch: Epoch) -> Result<Vec<(Epoch, Claim)>, Error> {
+        let votes = self.store.votes(epoch).await?.into_iter();
+        Ok(Vec::from_iter(
+            votes.filter_map(|it| Some((it.receipt?.deadline(), it.claim))),
+        ))
     }
 
     /// The oldest epoch whose late window is not known to be in the anchor log. Only older ones may be
@@ -59,9 +99,10 @@ impl Shared {
 
     /// An epoch's votes that a final batch lists by their receipt's deadline.
     async fn honoured(&self, epoch: Epoch) -> Result<BTreeSet<Claim>, Error> {
-        let votes = self.store.votes(epoch).await?.into_iter();
-        let promises =
-            Vec::from_iter(votes.filter_map(|it| Some((it.receipt?.deadline(), it.claim))));
+        let promises = self.promises(epoch).await?;
+        if self.store.last_honoured(epoch).await? == Some(epoch) {
+            return Ok(promises.iter().map(|it| it.1).collect());
+        }
         let mut honoured = BTreeSet::new();
         if let Some(&(last, _)) = promises.iter().max() {
             let listed = move |batch: &FinalBatch| {

@@ -36,11 +36,8 @@ impl Given {
 impl Shared {
     /// Parts the votes whose numbers are known from those that need a look-up.
     pub(super) fn number(&self, votes: Vec<(Row, Given)>) -> (Vec<Numbered>, Vec<(Row, Given)>) {
-        let (rescue, founding) = (self.client.last_rescue(), self.client.genesis().registry());
-        let known = |it: Subject| {
-            it.number_in(founding)
-                .or_else(|| self.client.known_number(it))
-        };
+        let rescue = self.client.last_rescue();
+        let known = |it: Subject| self.client.known_number(it);
         let (mut numbered, mut unnumbered) = (Vec::new(), Vec::new());
         for (row, given) in votes {
             let [key, project] = given.subjects();

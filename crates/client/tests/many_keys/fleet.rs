@@ -1,7 +1,7 @@
 //! What a fleet remembers from one run to the next, and how long it insists.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use tempfile::{TempDir, tempdir};
@@ -399,4 +399,39 @@ async fn a_deleted_batch_does_not_hold_the_tidying_up_however_patient_the_client
     drop(fleet);
     let fleet = keeping(&mesh, &folder, 0).await;
     assert_eq!(left_after(&fleet, &mesh, 1, &[0]).await, [[0]]);
+}
+
+/// The servers keep 8 epochs, and the store has room for 12. The vote of epoch 30 is dropped.
+#[tokio::test]
+async fn a_store_that_keeps_more_epochs_than_the_servers_stops_growing_but_keeps_its_evidence() {
+    let network = Network::new(4, 300_000).later_by(100);
+    let listed = |it| if it == 30 { vec![] } else { both_listed(it) };
+    let batches = Vec::from_iter((0..50).map(|it| batch(&network, it, listed(it)).to_bytes()));
+    let last = Arc::new(AtomicUsize::new(0));
+    let told = last.clone();
+    let mesh = Mesh::start(network, &[], move |network, asked| {
+        let (last, sent) = (told.load(SeqCst), &asked.submit.submissions);
+        let mut epochs = asked.route.split(['/', '?']).flat_map(str::parse::<usize>);
+        match sent.first() {
+            Some(it) => Reply::answers(network.receipts(sent, it.claim.epoch).into_iter().map(Ok)),
+            None if epochs.any(|it| it + 8 <= last) => crate::fates::not_kept(network),
+            None => serve(&batches[..=last], asked),
+        }
+    });
+    let folder = tempdir().unwrap();
+    let fleet = keeping(&mesh, &folder, 12).await;
+    let voting = async {
+        for epoch in 0..50 {
+            last.store(epoch as usize, SeqCst);
+            get_receipt(&fleet, epoch, 0).await;
+            let settled = format!("batches/{}/binary", epoch.saturating_sub(4));
+            // Each vote wakes the tidying.
+            while epoch > 12 && !mesh.log().iter().any(|it| it.route.starts_with(&settled)) {
+                get_receipt(&fleet, epoch, 0).await;
+            }
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(100), voting).await).unwrap();
+    let left = left_after(&fleet, &mesh, 35, &[20, 29, 30, 31, 40]).await;
+    assert_eq!(left, [vec![], vec![], vec![0], vec![], vec![0]]);
 }

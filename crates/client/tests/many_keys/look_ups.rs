@@ -237,3 +237,16 @@ async fn a_fleet_reads_the_registry_from_a_server_that_has_just_answered() {
         .filter(|it| it.route.starts_with("amendments"));
     assert!(matches!(Vec::from_iter(asked.map(|it| it.server))[0], 1..4));
 }
+
+// Open bug: journal/bugs/clients/no-names-without-servers.md
+#[tokio::test]
+#[should_panic(expected = "the name cannot be looked up")]
+async fn a_new_client_finds_a_later_name_while_every_server_refuses() {
+    let (mesh, is_busy) = amended_mesh(&[]);
+    is_busy.store(true, SeqCst);
+    let found = mesh.client.project("p7").await;
+    is_busy.store(false, SeqCst);
+    assert!(!found.as_ref().is_err_and(Error::is_for_good));
+    assert_eq!(mesh.client.project("p7").await.unwrap(), ProjectId(1007));
+    found.expect("the name cannot be looked up");
+}

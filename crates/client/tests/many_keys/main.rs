@@ -1,5 +1,6 @@
 //! One client that sends for many keys, against real HTTP servers.
 
+mod fates;
 mod fleet;
 mod history;
 mod in_the_way;

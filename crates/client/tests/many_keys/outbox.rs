@@ -26,6 +26,14 @@ fn waking(
     (mesh, flag, tempdir().unwrap())
 }
 
+/// Refuses every vote as too late, and answers for its fate like this.
+fn too_late_and(fate: fn(&Network) -> Reply) -> impl Fn(&Network, &Asked) -> Reply {
+    move |network, asked| match asked.route.starts_with("submissions/") {
+        true => fate(network),
+        false => Reply::answers([Err(RefusalCode::TooLate.into())]),
+    }
+}
+
 fn healthy() -> (Mesh, TempDir) {
     (
         Mesh::start(Network::new(4, 300_000), &[], honest),
@@ -41,7 +49,7 @@ async fn resumed(mesh: &Mesh, folder: &TempDir) -> Vec<(Vote, bool)> {
 
 #[tokio::test]
 async fn a_vote_that_expired_while_the_fleet_was_down_is_reported_once() {
-    let too_late = |_: &Network, _: &Asked| Reply::answers([Err(RefusalCode::TooLate.into())]);
+    let too_late = too_late_and(crate::fates::absent);
     let (mesh, is_up, folder) = waking(Network::new(4, 300_000), too_late);
     let (fleet, _) = open(&mesh, &folder).await.unwrap();
     fleet.vote_in(Epoch(0), &[vote(0, 1)]).await.unwrap();
@@ -158,24 +166,8 @@ async fn reports_that_an_interrupted_wait_had_gathered_are_made_by_the_next_run(
 
 #[tokio::test]
 async fn a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window() {
-    let claim = Claim {
-        project: ProjectId(0),
-        epoch: Epoch(0),
-        submitter: SubmitterId(0),
-        hash: vote(0, 1).hash,
-    };
-    let (mesh, is_up, folder) = waking(Network::new(4, 300_000), move |network, asked| {
-        if !asked.route.starts_with("submissions/") {
-            return Reply::answers([Err(RefusalCode::TooLate.into())]);
-        }
-        let proofs = Vec::from_iter(FateProof::new(&network.chain(&[&[claim]])[0], &claim));
-        Reply::json(&api::FateReply {
-            claim,
-            fate: Fate::Backed,
-            held: false,
-            proofs,
-        })
-    });
+    let too_late = too_late_and(crate::fates::backed);
+    let (mesh, is_up, folder) = waking(Network::new(4, 300_000), too_late);
     let (fleet, _) = open(&mesh, &folder).await.unwrap();
     fleet.vote_in(Epoch(0), &[vote(0, 1)]).await.unwrap();
     drop(fleet);

@@ -131,10 +131,10 @@ impl FleetRun<'_> {
         // The next block's votes must not wait for this one's batch.
         drop(room);
         if self.settings.wait {
-            let fates = self.fleet.fates(&claims).await;
-            for (place, (vote, epoch)) in votes.into_iter().enumerate() {
+            let fates = self.fleet.each_fate(&claims).await;
+            for ((vote, epoch), fate) in votes.into_iter().zip(fates) {
                 let subject = self.subject(&vote, epoch);
-                match fates.as_ref().map(|fates| fates[place]) {
+                match fate {
                     Ok(Fate::Absent) => {
                         self.fail(
                             subject,
