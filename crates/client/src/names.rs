@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, process, thread};
 
 use parking_lot::Mutex;
@@ -72,6 +72,19 @@ impl Names {
             found.pop_last();
         }
         found.insert(host, addresses);
+    }
+
+    /// Blocks until no lookup is under way, unless the name servers hang. Call it before a `fork()`, since
+    /// a lookup's thread takes locks, ours and the C library's, that the child would find held for ever.
+    pub fn finish_lookups(&self) {
+        let start = Instant::now();
+        let is_idle = || {
+            let running = self.running.try_lock();
+            running.is_some_and(|it| it.keys().all(|key| key.0 != process::id()))
+        };
+        while !is_idle() && start.elapsed() < PATIENCE {
+            thread::sleep(Duration::from_micros(200));
+        }
     }
 
     fn begin(&'static self, host: &str) -> io::Result<Answer> {
@@ -154,5 +167,18 @@ mod tests {
             assert_eq!(NAMES.look_up("ash").await.unwrap(), at(place));
             assert_eq!(NAMES.find("ash").await.unwrap(), at(place));
         }
+    }
+
+    #[test]
+    fn a_fork_can_wait_for_the_lookups_that_are_under_way() {
+        static NAMES: Names = Names::new(|_| {
+            thread::sleep(PATIENCE / 10);
+            Ok(Vec::new())
+        });
+        let start = Instant::now();
+        NAMES.begin("slow.test").unwrap();
+        NAMES.finish_lookups();
+        // On a starved machine the lookup may outlast the wait.
+        assert!(NAMES.last_found("slow.test").is_some() || start.elapsed() >= PATIENCE);
     }
 }
