@@ -171,7 +171,10 @@ async fn nobodys_word_is_needed_either_if_the_latest_batch_comes_during_the_sear
             "batches/latest/results/3" => naming(network, 2),
             "batches/4/results/3" => Reply::json(&crate::reading::result(&chain[4])),
             route if route.starts_with("projects") => refusing(RequestCode::NotKept),
-            _ => log_in_touch(network, asked),
+            _ => Reply::json(&api::BatchReply::new(
+                chain[4].signed.as_ref().clone(),
+                None,
+            )),
         }
     });
     assert_eq!(last(&mesh.client, 1, 0).await.unwrap(), (Some(4), true));
