@@ -17,5 +17,4 @@ for links and for our own calls too. Until a call is a link, it may send 256 pie
 
 **Wrong guess.** A limit on each call's bytes seemed enough. But the kernel joins datagrams, so a call keeps alive bytes that were not sent to it.
 
-**What is left,** by reading only. When the library compacts a stream, the pieces share one buffer, which any one of them keeps alive. With a link's
-window of 4 MiB, a lying validator might repeat that hundreds of times. The cure belongs in the library.
+We also suspected, by reading, that a liar could abuse the library's compaction of a stream. [It could](liars-link-pins-gigabytes.md).

@@ -6,7 +6,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
     AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, MtuDiscoveryConfig,
     RecvStream, SendStream, ServerConfig, TransportConfig, VarInt,
@@ -15,19 +15,21 @@ use quinn_proto::RandomConnectionIdGenerator;
 use socket2::SockRef;
 use tidemark_client::names::{NAMES, or_last};
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio_util::io::InspectReader;
 
 use super::congestion;
 use super::crew::Crew;
 use super::half_speed::{HalfSpeed, to_quic};
 use super::leash::{Leashed, leashed};
 use super::packets::{ID_BYTES, LARGEST_PACKET};
+use super::screen::{Particulars, Screening};
 use super::tls::{self, Tls};
 use crate::timers::{ACK_AFTER, CONNECTION_IDLE, FIRST_ROUND_TRIP};
 
 /// How far a peer may send on one channel beyond what we have read. It allows 100 Mbit/s across the
 /// world.
-const STREAM_WINDOW: u32 = 4 << 20;
+pub(super) const STREAM_WINDOW: u32 = 4 << 20;
 /// How far anyone may send beyond what we have read, until the connection becomes a [`Session`].
 const FIRST_WINDOW: u32 = 32 << 10;
 /// The size that we request for the socket's buffers. Many kernels grant only a twentieth of it,
@@ -53,8 +55,10 @@ pub struct Port {
 pub struct Session {
     pub connection: Leashed,
     /// The two streams, indexed by channel.
-    pub streams: [(SendStream, RecvStream); 2],
+    pub streams: [Stream; 2],
 }
+
+type Stream = (SendStream, Box<dyn AsyncRead + Send + Sync + Unpin>);
 
 /// Starts to serve `socket` on the current runtime. It answers no call until [`answer_for`] is
 /// called.
@@ -79,7 +83,7 @@ pub(super) fn endpoint_with(socket: UdpSocket, crew: Option<Crew>) -> io::Result
 /// Has an endpoint answer the calls for these protocols, and no others.
 pub(super) fn answer_for(endpoint: &Endpoint, tls: &Tls, protocols: Vec<Vec<u8>>) {
     let crypto = QuicServerConfig::try_from(tls.server(protocols)).expect("it is TLS 1.3");
-    let mut server = ServerConfig::with_crypto(Arc::new(crypto));
+    let mut server = ServerConfig::with_crypto(Arc::new(Screening(Arc::new(crypto))));
     server.transport_config(transport(2)).migration(false);
     server
         .max_incoming(WAITING_CALLS)
@@ -90,7 +94,7 @@ pub(super) fn answer_for(endpoint: &Endpoint, tls: &Tls, protocols: Vec<Vec<u8>>
 /// The settings with which to call for a protocol.
 pub(super) fn client(tls: &Tls, protocol: Vec<u8>) -> ClientConfig {
     let crypto = QuicClientConfig::try_from(tls.client(protocol)).expect("it is TLS 1.3");
-    let mut client = ClientConfig::new(Arc::new(crypto));
+    let mut client = ClientConfig::new(Arc::new(Screening(Arc::new(crypto))));
     client.transport_config(transport(0));
     client
 }
@@ -162,8 +166,7 @@ pub(super) async fn call(
 
 /// The protocol for which a call was made.
 pub(super) fn protocol_of(call: &Connection) -> Option<Vec<u8>> {
-    let handshake = call.handshake_data()?.downcast::<HandshakeData>().ok()?;
-    handshake.protocol
+    Particulars::of(call)?.protocol
 }
 
 impl Port {
@@ -205,7 +208,8 @@ impl Session {
     /// Opens the streams on a connection that we called, which tells the other side that we have
     /// chosen it. One byte is sent on each, since QUIC announces a stream only with its first byte.
     pub async fn open(connection: Leashed) -> io::Result<Self> {
-        let mut streams = [connection.open_bi().await?, connection.open_bi().await?];
+        let streams = [connection.open_bi().await?, connection.open_bi().await?];
+        let mut streams = counting_reads(&connection, streams);
         for (writer, _) in &mut streams {
             writer.write_u8(0).await?;
         }
@@ -214,14 +218,15 @@ impl Session {
 
     /// Waits until the caller has chosen this connection.
     pub async fn accept(connection: Leashed) -> io::Result<Self> {
-        let mut streams = [connection.accept_bi().await?, connection.accept_bi().await?];
+        let streams = [connection.accept_bi().await?, connection.accept_bi().await?];
+        let mut streams = counting_reads(&connection, streams);
         for (_, reader) in &mut streams {
             reader.read_u8().await?;
         }
         Self::new(connection, streams)
     }
 
-    fn new(connection: Leashed, streams: [(SendStream, RecvStream); 2]) -> io::Result<Self> {
+    fn new(connection: Leashed, streams: [Stream; 2]) -> io::Result<Self> {
         let [(control, _), _] = &streams;
         // The control channel has priority, so votes go in the next packet however many parcels are
         // waiting.
@@ -233,6 +238,16 @@ impl Session {
             streams,
         })
     }
+}
+
+/// Has the streams tell their connection's [clutter](super::clutter) how far they have been read.
+fn counting_reads(connection: &Connection, streams: [(SendStream, RecvStream); 2]) -> [Stream; 2] {
+    let clutter = Particulars::of(connection).map_or_else(Arc::default, |it| it.clutter);
+    streams.map(|(writer, reader)| -> Stream {
+        let (clutter, channel) = (clutter.clone(), reader.id().index() as usize);
+        let count = move |bytes: &[u8]| clutter.lock().on_read(channel, bytes.len());
+        (writer, Box::new(InspectReader::new(reader, count)))
+    })
 }
 
 /// The settings of a connection on which the other side may open this many streams.
