@@ -204,7 +204,13 @@ async fn start(
         own_clocks,
         newcomers,
     };
-    Mesh::start(network, setup).await
+    let mesh = Mesh::start(network, setup).await?;
+    // On slow links the start can outlast the open epochs, and no other opens before the first batch.
+    let window = mesh.network.genesis.limits().window;
+    if mesh.next_whole_epoch_after(notice) >= Epoch(0).plus(window) {
+        mesh.until_first_batch().await?;
+    }
+    Ok(mesh)
 }
 
 /// Plays the trace's faults, `--faulty` and `--chaos`, side by side.

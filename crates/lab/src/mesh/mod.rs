@@ -338,6 +338,19 @@ impl Mesh {
         Ok(())
     }
 
+    /// Waits until a mesh that has just started has made its first batch.
+    pub async fn until_first_batch(&self) -> Result<()> {
+        let deadline = Instant::now() + LONGEST_START;
+        loop {
+            let status = self.get(Node::Validator(0), "/v1/status").await?;
+            if serde_json::from_str::<Status>(&status)?.next > Epoch(0) {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "the mesh makes no batch");
+            sleep(POLL).await;
+        }
+    }
+
     async fn is_ready(&self, node: Node) -> bool {
         let has_all_history = async || {
             let status = self.get(node, "/v1/status").await.unwrap_or_default();
