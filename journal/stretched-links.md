@@ -17,8 +17,8 @@ and half were refused as `busy`. [Small simulated runs](crowds.md#slow-links) sh
 ## What we changed
 
 - For the third, hasty failovers give notices, and stand in a line. The first packs after half a round trip, and the rest after a whole one.
-- For the second, we tried a goal that gains a third of whatever the round trip has over 1.5 s (`f4d915d`). **It is not adopted yet.** With 8 down, one starved peer can make heartbeats that slow,
-  and all windows would then loosen in an overload. That has to be measured first.
+- For the second, we tried a goal that gains a third of whatever the round trip has over 1.5 s (`f4d915d`). We held it back, since with 8 down one starved peer can make heartbeats that slow,
+  and all windows would then loosen in an overload. [We have since measured that, and adopted a simpler form](bugs/load/slow-agreements-lose-votes.md).
 
 These are single simulated runs, with the first epoch and then the second. Slowness multiplies the cost of all work.
 
@@ -57,7 +57,7 @@ We built the other side too (`2aa86a84`): at the cutoff, only the second validat
 
 ## What is left
 
-- **These changes have not been timed on real validators.** One run before them, on a machine that was busy with other work, had 7.3 asks a request and 24% counted in its worst epoch. Its load ran seconds late.
-- All but the third cause. Fleets learn once for all their keys, and a network that expects such links can raise its lead.
+- The worst epochs on real validators had [a fifth cause](bugs/load/epoch-opens-too-late.md), which these simulated runs lacked.
+- The first cause, and the fourth until clients have learned that the links are slow. Fleets learn once for all their keys, and a network that expects such links can raise its lead.
 - With those 8 frozen, 38% of the first epoch's votes get no receipt, and the second epoch counts 82%, before and after these changes. A client that has learned to wait 10 s
   has little time left to fail over. We did not trace the missing receipts.

@@ -70,7 +70,8 @@ impl Desk {
     /// lane is about to close. Those that are left at their cutoff are refused, since they would
     /// take the places of the next epoch's votes. So are those whose wait is over, since the
     /// queue can be longer than was foretold.
-    pub(super) fn call_in(&mut self, cx: &mut Context, ended: Option<Epoch>) {
+    pub(super) fn call_in(&mut self, cx: &mut Context, peers: &Peers, ended: Option<Epoch>) {
+        self.window.on_beat(cx, peers.longest_ms(cx));
         self.in_flight = self.count_in_flight(cx);
         let oldest_ms = self.our_parcels(cx).map(|it| cx.now - it.since).max();
         let most = if ended.is_some() {
@@ -133,7 +134,7 @@ impl Desk {
                 .max()
                 .unwrap_or(0),
             flight_ms: self.check_ms + cx.now - party.since,
-            round_trip_ms: peers.longest_ms(),
+            round_trip_ms: peers.longest_ms(cx),
             holdup_ms: peers.own_holdup_ms(cx),
             backlog_ms: peers.backlog_ms(),
         };

@@ -31,7 +31,7 @@ pub(super) struct Window {
     narrowed: Option<u64>,
     /// How long our latest certificate took.
     flight_ms: u64,
-    /// How long it should have taken.
+    /// How long one should take. It is `None` until one has come.
     goal_ms: Option<u64>,
     /// How long it takes for as many to be answered as the window holds.
     round_ms: u64,
@@ -83,17 +83,25 @@ impl Window {
         self.flight_ms
     }
 
-    /// How long it will be until this many submissions, counting those in flight, have all entered
-    /// the window.
+    /// How long it will be until this many submissions, counting those in flight, have all set out.
     pub fn queue_ms(&self, cx: &Context, wanting: u64) -> u64 {
-        let width = self.width(cx);
         // However wide the window is, our lane carries only one lead in a flight, or in a beat.
-        wanting.saturating_sub(width) * self.round_ms.max(cx.tuning.fill_ms) / width.min(lead(cx))
+        let places = self.width(cx).min(lead(cx));
+        let round_ms = self.round_ms.max(cx.tuning.fill_ms);
+        wanting.saturating_sub(places.max(NARROWEST)) * round_ms / places
+    }
+
+    /// Follows the round trip between certificates, which on slow links can be seconds apart.
+    pub fn on_beat(&mut self, cx: &Context, round_trip_ms: u64) {
+        match &mut self.goal_ms {
+            Some(goal) => *goal = goal_ms(cx, round_trip_ms),
+            None => self.round_ms = round_trip_ms,
+        }
     }
 
     /// Sets the width from one parcel. `wanting` is how many are still in flight or in the room.
     pub fn on_landing(&mut self, cx: &Context, parcel: &Landing, wanting: u64) {
-        let goal_ms = parcel.round_trip_ms + cx.tuning.slack_ms;
+        let goal_ms = goal_ms(cx, parcel.round_trip_ms);
         // Our own parcels pass the other lanes' that queue here. If we are the bottleneck, that would
         // hide it from us alone, and we would take more clients than anyone.
         let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);
@@ -119,6 +127,12 @@ impl Window {
             (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))
         });
     }
+}
+
+/// The slack grows with the round trip. On links of 6 s, a delay of 200 ms harms nobody, and a window
+/// that narrowed for it would take 6 s to widen again.
+fn goal_ms(cx: &Context, round_trip_ms: u64) -> u64 {
+    round_trip_ms + cx.tuning.slack_ms.max(round_trip_ms / 3)
 }
 
 fn lead(cx: &Context) -> u64 {

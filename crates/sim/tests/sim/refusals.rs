@@ -73,9 +73,7 @@ fn faulty_validators_cannot_make_a_quorum_busy_even_for_a_moment() {
     }
 }
 
-// Open bug: journal/bugs/load/slower-links-look-like-a-queue.md
 #[test]
-#[should_panic(expected = "were busy")]
 fn nor_can_links_that_all_slow_down_at_once() {
     let busy = busy(struck_by(slower_by(750)), 1, 0);
     assert!(busy.len() < QUORUM, "{busy:?} were busy");

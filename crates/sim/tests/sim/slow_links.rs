@@ -5,7 +5,7 @@ use tidemark_sim::Scenario;
 use tidemark_sim::scenario::{Blow, Choke, Harm};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
-use crate::fleet::{EPOCH_MS, play};
+use crate::fleet::{EPOCH_MS, play, play_bundles};
 use crate::intake::{mesh, rows};
 
 /// Every link is 2.9 s slower, each way, so that an agreement takes 15 s.
@@ -70,4 +70,38 @@ fn and_only_one_of_the_others_packs_the_votes_that_it_leaves() {
     let epoch = play(&scenario, 1, rows).0.remove(1);
     assert_eq!((epoch.unreceipted, epoch.uncounted), (0, 0), "{epoch}");
     assert!(epoch.sent > 0 && epoch.deliveries <= 10.0, "{epoch}");
+}
+
+/// The busiest of these seven takes as much as the busiest of 25 would, and outruns its lead. In the
+/// first epoch every client also asks f + 1 of them, which is more than these slow ones can read.
+#[test]
+fn once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted() {
+    let mut scenario = slow_mesh(3);
+    scenario.roles.truncate(7);
+    scenario.blows[0].span.start = EPOCH_MS / 2;
+    let mut rows = rows(Workload::Quarry, 27_000, &[1.0; 2]);
+    rows.iter_mut().for_each(|it| it.validator %= 7);
+    let epoch = play_bundles(&scenario, 16, rows).remove(1);
+    assert_eq!((epoch.unreceipted, epoch.uncounted), (0, 0), "{epoch}");
+}
+
+/// An outage ends so late that the batch which opens the load's epoch comes a second before its cutoff.
+/// Until then every vote is refused.
+// Open bug: journal/bugs/load/epoch-opens-too-late.md
+#[test]
+#[should_panic(expected = "votes were not counted")]
+fn votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted() {
+    let mut scenario = slow_mesh(4);
+    scenario.roles.truncate(10);
+    scenario.blows[0].span.start = 3_000;
+    scenario.blows.push(Blow {
+        span: EPOCH_MS - 1_000..2 * EPOCH_MS + 11_000,
+        harm: Harm::Pause(ValidatorSet(0b1111 << 6)),
+    });
+    let mut rows = rows(Workload::Quarry, 16_000, &[1.0; 3]);
+    rows.retain(|it| it.epoch == 2);
+    rows.iter_mut().for_each(|it| it.validator %= 10);
+    let epoch = play_bundles(&scenario, 10, rows).remove(2);
+    assert!(epoch.on_time() >= 0.6, "the bug has grown: {epoch}");
+    assert_eq!(epoch.uncounted, 0, "votes were not counted");
 }

@@ -160,17 +160,17 @@ fn a_little_too_much_costs_no_more_than_twice_the_slack() {
     );
 }
 
-// Open bug: journal/review-of-admission.md
 #[test]
-#[should_panic(expected = "too slow")]
 fn nor_does_it_cost_the_parcels_more_if_the_clients_will_queue() {
     let mut model = Model::new(200, 2000);
     model.has_clock = true;
     model.offer(500, 2);
     model.offer(2700, 10);
     let (taken, longest_ms) = model.offer(2700, 60);
-    assert!(taken > 1900 && longest_ms <= 620, "the bug has grown");
-    assert!(longest_ms <= 600, "too slow: {longest_ms} ms");
+    assert!(
+        taken > 1900 && longest_ms <= 600,
+        "{taken} a second, in up to {longest_ms} ms"
+    );
 }
 
 #[test]
@@ -208,6 +208,21 @@ fn the_queue_behind_a_short_lead_moves_by_one_lead_in_a_flight() {
     };
     window.on_landing(&cx, &parcel, 0);
     assert_eq!(window.queue_ms(&cx, NARROWEST + 10 * lead(&cx)), 1000);
+}
+
+#[test]
+fn what_an_open_window_holds_beyond_the_lead_is_a_queue_even_before_any_certificate() {
+    let (cx, mut window) = (Model::new(0, 0).cx, Window::default());
+    window.on_beat(&cx, 6000);
+    let queues = [2, 3].map(|halves| window.queue_ms(&cx, halves * lead(&cx) / 2));
+    assert_eq!(queues, [0, 3000]);
+}
+
+#[test]
+fn on_very_slow_links_a_small_delay_makes_no_queue() {
+    let mut model = Model::new(6000, 100_000);
+    (model.hidden_ms, model.wait_ms) = (700, 0);
+    assert_eq!(model.offer(1000, 60).0, 1000);
 }
 
 #[test]

@@ -21,6 +21,8 @@ impl Scene {
         network.genesis = Genesis::new(charter).unwrap();
         let mut scene = Self::of(network);
         scene.cx.unix_ms = scene.cx.genesis.start_ms(Epoch(0));
+        // The scripted peers send no more heartbeats, which must not pass for slower links.
+        scene.cx.tuning.heartbeat_ms = scene.cx.tuning.silence_ms;
         scene
     }
 
