@@ -25,6 +25,6 @@ In the room, nothing was found beyond [what is known](waiting-room.md#open).
 The window's two tests of shedding had kept the gate's limits, but their model's clock stood still, so no cutoff ever came. It moves again, and both pass.
 The test that the window reopens could have passed with a narrow window and a full room, so it now looks at the window.
 
-Those two tests have clients that will not queue, as the gate's could not. **With the default wait, the tighter limit is missed.**
-At 1.35 times the model's capacity a parcel takes up to 612 ms, where the gate's limit was 600, and the wait in the room comes on top.
-The likely cause is the extra place for every 16 that want one. `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue` is an expected failure.
+Those two tests have clients that will not queue, as the gate's could not. With the default wait, the tighter limit was missed.
+At 1.35 times the model's capacity a parcel took up to 612 ms, where the gate's limit was 600, and the wait in the room comes on top.
+[That is fixed](bugs/load/queue-lengthens-the-flight.md).

@@ -22,8 +22,9 @@ const NARROWEST: u64 = 256;
 const LEAST_PER_SECOND: u64 = 500;
 const MOST_FOR_A_DELAY: u64 = 1200;
 /// The window is wider by one for this many that want a place. All windows share one bottleneck, so
-/// this gives the longer queues more of it, and they clear together.
-const WANTING_PER_PLACE: u64 = 16;
+/// this gives the longer queues more of it, and they clear together. Those places lengthen a flight
+/// too, by 160 ms when the queue is as long as the default wait.
+const WANTING_PER_PLACE: u64 = 18;
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -86,9 +87,14 @@ impl Window {
     /// How long it will be until this many submissions, counting those in flight, have all set out.
     pub fn queue_ms(&self, cx: &Context, wanting: u64) -> u64 {
         // However wide the window is, our lane carries only one lead in a flight, or in a beat.
-        let places = self.width(cx).min(lead(cx));
-        let round_ms = self.round_ms.max(cx.tuning.fill_ms);
-        wanting.saturating_sub(places.max(NARROWEST)) * round_ms / places
+        let (width, round_ms) = (self.width(cx), self.round_ms.max(cx.tuning.fill_ms));
+        let places = width.min(lead(cx));
+        let ms_beyond = |ahead| wanting.saturating_sub(ahead) * round_ms / places;
+        // Within the window, a wait for the lead that no deadline would cut short is no queue.
+        match ms_beyond(places.max(NARROWEST)) {
+            ms if ms > 2 * cx.tuning.slack_ms => ms,
+            _ => ms_beyond(width),
+        }
     }
 
     /// Follows the round trip between certificates, which on slow links can be seconds apart.

@@ -126,7 +126,7 @@ fn patient_keys_that_fill_the_room_leave_half_the_window_to_clients_that_state_n
     let packed = scene.land(1);
     let theirs = packed.iter().filter(|it| **it == Ticket(12)).count();
     // So long a queue widens the window a little.
-    assert_eq!((packed.len(), theirs), (298, 298 / 2));
+    assert_eq!((packed.len(), theirs), (278, 278 / 2));
 }
 
 #[test]
