@@ -4,20 +4,16 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use tidemark_client::Error;
-use tidemark_types::files::without_secrets;
+use tidemark_types::Invalid;
 
-use crate::output::PENDING;
+use crate::output::NotYet;
 
-/// Turns the servers' trouble into [`PENDING`], so that a script does not take it for the answer "no".
+/// Turns the servers' trouble into [`NotYet`], so that a script does not take it for the answer "no".
 pub fn or_cannot_tell(outcome: Result<ExitCode>) -> Result<ExitCode> {
-    match outcome {
-        Err(error) if error.downcast_ref().is_some_and(may_pass) => {
-            let why = without_secrets(&format!("{error:#}")).replace(char::is_control, " ");
-            eprintln!("Cannot tell: {why}");
-            Ok(PENDING.into())
-        }
-        outcome => outcome,
-    }
+    outcome.map_err(|error| match error.downcast_ref().is_some_and(may_pass) {
+        true => error.context(NotYet("cannot tell".into())),
+        false => error,
+    })
 }
 
 /// Whether the servers are the trouble, and may do better later. If not, what was asked is wrong.
@@ -26,6 +22,9 @@ fn may_pass(error: &Error) -> bool {
     match error {
         File { .. } | Genesis(_) | ValidatorCount { .. } => false,
         Url(_) | AmbiguousUrl(_) | OtherNetwork(_) | NotTheLog(_) => false,
+        // If most servers' replies do not verify, they are another network's.
+        Error::Invalid(why) => *why == Invalid::Replaced,
+        Error::TimedOut(Some(why)) | Error::Unread(_, why) => may_pass(why),
         error => !error.is_for_good(),
     }
 }

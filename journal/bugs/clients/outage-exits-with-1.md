@@ -6,8 +6,8 @@
 
 **Cause.** Only `agreed` told the servers' trouble from a mistake.
 
-**Fix.** All five share that rule, and exit with 3.
+**Fix.** All five share that rule, and exit with 3. At first they also did so with another network's genesis, which no waiting mends.
 
 **Cost.** A script that looked for exactly 1 in an outage must look for 3.
 
-**Test.** `a_read_that_no_server_answers_exits_with_3_and_a_mistake_with_1`.
+**Tests.** `crates/tidemark/tests/operators/no_servers.rs`.

@@ -1,5 +1,6 @@
-//! What the commands that read say while every server is down.
+//! What the commands that read say when no server of their network answers.
 
+use crate::desk::{error_of, eventually};
 use crate::network::Network;
 
 #[test]
@@ -23,4 +24,15 @@ fn a_read_that_no_server_answers_exits_with_3_and_a_mistake_with_1() {
             });
         }
     });
+}
+
+#[test]
+fn a_read_with_another_networks_genesis_exits_with_1() {
+    let (other, network) = (Network::founded(), Network::founded());
+    let (_running, desk) = (network.start(), &network.outsider);
+    eventually("a batch", || desk.attempt("batch 0").status.success());
+    desk.write("genesis.json", other.outsider.read("genesis.json"));
+    for line in ["batch 0", "registry show", "agreed 0"] {
+        error_of(&mut desk.command(line));
+    }
 }
