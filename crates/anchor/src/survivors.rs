@@ -1,4 +1,4 @@
-//! Keeps the parcels that operators hand in when they sign a rescue.
+//! Keeps the parcels and entries that operators hand in when they sign a rescue.
 //!
 //! The one disk that has a receipt's parcel may not be running when the rescued mesh finishes that
 //! epoch. So each signer leaves its parcels here, and each validator fetches them when it starts.
@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use tidemark_store::failed;
 use tidemark_types::api::Deposit;
-use tidemark_types::files::sync_folder_of;
+use tidemark_types::files::{sync_folder_of, write_whole};
 use tidemark_types::{Epoch, Genesis, Hash, Parcel, ParcelHeader, ValidatorId, decode, encode};
 
 use crate::seldom::Seldom;
@@ -45,6 +45,25 @@ impl Survivors {
     pub fn new(folder: &Path) -> Self {
         Self {
             folder: Mutex::new(folder.to_owned()),
+        }
+    }
+
+    /// The entries of a batch, or nothing if nobody has left them.
+    pub fn entries(&self, epoch: Epoch) -> io::Result<Vec<u8>> {
+        match fs::read(entries_file(&self.folder.lock(), epoch)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            read => read,
+        }
+    }
+
+    /// Keeps a batch's verified entries, and drops what was left of the epochs before `oldest`.
+    pub fn add_entries(&self, epoch: Epoch, entries: &[u8], oldest: Epoch) -> io::Result<()> {
+        let folder = self.folder.lock();
+        drop_before(&folder, oldest)?;
+        let path = entries_file(&folder, epoch);
+        match fs::read(&path).is_ok_and(|held| held == entries) {
+            true => sync_folder_of(&path),
+            false => write_whole(&path, entries).map_err(io::Error::other),
         }
     }
 
@@ -81,7 +100,7 @@ impl Survivors {
     }
 
     /// Keeps a verified chain if it lengthens what its keeper has left of that lane, and drops those of
-    /// the epochs before `next`. A chain that is offered again mends what our disk has damaged of it.
+    /// the epochs before `oldest`. A chain that is offered again mends what our disk has damaged of it.
     ///
     /// The inner error is a failed write or sync, after which the log must stop.
     pub fn add(
@@ -89,19 +108,14 @@ impl Survivors {
         eras: &Genesis,
         chain: &[Parcel],
         deposit: Deposit,
-        next: Epoch,
+        oldest: Epoch,
     ) -> io::Result<tidemark_store::Result<()>> {
         let Some(header) = chain.first().map(Parcel::header) else {
             return Ok(Ok(()));
         };
         let hashes = Vec::from_iter(chain.iter().map(|it| it.header().hash()));
         let folder = self.folder.lock();
-        for entry in fs::read_dir(&*folder)? {
-            let path = entry?.path();
-            if epoch_of(&path).is_some_and(|epoch| epoch < next) {
-                fs::remove_file(path)?;
-            }
-        }
+        drop_before(&folder, oldest)?;
         let mut lane = Lane::open(&folder, header.epoch, header.lane)?;
         let is_replaced = |old: &Deposit| {
             old.keeper == deposit.keeper
@@ -203,6 +217,20 @@ impl Lane {
         fs::rename(draft, self.path.with_extension("index"))?;
         sync_folder_of(&self.path)
     }
+}
+
+fn entries_file(folder: &Path, epoch: Epoch) -> PathBuf {
+    folder.join(format!("{PREFIX}{}-entries", epoch.0))
+}
+
+fn drop_before(folder: &Path, oldest: Epoch) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if epoch_of(&path).is_some_and(|epoch| epoch < oldest) {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
 }
 
 fn epoch_of(file: &Path) -> Option<Epoch> {

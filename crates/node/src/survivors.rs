@@ -86,8 +86,7 @@ fn lanes(eras: &Genesis, epochs: &[Epoch], records: &[Record]) -> BTreeMap<Place
     lanes
 }
 
-/// Gives the log what a signer's disk holds of the epochs that the rescue reopens. Returns the lanes
-/// in which it has left submissions.
+/// Gives the log what a signer's disk holds of these epochs. Returns the lanes in which it has left submissions.
 pub async fn hand_in(
     log: &Server,
     (eras, key): (&Genesis, &SecretKey),
@@ -175,11 +174,23 @@ pub struct Holdings {
 /// Adds to a write-ahead log, which has these records, what the anchor log keeps of these epochs.
 pub async fn copy(
     log: &Server,
-    (eras, key): (&Genesis, &PublicKey),
+    member: (&Genesis, &PublicKey),
     epochs: &[Epoch],
     records: &[Record],
     writer: &mut Writer,
 ) -> Result<Holdings> {
+    let (writes, holdings) = gather(log, member, epochs, records).await;
+    writer.sync(&writes)?;
+    Ok(holdings)
+}
+
+/// What [`copy`] would write, and return.
+pub async fn gather(
+    log: &Server,
+    (eras, key): (&Genesis, &PublicKey),
+    epochs: &[Epoch],
+    records: &[Record],
+) -> (Writes, Holdings) {
     let lanes = lanes(eras, epochs, records);
     let mut ends = BTreeMap::from_iter(lanes.iter().map(|(place, held)| (*place, held.end())));
     let (count, heard_at) = (lanes.len(), Cell::new(Instant::now()));
@@ -224,15 +235,15 @@ pub async fn copy(
     }
     let parcels: usize = writes.records.iter().map(|it| it.parcels().len()).sum();
     info!(parcels, "fetched what the rescue's signers kept");
-    writer.sync(&writes)?;
     ends.retain(|_, end| *end != Hash::ZERO);
     let seated = ends.iter().filter(|((epoch, _), _)| has_seat(*epoch));
     tips.extend(seated.map(|(_, end)| end));
-    Ok(Holdings {
+    let holdings = Holdings {
         ends,
         tips,
         is_complete,
-    })
+    };
+    (writes, holdings)
 }
 
 /// The anchor log, and when it last answered.

@@ -12,7 +12,7 @@ rescue goes on from the next epoch, and dropped those.
 header. A validator whose operator did not sign does the same once it has learned of the rescue, and hears the log. Without
 a rescue nothing was lost: at most f disks are gone, so the others finish the epoch themselves.
 
-**Cost.** None. A disk that lacks some of the batch's parcels cannot help, even if another disk has the rest.
+**Cost.** None. Disks that each lack some of the batch's parcels [pool them](entries-survive-only-in-pieces.md).
 
 **Test.** `a_rescue_keeps_the_entries_of_an_anchored_batch_that_an_intact_disk_had_only_signed`, in
 `crates/protocol/tests/eras/aftermath.rs`. On real processes, `a_signer_computes_again_an_anchored_batch_that_it_had_only_signed`

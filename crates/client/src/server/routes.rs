@@ -14,7 +14,7 @@ use tidemark_types::api::{
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
-    Epoch, Evidence, Handover, Hash, Invalid, MissingAmendments, Parcel, RefusalCode,
+    Entries, Epoch, Evidence, Handover, Hash, Invalid, MissingAmendments, Parcel, RefusalCode,
     SignedAmendment, SignedHeader, SignedRescue, SignedTestimony, ValidatorId, ValidatorSet,
     decode, encode,
 };
@@ -184,6 +184,21 @@ impl Server {
     ) -> Result<Vec<Parcel>, Error> {
         let request = self.get_request(&format!("deposits/{epoch}/{}/{tip}", lane.0))?;
         Ok(decode(&self.fetch(request, MAX_REPLY_BYTES).await?)?)
+    }
+
+    /// Leaves the entries of one of its last batches with the anchor log, for a rescue.
+    pub async fn offer_entries(&self, epoch: Epoch, entries: &Entries) -> Result<(), Error> {
+        let route = format!("entries/{epoch}");
+        self.post(&route, entries.to_bytes()).await.map(drop)
+    }
+
+    /// The entries that were left with the anchor log, or nothing. They are not verified.
+    pub async fn left_entries(&self, epoch: Epoch) -> Result<Vec<u8>, Error> {
+        let request = self.get_request(&format!("entries/{epoch}"))?;
+        Ok(self
+            .fetch(request, Deposit::MOST_ENTRIES_BYTES)
+            .await?
+            .into())
     }
 
     /// Sends an amendment to a validator, which stores it and passes it on.

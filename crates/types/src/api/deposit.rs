@@ -1,5 +1,7 @@
 //! What a rescue's signers leave with the anchor log.
 
+use std::ops::Range;
+
 use crate::{
     Domain, Epoch, Genesis, Hash, Height, ParcelHeader, SecretKey, Signature, ValidatorId,
     encodable,
@@ -22,6 +24,16 @@ encodable! {
 }
 
 impl Deposit {
+    /// The most that the log keeps of one batch's entries. A wave of ten times the rated load takes half of it.
+    pub const MOST_ENTRIES_BYTES: usize = 8 << 20;
+
+    /// The anchored epochs of which a log that needs `next` takes parcels and entries. Those are the ones
+    /// that a working validator may lack as final, and the ones from which it would compute them.
+    pub fn last_anchored(genesis: &Genesis, next: Epoch) -> Range<Epoch> {
+        let limits = genesis.limits();
+        next.minus(limits.window).minus(limits.late_window)..next
+    }
+
     /// The deposit of the chain that ends with this header, if the key is in that epoch's committee.
     pub fn new(eras: &Genesis, last: &ParcelHeader, key: &SecretKey) -> Option<Self> {
         let (committee, height, tip) = (eras.lanes_of(last.epoch), last.height, last.hash());

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use super::compact::MOST_ENTRY_BYTES;
-use super::{Commitment, Entry, ProjectResult, RangeProof};
+use super::compact::{self, MOST_ENTRY_BYTES};
+use super::{Commitment, Entries, Entry, ProjectResult, RangeProof};
 use crate::{
     Claim, Committee, Council, Domain, Editions, Epoch, Genesis, Hash, Invalid, Membership,
     ProjectId, Quorum, Signature, ValidatorId, ValidatorSet, data, encode,
@@ -138,6 +138,14 @@ impl BatchHeader {
     pub fn verify_results(&self, results: &[ProjectResult]) -> Result<(), Invalid> {
         (Commitment::of(results) == self.results)
             .then_some(())
+            .ok_or(Invalid::Contents)
+    }
+
+    /// Decodes the [compact form](Entries::to_bytes) of all this batch's entries, and checks them.
+    pub fn read_entries(&self, bytes: &[u8]) -> Result<Entries, Invalid> {
+        let entries = compact::read(bytes, self.entries.count as usize).ok_or(Invalid::Encoding)?;
+        (entries.commitment() == self.entries)
+            .then_some(entries)
             .ok_or(Invalid::Contents)
     }
 

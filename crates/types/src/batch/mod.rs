@@ -96,6 +96,15 @@ pub struct FinalBatch {
     pub entries: Entries,
 }
 
+impl Entries {
+    /// The entries alone, as in a batch's [compact form](FinalBatch::to_bytes).
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        compact::write(self, &mut bytes);
+        bytes
+    }
+}
+
 impl Batch {
     /// Makes the batch final.
     pub fn with_signatures(self, signatures: Quorum) -> FinalBatch {

@@ -1,0 +1,157 @@
+//! A rescue keeps the entries of the last anchored batches, if its signers' disks hold them in any form.
+
+use std::fs;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use tidemark_lab::workload::submitter_key;
+use tidemark_protocol::Record;
+use tidemark_store::{Volumes, Wal};
+use tidemark_types::api::Deposit;
+use tidemark_types::{
+    Claim, Epoch, FinalBatch, Hash, Height, Parcel, ParcelHeader, ProjectId, Receipt, ValidatorId,
+    decode, encode, merkle,
+};
+
+use crate::rescue::key_of;
+use crate::rig::{Rig, SEED, VALIDATORS, until};
+
+/// Stops the mesh once the anchor log and the last two validators have this batch.
+async fn stop_after(rig: &Rig, epoch: Epoch) {
+    rig.until_final(2, epoch).await;
+    rig.until_final(3, epoch).await;
+    let anchored = async || rig.client.anchor().header(epoch).await.ok()?;
+    until("it to be anchored", anchored).await;
+    rig.mesh.kill(&VALIDATORS);
+}
+
+/// Has validator 0 leave a parcel with these claims in the first epoch that a rescue would reopen.
+async fn leave_a_parcel(rig: &Rig, claims: &[Claim]) -> Epoch {
+    let (log, genesis, lane) = (rig.client.anchor(), rig.client.genesis(), ValidatorId(0));
+    let last = log.anchor_status().await.unwrap().next.minus(1);
+    let last = log.header(last).await.unwrap().unwrap().batch.header;
+    let (owner, submitter) = (key_of(rig, lane), submitter_key(SEED, 0));
+    let submissions = Vec::from_iter(claims.iter().map(|it| it.sign(genesis, &submitter)));
+    let header = ParcelHeader {
+        epoch: last.schedule.open[0].epoch,
+        lane,
+        height: Height(0),
+        previous: Hash::ZERO,
+        count: claims.len() as u32,
+        root: merkle::Tree::new(&submissions).root(),
+        shown: None,
+        closes: false,
+    };
+    let parcel = Parcel {
+        signed: header.sign(genesis, &owner),
+        shown: None,
+        submissions,
+    };
+    let deposit = Deposit::new(genesis, &header, &owner).unwrap();
+    (log.offer_parcels(&[Arc::new(parcel)], &deposit).await).unwrap();
+    header.epoch
+}
+
+#[tokio::test]
+async fn nothing_is_listed_twice_although_the_only_good_disk_signs_and_does_not_start() {
+    let rig = Rig::start_with(|it| (it.epoch_ms, it.limits.late_window) = (6000, 9)).await;
+    rig.mesh.kill(&VALIDATORS[..1]);
+    let receipt = rig.receipt().await;
+    stop_after(&rig, receipt.deadline()).await;
+    let lost = &VALIDATORS[..3];
+    rig.wipe(lost);
+    rig.sign_rescue(VALIDATORS[3], &["--accept-the-risk"]);
+    let listed = *receipt.claim();
+    let new = Claim {
+        hash: Hash::ZERO,
+        ..listed
+    };
+    let reopened = leave_a_parcel(&rig, &[listed, new]).await;
+    rig.rescue(&VALIDATORS);
+
+    rig.launch(lost);
+    let anchored = async || rig.client.anchor().header(reopened).await.ok()?;
+    let header = until("its batch", anchored).await.batch.header;
+    assert_eq!(header.entries.count, 1, "only the new vote belongs here");
+}
+
+fn place_of(receipt: &Receipt) -> Option<(Epoch, ValidatorId)> {
+    match receipt {
+        Receipt::Acked { parcel, .. } => Some((parcel.header.epoch, parcel.header.lane)),
+        Receipt::Listed { .. } => None,
+    }
+}
+
+/// Makes a stopped validator's disk look as if it had had only some lanes of an epoch, and no later batch.
+fn keep_only_lanes(rig: &Rig, index: u8, epoch: Epoch, is_kept: impl Fn(ValidatorId) -> bool) {
+    let (folder, segment_bytes) = (rig.data(index), 16 << 20);
+    let archive = Volumes::open(&folder, "batches", NonZeroU64::new(1 << 17).unwrap());
+    archive.unwrap().cut(epoch.0).unwrap();
+    rig.forget_final_batches(VALIDATORS[usize::from(index)]);
+    let (_, groups) = Wal::open(&folder, segment_bytes).unwrap();
+    let records = groups
+        .iter()
+        .flat_map(|it| decode::<Vec<Record>>(it).unwrap());
+    let stays =
+        |it: &Record| it.epoch() != Some(epoch) || it.lane().is_some_and(|it| is_kept(it.1));
+    let group = encode(&Vec::from_iter(records.filter(stays)));
+    fs::remove_dir_all(folder.path().join("journal")).unwrap();
+    let (mut wal, _) = Wal::open(&folder, segment_bytes).unwrap();
+    wal.append(&group, u64::MAX, 0).unwrap();
+}
+
+#[tokio::test]
+async fn signers_pool_the_parcels_of_an_anchored_batch_that_none_of_them_can_compute_alone() {
+    let rig = Rig::start_with(|it| it.epoch_ms = 3000).await;
+    // Every receipt now needs the acks of both good disks.
+    rig.mesh.kill(&VALIDATORS[..1]);
+    let vote_at = async |validator| {
+        let submitter = rig.client.submitter(submitter_key(SEED, 0)).await.ok()?;
+        let submitter = submitter.preferring(ValidatorId(validator));
+        let vote = submitter.sign_another(
+            ProjectId(0),
+            rig.client.current_epoch(),
+            Hash(rand::random()),
+        );
+        submitter.submit(&[vote]).await.pop()?.ok()
+    };
+    let in_two_lanes = async || {
+        let pair = [vote_at(2).await?, vote_at(3).await?];
+        let [(epoch, lane), other] = [place_of(&pair[0])?, place_of(&pair[1])?];
+        let are_timely = pair.iter().all(|it| it.claim().epoch == epoch);
+        (are_timely && other.0 == epoch && other.1 != lane).then_some((pair, epoch, lane))
+    };
+    let (receipts, epoch, lane) = until("votes in two lanes", in_two_lanes).await;
+    stop_after(&rig, epoch).await;
+    rig.wipe(&VALIDATORS[..2]);
+    keep_only_lanes(&rig, 2, epoch, |it| it == lane);
+    keep_only_lanes(&rig, 3, epoch, |it| it != lane);
+
+    rig.rescue(&VALIDATORS);
+    rig.launch(&VALIDATORS);
+    let copy = async || rig.server(0).batch_bytes(epoch).await.ok();
+    let batch = FinalBatch::from_bytes(&until("its entries", copy).await).unwrap();
+    assert!(receipts.iter().all(|it| batch.lists(it.claim())));
+}
+
+#[tokio::test]
+async fn the_log_keeps_only_the_true_entries_of_a_batch_that_it_has_anchored() {
+    let rig = Rig::start_with(|it| it.epoch_ms = 3000).await;
+    let epoch = rig.listing(&rig.save().await).await;
+    let copy = async || rig.server(0).batch_bytes(epoch).await.ok();
+    let batch = FinalBatch::from_bytes(&until("its entries", copy).await).unwrap();
+    stop_after(&rig, epoch).await;
+    let log = rig.client.anchor();
+    log.offer_entries(epoch, &batch.entries).await.unwrap();
+    assert!(log.offer_entries(epoch, &Default::default()).await.is_err());
+    assert!(
+        log.offer_entries(epoch.plus(99), &batch.entries)
+            .await
+            .is_err()
+    );
+    assert_eq!(
+        log.left_entries(epoch).await.unwrap(),
+        batch.entries.to_bytes()
+    );
+    assert!(log.left_entries(epoch.plus(99)).await.unwrap().is_empty());
+}

@@ -1,0 +1,16 @@
+# Votes were listed twice after a rescue, if the one good disk signed and started late
+
+**Status:** fixed.  **Found by:** a review.
+
+**How it showed.** Three of four disks were lost. The fourth operator signed, and did not start with the rest. A vote that the last anchored batch listed, and a
+surviving parcel held too, was listed again as late. Once the fourth started, both listings could be read.
+
+**Cause.** The signer left its parcels with the anchor log, but not the entries that [show which of their votes are listed already](survivor-listed-twice.md).
+
+**Fix.** `rescue sign` leaves the entries of the last batches with the log, which checks them against its headers. Each validator that lacks them fetches them when it starts.
+If no signer has them, or the log is down too, [the bug remains](lost-entries-are-listed-again.md).
+
+**Cost.** One more route, and about 360 kB on the log's disk for each of seven batches at the rated load. Nothing changes outside a rescue. A log of an earlier release takes no entries,
+and `rescue sign` then warns and goes on.
+
+**Test.** `nothing_is_listed_twice_although_the_only_good_disk_signs_and_does_not_start`, in `crates/tidemark/tests/disks/last_entries.rs`.
