@@ -7,8 +7,17 @@ The intact disk returned within the late window, and the first vote still ended 
 
 **Cause.** `seats/orphans.rs` drops a bundle that is refused for good, and nobody can sign its claims apart.
 
-**What was tried.** Nothing yet. A parcel could carry such a bundle whole, and a batch list only the claims that are allowed. All validators would have to change together.
+**What was tried.** `b59cc06d`, on the branch `attempt/late-orphans`, lets a parcel carry such a bundle with the disallowed claim *struck*. That claim serves only to check the signature, and
+has no receipt and no entry. It works: `version_2_lists_what_the_registry_allows_of_an_orphaned_bundle` passes there. It was not kept, for three reasons.
 
-**Cost.** That receipt is broken. It takes more than f lost disks, with the log down.
+- A released validator takes such a parcel for a forgery. So it needs a new version of the protocol, which no network has until its operators vote for it, or a new format, which ends upgrades by a rolling restart.
+- It takes part of a bundle, and we promise the whole or nothing.
+- The struck vote had a receipt too. Listing it would break the promise that only allowed votes are listed.
 
-**Test.** `tests/known/run orphan-is-lost-with-its-bundle` is expected to fail. CI does not run it.
+Two cures need no new rule for parcels, and were not built. Applying the lost amendment again would ignore its expiry, on which a registrar relies. Answering `unbundle` while an amendment
+is not anchored would refuse honest bundles whenever the log is down, and would not bind a lying validator.
+
+**Cost.** That receipt is broken. It takes more than f lost disks, and a rescue `--without-the-rest`, which gives up by name what only the absent disks hold.
+
+**Test.** `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle`, in `crates/protocol/tests/eras/orphans.rs`, is expected to fail.
+`tests/known/run orphan-is-lost-with-its-bundle` shows it on real processes.

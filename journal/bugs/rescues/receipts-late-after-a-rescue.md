@@ -13,7 +13,8 @@ handover and a liar in each committee. It fails at `af774ce` too. Nothing was lo
    genuine submissions. They are packed at 8.7 s and at 9.7 s, and a quorum acks them. The audit does not see a liar's receipts.
 3. The first honest client whose key is registered asks at 10.9 s, and waits for the next beat, at 12.7 s.
 
-With the default limits a beat is 40 ms, so the third wait cannot happen.
+With the default limits a beat is 40 ms, so the third wait cannot happen. With those limits it needs no rescue and no liar:
+`with_few_parcels_in_a_lane_a_second_client_waits_for_a_beat_even_on_a_sound_mesh`.
 
 **What was tried.** We first took those two parcels for the validator's own orphans. [That can happen too](orphans-take-the-first-beat.md),
 and is fixed, but this run did not change. We did not try quicker beats, since they could help only by luck: the desk cannot tell a liar's
