@@ -15,6 +15,9 @@ give them in the second too.
 
 A rule that a new committee gives no receipt until it has seen its handover anchored, or while it hears the old committee, chooses the other
 side. It stops the mesh in the first run, to guard against the second, which also takes more than f lost disks and operators who override a refusal.
+`4581f166`, on the branch `attempt/late-orphans`, has that rule. The void receipt is gone there, but `it_stops_once_it_hears_that_the_old_committee_has_gone_on` fails, since a log that is down now stops receipts.
+
+Signers could also need the newcomers' consent. They [do already](rescue-cannot-give-up-a-handover.md), once the log has been shown the handover. If every copy in reach is lost, nobody can tell whose consent to ask.
 
 **Cost.** `rescue sign` refuses such a rescue, and says that the new committee may be running. Operators must stop that committee, or let it
 reach the log, before they give its batches up.

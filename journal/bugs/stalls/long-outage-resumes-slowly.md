@@ -10,7 +10,13 @@ submissions were then refused as `busy` until the gaps were done. Nothing is los
 second, and thirteen about 3,000.
 
 **What was tried.** Gaps are already signed in runs of 2,048, and checked in batches. No speed-up can keep the promise for every outage, since
-each gap must be hashed and stored before the next batch can name it. One signature for a whole run would stretch the outage that is
-covered, but no existing client could verify such a gap, so it was not tried.
+each gap must be hashed and stored before the next batch can name it. At the rates above, 24 s cover 33 days with four validators, and
+10 with thirteen.
 
-**Test.** `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, in `crates/protocol/tests/eras/histories.rs`.
+`681ef895`, on the branch `attempt/late-orphans`, signs only the last gap of each run. The signatures of a year then fit in two epochs. But the other gaps do not verify, for the anchor log or for any
+released reader (`a_released_reader_can_verify_each_gap_of_a_run`), and we promise a quorum's signatures on every batch.
+
+Nothing was built against the refusals. Only a final batch opens another epoch, and it must follow the gaps. Opening one sooner would change the rule that keeps the backlog bounded.
+
+**Test.** `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, in `crates/protocol/tests/eras/histories.rs`, and
+`receipts_go_on_for_as_long_as_the_gaps_take`, in `delays.rs` beside it, are expected to fail.
