@@ -90,8 +90,8 @@ pub enum Side {
 pub struct Findings {
     /// The program with which the validator has a quorum and gets batches. A restart runs that one.
     pub in_use: Option<Side>,
-    /// This is set once every member has had the next program for a batch, since some may then adopt
-    /// it. It is the plan's age from which the current program gives way to it again.
+    /// This is set once another member may have adopted the next program. It is the plan's age from
+    /// which the current program gives way to that again, and is 0 until it has done so.
     pub retry_at: Option<u64>,
 }
 
@@ -146,6 +146,14 @@ impl Plan {
 impl Programs {
     pub fn is_current(&self, me: &Release) -> bool {
         self.current.as_ref().is_some_and(|it| it.release == *me)
+    }
+
+    /// Whether the plan's two programs can be each other's peers.
+    pub fn are_alike(&self) -> bool {
+        let both = self.current.as_ref().zip(self.next.as_ref());
+        both.is_some_and(|(it, next)| {
+            speak_alike(&it.release.formats, &next.program.release.formats)
+        })
     }
 
     /// Records the running program as the current one, and returns whether that completes a plan.
@@ -220,11 +228,14 @@ impl Programs {
     /// What the status shows of the plan. The reason for a refusal is left out, as it names files.
     pub fn status(&self, me: &Release) -> Option<UpgradeStatus> {
         let plan = self.next.as_ref().filter(|it| !it.is_withdrawn)?;
+        let is_yet_to_try = self.are_alike() && plan.findings.retry_at == Some(0);
         let stage = match plan.stage {
             Stage::Asked => return None,
             Stage::Refused(_) => UpgradeStage::Refused,
             Stage::Ready if plan.has_worked() => return None,
-            Stage::Ready if plan.findings.in_use.is_some() => UpgradeStage::WentBack,
+            Stage::Ready if plan.findings.in_use.is_some() && !is_yet_to_try => {
+                UpgradeStage::WentBack
+            }
             Stage::Ready if plan.program.release == *me => UpgradeStage::Trying,
             Stage::Ready => UpgradeStage::Ready,
             Stage::WentBack => UpgradeStage::WentBack,

@@ -10,7 +10,6 @@
 
 use super::contact::{Contact, MEETING_MS};
 use super::plan::{Findings, LONG_TURN, Plan, Program, Programs, Release, Side, Stage};
-use crate::release::speak_alike;
 
 /// For how many epochs a validator waits for the next batch, whoever's turn it is.
 const PATIENCE: u64 = 2;
@@ -94,15 +93,13 @@ struct Trial<'a> {
 
 impl Trial<'_> {
     fn may_settle(&self) -> bool {
-        let (contact, next) = (&self.contact, &self.plan.program.release);
-        // Programs that can talk to each other cannot split the mesh.
-        let is_alike = |it: &Program| speak_alike(&it.release.formats, &next.formats);
-        match self.programs.current.as_ref().is_some_and(is_alike) {
-            true => self.has_made_batch(),
-            false => {
-                contact.batches_with_all(self.plan.epoch) >= SETTLING && contact.is_sure_of_all()
-            }
+        let Self { plan, contact, .. } = self;
+        if !self.programs.are_alike() {
+            return contact.batches_with_all(plan.epoch) >= SETTLING && contact.is_sure_of_all();
         }
+        // Programs that can talk to each other cannot split the mesh. But then a batch does not show what
+        // the others run, and a crash may have spoilt the first try, so the next program gets another.
+        self.has_made_batch() && (self.side == Side::Next || plan.findings.retry_at > Some(0))
     }
 
     fn has_made_batch(&self) -> bool {
@@ -111,11 +108,13 @@ impl Trial<'_> {
 
     fn findings(&self) -> Findings {
         let Findings { in_use, retry_at } = self.plan.findings;
-        let is_unanimous =
-            self.side == Side::Next && self.contact.batches_with_all(self.plan.epoch) > 0;
+        let may_be_adopted = match self.side {
+            Side::Next => self.contact.batches_with_all(self.plan.epoch) > 0,
+            Side::Current => self.programs.are_alike() && self.has_made_batch(),
+        };
         Findings {
             in_use: (in_use == Some(self.side) || self.has_made_batch()).then_some(self.side),
-            retry_at: retry_at.or(is_unanimous.then_some(0)),
+            retry_at: retry_at.or(may_be_adopted.then_some(0)),
         }
     }
 
@@ -136,11 +135,13 @@ impl Trial<'_> {
         let has_turn = |length| self.programs.turn_at(now_ms, length) == Some(side);
 
         // A member that is missing may have settled on the next program, and could never join us.
+        // If the programs speak alike, so may one that is linked.
         let is_due = plan
             .findings
             .retry_at
             .is_some_and(|it| plan.age_at(now_ms) >= Some(it));
-        let owes_try = side == Side::Current && is_due && !contact.has_all();
+        let is_run_by_all = contact.has_all() && !self.programs.are_alike();
+        let owes_try = side == Side::Current && is_due && !is_run_by_all;
         let growth = contact.last_growth.filter(|it| it.next > plan.epoch);
         let works = growth.is_some_and(|it| is_recent(it.ms)) && !owes_try;
         // Liars can make up a quorum and never vote, so after the first turn one that brings no batch

@@ -347,3 +347,35 @@ fn a_trial_whose_plan_is_no_longer_ready_goes_back_whatever_it_has_seen() {
         }
     }
 }
+
+#[test]
+fn between_programs_that_speak_alike_it_gives_up_only_after_another_try() {
+    let (next, sees) = (program("2", "a, more"), |ms| Some((All, ms / EPOCH)));
+    for start in (SWITCH + EPOCH..SWITCH + 16 * EPOCH).step_by(1_500) {
+        let mut programs = ready();
+        programs.next.as_mut().unwrap().program = next.clone();
+        if programs.turn_at(start, 1) == Some(Side::Next) {
+            continue;
+        }
+        let (ms, step) = run(&mut programs, old(), start, sees).unwrap();
+        assert_eq!(step, Step::Run(next.clone()), "from {start}");
+        assert!(ms <= start + 7 * EPOCH, "{ms} after {start}");
+        let shown = programs.status(&old().release).unwrap();
+        assert_eq!(shown.stage, UpgradeStage::Ready);
+        programs.leave(ms);
+        let end = run(&mut programs.clone(), next.clone(), ms, sees).unwrap();
+        assert_eq!(end.1, Step::Adopt, "from {start}");
+
+        // If the next program crashes each time instead, the tries come to an end.
+        let mut end = (ms, step);
+        for _ in 0..3 {
+            if end.1 != Step::GiveUp {
+                let is_back = |it: &u64| programs.turn_at(*it, LONG_TURN) == Some(Side::Current);
+                let back = (end.0..).step_by(500).find(is_back).unwrap();
+                end = run(&mut programs, old(), back, sees).unwrap();
+                programs.leave(end.0);
+            }
+        }
+        assert_eq!(end.1, Step::GiveUp, "from {start}");
+    }
+}
