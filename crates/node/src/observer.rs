@@ -135,7 +135,7 @@ fn any_validator(genesis: &Genesis, founders: &[String]) -> Option<Server> {
 async fn compare_formats(handle: &Handle, validator: &Server) {
     let ours = release::formats();
     if handle.state() == State::Behind
-        && let Ok(status) = validator.status().await
+        && let Ok(status) = validator.brief_status().await
         && status.formats != ours
     {
         let (url, theirs) = (validator.url(), printable(&status.formats));

@@ -1,10 +1,17 @@
-# A newcomer on a very slow link cannot sign its handover
+# A newcomer on a very slow link could not sign its handover
 
-**Status:** open.  **Found by:** a tester's script, on real processes.
+**Status:** fixed.  **Found by:** a tester's script, on real processes.
 
-**How it showed.** Four newcomers reached the founders at 12 kB/s for each connection, with epochs of 500 ms. For 28 s, `amend sign` told one to let its validator catch up.
-That happened in both runs at `0d18a2c8`, and not in one run each at `30db6329` and `93b99d11`. So the scene of [leavers who take the entries](leavers-take-the-entries.md) cannot reach its verdict.
+**How it showed.** Four newcomers reached the founders at 12 kB/s for each connection, with epochs of 500 ms. They stayed about ten epochs behind and fetched no old batch,
+so `amend sign` kept saying to let them catch up. No release had this bug.
 
-**Cause.** Unknown. One guess is the further request that [an observer now makes](../freshness/ready-observer-refuses.md).
+**Cause.** Since [our fix for false denials](../freshness/final-batch-is-denied.md), in `b44339e1`, a process asks for a server's status before each run of new batches.
+The status lists the last 50 epochs, and was much larger than the batches themselves.
 
-**Test.** None yet.
+We first blamed [an observer's further request](../freshness/ready-observer-refuses.md), in `bb829eb7`, but that is made only while a read waits.
+
+**Fix.** Servers that poll each other ask for `/v1/status?brief=true`, which leaves out the epochs and the peers.
+
+**Cost.** One more parameter. An older server ignores it, and sends everything.
+
+**Test.** `learning_that_a_server_has_no_new_batch_takes_under_two_kilobytes`, in `crates/node/src/api/tests/polling.rs`.

@@ -43,6 +43,12 @@ impl Server {
         self.get_within("status", MAX_HEADERS_BYTES).await
     }
 
+    /// The same without its peers and recent epochs, which are nine tenths of it.
+    pub async fn brief_status(&self) -> Result<Status, Error> {
+        self.get_within("status?brief=true", MAX_HEADERS_BYTES)
+            .await
+    }
+
     /// A validator's or an observer's proofs of forks.
     pub async fn evidence(&self) -> Result<Vec<Evidence>, Error> {
         self.get_json("evidence").await

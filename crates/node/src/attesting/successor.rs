@@ -55,7 +55,7 @@ impl Successor {
 
     /// The first epoch that it keeps whole, if its history is complete.
     async fn kept_from(&mut self, history: &History, end: Epoch) -> Option<Epoch> {
-        let status = self.server.status().await.ok()?;
+        let status = self.server.brief_status().await.ok()?;
         // Several URLs may lead to one server.
         let is_member = status.key == Some(self.key) && status.genesis == history.genesis().hash();
         if is_member && status.history.complete && status.next >= end {
