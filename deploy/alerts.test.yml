@@ -133,7 +133,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash, state: recovering }
             exp_annotations:
-              summary: "ash found its disk empty, old or damaged. It does not vote until it has recovered."
+              summary: "ash found its disk empty, old or damaged. It counts as faulty until it has recovered."
 
   - interval: 1m
     input_series:

@@ -60,7 +60,7 @@ groups:
         expr: tidemark_state{state="recovering"} == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found its disk empty, old or damaged. It does not vote until it has recovered."
+          summary: "{{ $labels.instance }} found its disk empty, old or damaged. It counts as faulty until it has recovered."
 
       - alert: TidemarkHistoryIncomplete
         expr: tidemark_history_missing_batches > 0 and changes(tidemark_history_missing_batches[10m]) == 0

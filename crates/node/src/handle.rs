@@ -118,21 +118,27 @@ impl Handle {
 
     /// The validator's state, which says whether it can give receipts.
     pub fn state(&self) -> State {
-        self.unless_refilling(self.report.state())
-    }
-
-    fn unless_refilling(&self, state: State) -> State {
-        match state {
-            State::Ready if self.history.awaits_scarce_outlines() => State::Recovering,
+        match self.report.state() {
+            State::Ready if self.lacks_what_is_scarce() => State::Recovering,
             state => state,
         }
+    }
+
+    pub(crate) fn lacks_what_is_scarce(&self) -> bool {
+        self.history.is_refilling() && self.report.refill.lock().is_short()
+    }
+
+    pub(crate) fn awaits_remains(&self) -> bool {
+        self.history.is_refilling() && self.report.refill.lock().awaits_remains()
     }
 
     /// The validator's view of itself and of the mesh.
     pub fn status(&self) -> Status {
         let (mut status, mut history) = (self.report.status(), self.history.status());
         status.recent.retain(|it| self.may_show(it.epoch));
-        let state = match self.unless_refilling(status.state) {
+        history.scarce = status.state == State::Ready && self.lacks_what_is_scarce();
+        let state = match status.state {
+            _ if history.scarce => State::Recovering,
             State::Ready if !history.complete => State::Voting,
             state => state,
         };

@@ -45,6 +45,8 @@ mod process;
 mod queries;
 pub mod readiness;
 mod reclaiming;
+mod refill;
+mod refilling;
 mod release;
 mod report;
 mod rescue;

@@ -12,8 +12,8 @@ use futures_util::future::join_all;
 use rand::seq::SliceRandom;
 use tidemark_client::{Error, Server};
 use tidemark_protocol::HistorySetup;
-use tidemark_types::Epoch;
 use tidemark_types::api::RequestCode;
+use tidemark_types::{Committee, Epoch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
@@ -48,13 +48,15 @@ pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
             let within = |it: &Range<Epoch>| history.missing_outlines(it.start.0..it.end.0);
             Vec::from_iter(wanted.iter().flat_map(within))
         };
-        let mut is_scarce = false;
         for hole in holes() {
             let mut filling = Filling::new(hole);
             while filling.go_on(history, &log, AT_THE_LOG).await.is_some() {}
         }
         let mut urls = validator_urls(&history.genesis(), &setup.founders);
+        urls.sort();
+        urls.dedup();
         urls.shuffle(&mut rand::rng());
+        let mut denials = Vec::new();
         for url in urls {
             let (false, Ok(validator)) = (holes().is_empty(), Server::at(&url)) else {
                 continue;
@@ -65,15 +67,28 @@ pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
                 .filter(|it| history.has_outline(Epoch(it.end)));
             for mut filling in Vec::from_iter(linked.map(Filling::new)) {
                 while Instant::now() < end
-                    && let Some(taken) = filling.go_on(history, &validator, AT_A_VALIDATOR).await
+                    && (filling.go_on(history, &validator, AT_A_VALIDATOR).await).is_some()
                 {
-                    is_scarce |= taken > 0;
-                    history.note_scarce_outlines(is_scarce);
                 }
+                denials.extend(filling.is_denied.then_some(filling.hole));
             }
         }
-        history.note_scarce_outlines(is_scarce && !holes().is_empty());
+        let committee = history.genesis().newest().membership.committee();
+        handle.report.refill.lock().lost_outlines =
+            lost(committee, &denials, history.missing_outlines(0..u64::MAX));
     }
+}
+
+/// The holes that cannot be filled, since a quorum of the others lacks their last outlines. One of the
+/// denials may be our own.
+fn lost(
+    committee: Committee,
+    denials: &[Range<u64>],
+    mut holes: Vec<Range<u64>>,
+) -> Vec<Range<u64>> {
+    let enough = committee.size().min(committee.quorum() + 1);
+    holes.retain(|hole| denials.iter().filter(|it| it.end == hole.end).count() >= enough);
+    holes
 }
 
 /// A hole that one server is filling from its end. So a later header vouches for each outline, which the
@@ -81,16 +96,22 @@ pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
 struct Filling {
     hole: Range<u64>,
     at_once: usize,
+    /// Whether the server has said that it lacks the last.
+    is_denied: bool,
 }
 
 impl Filling {
     fn new(hole: Range<u64>) -> Self {
-        Self { hole, at_once: 1 }
+        Self {
+            hole,
+            at_once: 1,
+            is_denied: false,
+        }
     }
 
-    /// Stores the next few outlines, or passes over one that the log cannot read. Returns how many it
-    /// stored, unless the hole is full or the server has failed.
-    async fn go_on(&mut self, history: &Arc<History>, server: &Server, route: &str) -> Option<u64> {
+    /// Stores the next few outlines, or passes over one that the log cannot read. Returns `None` once
+    /// the hole is full or the server has failed.
+    async fn go_on(&mut self, history: &Arc<History>, server: &Server, route: &str) -> Option<()> {
         let (eras, start) = (history.genesis(), Instant::now());
         let routes = self
             .hole
@@ -105,9 +126,11 @@ impl Filling {
             Ok(first) if first.batch.header.epoch.next().0 == self.hole.end => {}
             Err(Error::Problem(it)) if it.is(RequestCode::Unreadable) && route == AT_THE_LOG => {
                 self.hole.end -= 1;
-                return Some(0);
+                return Some(());
             }
             failed => {
+                self.is_denied =
+                    matches!(failed, Err(Error::Problem(it)) if it.next_held.is_some());
                 debug!(url = server.url(), error = ?failed.as_ref().err(), "cannot fetch old results");
                 return None;
             }
@@ -120,7 +143,7 @@ impl Filling {
         let store = move || history.restore_outlines(&run).then_some(run.len() as u64);
         let taken = spawn_blocking(store).await.ok()??;
         self.hole.end -= taken;
-        Some(taken)
+        Some(())
     }
 }
 

@@ -19,7 +19,7 @@ pub struct Checked {
 /// Checks a validator that is about to start, and so may have no data folder yet.
 pub fn for_start(config: &Config) -> Result<Checked> {
     let directory = config.directory.as_deref().map(Directory::load);
-    let (directory, identity) = (directory.transpose()?, Identity::read(config)?);
+    let (identity, directory) = (Identity::read(config)?, directory.transpose()?);
     let log = Server::at(&config.anchor)?;
     config.tls.as_ref().map(TlsSettings::read).transpose()?;
     disk::check_keep_epochs(config.keep_epochs)?;

@@ -41,7 +41,7 @@ pub fn is_out_of_touch(status: &Status) -> bool {
 /// What would keep a validator from voting in `next`, whose peers speak `format`, if the mesh has
 /// `reached` this epoch.
 pub fn obstacle(status: &Status, next: &Council, format: &str, reached: Epoch) -> Option<Obstacle> {
-    if status.state == State::Recovering {
+    if status.voting_state() == State::Recovering {
         return Some(Obstacle::Recovering);
     }
     let lags = status.next.plus(next.limits.window) < reached;

@@ -127,6 +127,8 @@ pub const FIRST_STANDING_POLL: Duration = Duration::from_millis(10);
 pub const LONGEST_STANDING_POLL: Duration = Duration::from_secs(1);
 /// How often a validator looks for old headers and results that it must fetch from the log.
 pub const OUTLINE_POLL: Duration = Duration::from_millis(500);
+/// How often a validator looks whether it has begun to vote on a new disk.
+pub const REFILL_POLL: Duration = Duration::from_millis(100);
 /// The pause before a salvage asks the log for a header again, or offers its batch again.
 pub const SALVAGE_RETRY: Duration = Duration::from_millis(500);
 /// No request for lost batches is begun after this much of a server's turn, so that a liar holds up no

@@ -86,7 +86,7 @@ impl StatusCommand {
         lines.push(format!("{:width$}  {}", "anchor log", anchor.describe(log)));
 
         let count = |state| {
-            let is_in = |it: &&StatusOrError<api::Status>| matches!(it, StatusOrError::Given(status) if status.state == state);
+            let is_in = |it: &&StatusOrError<api::Status>| matches!(it, StatusOrError::Given(status) if status.voting_state() == state);
             validators.iter().filter(is_in).count()
         };
         let (ready, voting) = (count(State::Ready), count(State::Voting));
@@ -260,8 +260,10 @@ fn history(status: &api::Status) -> String {
         kept_from,
         missing,
         unchecked,
+        scarce,
     } = status.history;
     match (missing, unchecked) {
+        _ if scarce => format!("{missing} batches to fetch, some scarce; it votes"),
         // A validator that may be behind does not know how many batches exist.
         (0, 0) if !complete => "-".into(),
         _ if complete && kept_from.0 == 0 => "complete".into(),

@@ -1,6 +1,6 @@
 # A new disk could not get outlines from the peers that had the last ones
 
-**Status:** fixed, but for a disk that reaches no holder.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
 **How it showed.** All four validators set `keep_epochs`. The log lost its disk and stayed down, and then each
 validator's disk went, once the last said `voting`. Afterwards 41 of 61 anchored batches were on no server.
@@ -15,8 +15,7 @@ lost.
 
 Our first try still fetched nothing: until the log answers, a validator does not know which batches it may let go.
 
-**Cost.** It needs the others' URLs. A new disk that reaches no holder, or restarts in mid-copy, still says `voting`, so
-only `ready` is sure.
+**Cost.** It needs the others' URLs. A new disk that reached no holder, or restarted in mid-copy, [still said `voting`](voting-with-no-holder.md).
 
 **Test.** `new_disks_get_the_outlines_from_each_other_while_the_log_is_lost`, in
 `crates/tidemark/tests/disks/pruning.rs`.

@@ -1,6 +1,6 @@
 # After a rescue, every check passed while one disk had the only entries
 
-**Status:** fixed, but for `/readyz`.  **Found by:** a review, and then a tester on real processes.
+**Status:** fixed.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** Three of four disks were lost. After the rescue those three said `voting`, and `tidemark status`
 exited with 0. The fourth disk was replaced, and none of 66 receipted votes could be proved.
@@ -14,7 +14,7 @@ validators have the whole history.
 **What was weighed.** Rescued disks could say `recovering`. But they are most of the mesh, so a load balancer would then
 route to nobody for as long as one operator stays away.
 
-**Cost.** `/readyz` still passes there, so it is no sign that a disk may go. A script that wants only a quorum must
+**Cost.** `/readyz` [was left for later](readyz-hides-the-last-copy.md). A script that wants only a quorum must
 accept status 3.
 
 **Test.** `the_status_does_not_pass_while_one_absent_disk_has_the_only_entries`, in

@@ -28,6 +28,7 @@ use tidemark_store::Error;
 use tidemark_types::Epoch;
 
 pub use self::headers::{attesters, header};
+pub use self::servers::Servers;
 use crate::Handle;
 pub use crate::history::slots::{PAGE, Slot, Slots};
 use crate::keys::KeyFolder;

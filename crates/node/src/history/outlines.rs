@@ -5,7 +5,6 @@
 //! is nobody's backup, and keeps none.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_store::Error;
 use tidemark_types::Epoch;
@@ -57,14 +56,9 @@ impl History {
         self.missing().into_iter().flat_map(lacking).collect()
     }
 
-    pub fn note_scarce_outlines(&self, lacks_some: bool) {
-        self.lacks_scarce_outlines.store(lacks_some, Relaxed);
-    }
-
-    /// Whether this is a new disk that is fetching outlines of which validators may have the last copies.
-    /// It must not say that it has recovered, or those disks might be the next to go.
-    pub fn awaits_scarce_outlines(&self) -> bool {
-        self.was_lost.load(Relaxed) && self.lacks_scarce_outlines.load(Relaxed)
+    /// Whether any of those is [missing](Self::missing_outlines), apart from these.
+    pub fn lacks_outlines(&self, epochs: Range<u64>, except: Vec<Range<u64>>) -> bool {
+        !without(self.missing_outlines(epochs), except).is_empty()
     }
 
     /// Stores consecutive outlines that have been verified, if they are linked by hash to each other and

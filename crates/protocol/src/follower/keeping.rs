@@ -60,6 +60,12 @@ impl Follower {
         holes.any(|hole| hole.start.max(first) < hole.end.min(end))
     }
 
+    /// The epoch from which over f peers say that they hold every batch.
+    pub fn plentiful_from(&self) -> Epoch {
+        let era = self.genesis.at(self.ledger.next_epoch());
+        self.sources.scarce(era, false).end
+    }
+
     /// The archive may delete the batches before this epoch.
     pub fn keep_from(&self) -> Epoch {
         self.keep_from

@@ -27,7 +27,9 @@ pub struct ProcessStatus {
     /// Whether it has lost its disk, and has yet to fetch a batch that at most f peers hold. It votes,
     /// but must not say that it has recovered, or the last copy might be on the next disk to go.
     pub lacks_scarce_batch: bool,
-    /// Whether that may still be so. The shell keeps this on disk for the next start.
+    /// If it has had to sit out since the last rescue, the epoch from which over f peers hold every batch.
+    pub plentiful_from: Option<Epoch>,
+    /// Whether it may still lack a scarce batch. The shell keeps this on disk for the next start.
     pub is_refilling: bool,
     /// Some of the holes in the archive that no source has been able to fill.
     pub wanted: Vec<Range<Epoch>>,
@@ -63,12 +65,10 @@ impl<M: Machine> Seats<M> {
         let agreements = self.follower.ledger().schedule().agreements;
         let has_forgotten =
             self.setup.key.is_some() && self.seat_records.has_forgotten(self.genesis(), agreements);
-        let lacks_scarce_batch =
-            self.seat_records.has_sat_out() && self.follower.lacks_scarce_batch(now.steady_ms);
         let mut freshness = (self.follower).freshness(now, seat.as_ref(), self.obstacle.is_some());
         if self.must_restart {
             freshness = Freshness::default();
-        } else if seat.as_ref().map_or(has_forgotten, |_| lacks_scarce_batch) {
+        } else if seat.is_none() && has_forgotten {
             freshness = Freshness {
                 is_informed: freshness.is_informed,
                 ..Freshness::default()
@@ -80,7 +80,9 @@ impl<M: Machine> Seats<M> {
             freshness,
             answered: self.follower.answered(now),
             has_forgotten,
-            lacks_scarce_batch,
+            lacks_scarce_batch: self.follower.lacks_scarce_batch(now.steady_ms),
+            plentiful_from: (self.seat_records.has_sat_out())
+                .then(|| self.follower.plentiful_from()),
             is_refilling: self.follower.is_refilling,
             wanted: self.follower.wanted(),
             offers_done: self.follower.offers_done(),

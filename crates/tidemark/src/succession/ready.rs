@@ -81,7 +81,7 @@ pub async fn check(
     };
     // A validator on an empty disk may not know that it has had a seat, so its status cannot say.
     let had_a_seat = |era: &Arc<Era>| era.membership.validator_with(&key.public()).is_some();
-    match status.state {
+    match status.voting_state() {
         State::Recovering if !client.eras().eras().iter().any(had_a_seat) => bail!(
             "a newcomer must begin with `tidemark init`: stop it, delete its data folder, run \
              `tidemark init` and start it again, with no files of another key's beside its own"

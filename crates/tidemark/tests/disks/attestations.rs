@@ -155,12 +155,15 @@ async fn a_new_disk_is_ready_only_once_it_has_the_attestations_of_a_retired_key(
     let _silent = launch_misdirected(&rig, VALIDATORS[0]);
     let has_every_batch = async || {
         let status = rig.status(VALIDATORS[0]).await?;
-        let votes = matches!(status.state, State::Voting | State::Ready);
+        let votes = matches!(status.voting_state(), State::Voting | State::Ready);
         (votes && status.history.missing == 0).then_some(status.state)
     };
     until("it to vote", has_every_batch).await;
     sleep(ERASING).await;
-    assert_eq!(until("it to vote", has_every_batch).await, State::Voting);
+    assert_eq!(
+        until("it to vote", has_every_batch).await,
+        State::Recovering
+    );
 
     for (index, node) in VALIDATORS.into_iter().enumerate() {
         rig.wipe(&[node]);

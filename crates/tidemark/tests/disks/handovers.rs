@@ -269,7 +269,7 @@ async fn change_a_limit(rig: &Rig) {
     change.await.unwrap();
 }
 
-/// Leaves `directory` out of a validator's settings, as `deploy/validator.toml` does.
+/// Leaves `directory` out of a validator's settings.
 pub fn drop_directory(rig: &Rig, node: Node) {
     let plain = Config {
         directory: None,

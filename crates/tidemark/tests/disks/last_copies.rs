@@ -15,6 +15,13 @@ async fn the_status_does_not_pass_while_one_absent_disk_has_the_only_entries() {
     rig.wipe(&VALIDATORS[1..]);
     rig.rescue(&VALIDATORS);
     rig.launch(&VALIDATORS[1..]);
+    // They wait a while for the absent one to say what it holds.
+    let waits = async || {
+        rig.status(VALIDATORS[1])
+            .await
+            .filter(|it| it.history.scarce)
+    };
+    assert_eq!(until("it to wait", waits).await.state, State::Recovering);
     for index in 1..4 {
         let votes = async || rig.state(index).await.filter(|it| *it == State::Voting);
         until("it to vote", votes).await;

@@ -3,6 +3,7 @@
 use std::fs;
 
 use tidemark_lab::mesh::Node;
+use tidemark_types::api::State;
 use tidemark_types::{Epoch, Hash};
 
 use crate::rig::{Rig, VALIDATORS, until};
@@ -80,4 +81,50 @@ async fn new_disks_get_the_outlines_from_each_other_while_the_log_is_lost() {
     }
     rig.resume_anchor().await;
     until_the_log_serves(&rig, &anchored).await;
+}
+
+#[tokio::test]
+async fn a_new_disk_that_reaches_no_copy_of_the_outlines_counts_as_faulty_until_it_does() {
+    let ((rig, _), node) = (pruned().await, VALIDATORS[0]);
+    rig.wipe(&[Node::Anchor, node]);
+    // Every URL leads to itself.
+    let file = rig.mesh.network.directory_file();
+    let mut directory = fs::read_to_string(&file).unwrap();
+    for index in 1..4 {
+        directory = directory.replace(
+            rig.server(index).url(),
+            &format!("{}/{index}", rig.server(0).url()),
+        );
+    }
+    let file = file.with_file_name("lonely.json");
+    fs::write(&file, directory).unwrap();
+    let settings = [
+        ("TIDEMARK_KEEP_EPOCHS", "20".as_ref()),
+        ("TIDEMARK_DIRECTORY", file.as_ref()),
+    ];
+    for _start in 0..2 {
+        rig.mesh.kill(&[node]);
+        rig.mesh.launch_with(node, &settings).unwrap();
+        let votes = async || rig.status(node).await.filter(|it| it.confirmed);
+        let next = until("it to vote", votes).await.next;
+        rig.until_final(0, next.plus(10)).await;
+        assert_eq!(until("it to vote", votes).await.state, State::Recovering);
+    }
+    rig.resume_anchor().await;
+    rig.until_ready(node).await;
+}
+
+#[tokio::test]
+async fn but_not_for_outlines_that_nobody_has() {
+    let ((rig, _), node) = (pruned().await, VALIDATORS[0]);
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[Node::Anchor, node]);
+    for &other in &VALIDATORS[1..] {
+        fs::remove_file(rig.mesh.network.disk(other).join("outlines.records")).unwrap();
+    }
+    VALIDATORS
+        .into_iter()
+        .for_each(|it| launch_keeping_less(&rig, it));
+    let votes = async || rig.state(0).await.filter(|it| *it == State::Voting);
+    until("it to say that it votes", votes).await;
 }

@@ -63,7 +63,8 @@ json! {
     pub enum State {
         /// It has just started, and is asking a quorum of its peers whether its disk is up to date.
         Starting,
-        /// Its disk was empty, old or damaged, and it does not vote yet.
+        /// Its disk was empty, old or damaged, and it counts among the faulty. It does not vote yet,
+        /// unless its history is `scarce`.
         Recovering,
         /// It is catching up, by fetching batches that its peers already have.
         Behind,
@@ -124,6 +125,9 @@ json! {
         /// How many batches it has yet to check: for a retired key's attestation, or after finding
         /// its disk old or damaged.
         pub unchecked: u64,
+        /// Whether it votes, and is `recovering` only because it lacks something that few others hold.
+        #[serde(default)]
+        pub scarce: bool,
     }
 
     /// Another validator, as this one sees it.
@@ -224,6 +228,16 @@ impl AnchorStatus {
     /// to say that there are none.
     pub fn may_have_eras_after(&self, era: u64) -> bool {
         self.state == AnchorState::Ready || self.era > era
+    }
+}
+
+impl Status {
+    /// The state, for those who ask only whether it votes: one that merely lacks something scarce is `Voting`.
+    pub fn voting_state(&self) -> State {
+        match self.state {
+            State::Recovering if self.history.scarce => State::Voting,
+            state => state,
+        }
     }
 }
 
