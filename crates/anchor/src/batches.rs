@@ -5,6 +5,8 @@
 //! archive cuts a damaged end back to its last mark, so only a batch just before a mark can be both last
 //! and damaged at a start. The hash of each such batch is stored apart, as a *landmark*.
 
+use std::path::PathBuf;
+
 use tidemark_store::{Archive, Error, Folder, Result};
 use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, Hash, SignedHeader, decode, encode};
@@ -16,6 +18,7 @@ pub const OURS: &str = "the log decodes what it encoded";
 pub struct Batches {
     /// Each record's number is its batch's epoch.
     archive: Archive,
+    path: PathBuf,
     /// Each record is an epoch and the hash of its batch.
     landmarks: Archive,
     pub patches: Patches,
@@ -24,10 +27,12 @@ pub struct Batches {
 impl Batches {
     pub fn open(folder: &Folder) -> Result<Self> {
         let this = Self {
-            archive: Archive::open(folder, "batches")?,
+            archive: Archive::open_tallied(folder, "batches")?,
+            path: folder.path().join("batches.records"),
             landmarks: Archive::open(folder, "landmarks")?,
             patches: Patches::open(folder)?,
         };
+        this.require_a_working_disk()?;
         // An older program wrote no landmarks, and a crash may have come before the last.
         if let Some(epoch) = (0..this.next().0).map(Epoch).rfind(|it| is_landmark(*it))
             && let Some(Offer { batch, .. }) = unless_damaged(this.read(epoch))?
@@ -36,6 +41,13 @@ impl Batches {
             this.landmarks.append(&[landmark_of(&batch)])?;
         }
         Ok(this)
+    }
+
+    /// One bad sector spoils the batches only up to the next mark. If more fail, the disk is away.
+    fn require_a_working_disk(&self) -> Result<()> {
+        let last = self.next().minus(2 * Archive::MOST_UNPROVED).0..self.next().0;
+        let reads = last.map(|it| unless_damaged(self.archive.read(it)).map(drop));
+        reads.reduce(Result::or).unwrap_or(Ok(()))
     }
 
     /// The first epoch that is not here.
@@ -79,6 +91,14 @@ impl Batches {
         let record = match self.archive.read(epoch.0) {
             Err(error @ Error::Damaged { .. }) => {
                 return self.patches.instead_of(epoch)?.ok_or(error);
+            }
+            // A copy overwrites nothing, so it does no harm if the next read works.
+            Err(error) if error.is_unreadable() => {
+                let damaged = Error::Damaged {
+                    path: self.path.clone(),
+                    index: epoch.0,
+                };
+                return self.patches.instead_of(epoch)?.ok_or(damaged);
             }
             record => record?.expect("only anchored epochs are read"),
         };

@@ -32,6 +32,7 @@ mod identity;
 mod inbox;
 mod keys;
 mod memory;
+mod mending;
 mod metrics;
 mod names;
 mod observer;

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::config::ObserverConfig;
+use crate::mending::find_copy;
 use crate::process::{Process, Runtimes};
 use crate::report::Report;
 use crate::urls::validator_urls;
@@ -36,7 +37,9 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         .try_for_each(|it| Server::at(it).map(drop))?;
     let (runtimes, log) = (Runtimes::new(1)?, Server::at(&addresses.anchor)?);
     let api_ports = runtimes.listen(config.api_listen, "--api-listen", config.tls.as_ref())?;
-    let (folder, history) = disk::open_for_observer(config, genesis)?;
+    let (folder, history) = disk::open_for_observer(config, genesis, &|history, epoch| {
+        (runtimes.network).block_on(find_copy(history, &addresses.validators, epoch))
+    })?;
     if config.urls_are_hearsay {
         files::write_genesis(&folder.path().join(GENESIS_FILE), genesis.charter())?;
         let json = serde_json::to_vec(&addresses)?;

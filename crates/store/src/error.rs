@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub(crate) const EIO: i32 = 5;
+
 /// The result of anything that touches the disk.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -54,6 +56,13 @@ pub enum Error {
         /// What the operating system said.
         cause: io::Error,
     },
+}
+
+impl Error {
+    /// Whether the disk failed a read. That says nothing about the bytes, and the next read may work.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Io { action: "read", cause, .. } if cause.raw_os_error() == Some(EIO))
+    }
 }
 
 /// Names the action and the file in an I/O error.

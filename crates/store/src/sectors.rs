@@ -4,7 +4,7 @@
 //! That overwrites it, so it must not be mistaken for a disk that is away for a while. It
 //! must fail for a second, and then twice more while the file around it is read.
 //!
-//! Archives and the write-ahead log are not read in this way, since damage can make them cut off sound records.
+//! Archives and the write-ahead log are never given such zeros, since damage can make them cut off sound records.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -16,13 +16,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::error::EIO;
+
 const SECTOR_BYTES: u64 = 512;
 /// If more of a file's sectors than this fail, it is the disk that has failed, and it may come back.
 const MOST_BAD: usize = 16;
 /// How much must be readable on each side of a sector that is given up, where the file has that much.
 const AROUND_BYTES: u64 = 64 << 10;
 const PAUSES_MS: [u64; 4] = [0, 50, 250, 750];
-const EIO: i32 = 5;
 
 /// The sectors of one file that have been given up.
 #[derive(Default)]
@@ -33,6 +34,10 @@ impl BadSectors {
     pub fn read(&self, file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (size, end) = (|| Ok(file.metadata()?.len()), offset + length as u64);
         self.read_with(|bytes, at| file.read_exact_at(bytes, at), size, offset..end)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
     }
 
     fn read_with(
@@ -128,11 +133,13 @@ mod tests {
                     scope.spawn(move || {
                         let mut failures = 0..lasts;
                         let bytes = read(size, 0..12, |_, _| failures.next().is_some());
+                        assert!(lasts > 4 || bytes.is_ok(), "a brief one is waited out");
                         assert!(bytes.ok().is_none_or(|it| it == [1; 12]));
                     });
                 }
             }
         });
+        assert!(read(1 << 21, 100..1 << 20, |_, _| true).is_err());
     }
 
     /// The kernel still has the file's end in its cache.

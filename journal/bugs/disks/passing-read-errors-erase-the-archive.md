@@ -13,6 +13,6 @@ only small reads. Our test had tried a large one.
 attestations still gives a sector up, to fill it again from peers. It does so if the 64 KiB on each side are read twice,
 and the same few sectors fail both times: under half of those read, and at most 16 in the file.
 
-**Cost.** An unreadable sector among the last batches stops a start again.
+**Cost.** An unreadable sector among the last batches stopped a start again, until [a later fix](unreadable-sector-stops-the-start.md).
 
 **Test.** `an_outage_gives_no_sector_up_however_small_the_read_and_whenever_it_ends`, in `crates/store/src/sectors.rs`.

@@ -1,6 +1,6 @@
 # One unreadable sector kept a server from starting
 
-**Status:** open.  **Found by:** a review, and then a tester on real processes.
+**Status:** fixed for the batches and the write-ahead log.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** Reads of 512 bytes in a recent batch failed with `EIO`. A validator, and the anchor log, each failed
 three starts of three, although every other server had that batch.
@@ -8,10 +8,16 @@ three starts of three, although every other server had that batch.
 **Cause.** Since [a read that failed once had cut batches off](read-error-cuts-archive.md), no failed read counted as
 damage.
 
-**Why it is open.** We tried reading a sector that keeps failing as zeros, so that it would be mended like any damage.
-[That erased archives](passing-read-errors-erase-the-archive.md) when a disk was only away. Opening an archive cuts off a
-damaged end, so a safe fix must first fetch the batch from a peer, or keep the file aside.
+**A failed try.** We read a sector that kept failing as zeros, so that it would be mended like any damage (`3fe021d3`).
+[That erased archives](passing-read-errors-erase-the-archive.md) when a disk was only away.
 
-**Cost.** That server is down until its disk is replaced. Nothing is lost.
+**Fix.** Nothing is cut off or overwritten, so a wrong guess loses nothing.
 
-**Test.** `tests/known/unreadable-sector-stops-the-start.py` is expected to fail.
+- The anchor log notes its count of batches after each append, and opens by that if it cannot read the last ones.
+- A validator or observer fetches such a batch from a validator's API as it starts, and keeps the copy beside the archive. The anchor log asks for it as for a damaged one.
+- A write-ahead log with a bad sector is renamed, and its validator recovers as from a lost disk. That is done only while a quorum of the others votes.
+
+**Cost.** One small write for each of the log's appends. A validator needs a `directory`. The server still stops if nobody has a copy, if a crash came just before the count was noted,
+or if the sector is in an index, an amendment or a handover. A disk may also refuse to append to a page that it cannot read.
+
+**Test.** Those in `crates/tidemark/tests/disks/sectors.rs`. `a_bad_sector_in_the_index_stops_no_start`, there, is expected to fail.

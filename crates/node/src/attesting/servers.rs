@@ -1,11 +1,17 @@
 //! The validators' APIs that a chore asks. They are kept, so that their connections are reused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tidemark_client::{Server, SignatureParts};
+use tidemark_types::api::Status;
 use tidemark_types::{Epoch, Genesis, PublicKey};
+use tokio::time::timeout;
 
+use crate::timers::OUT_OF_REACH;
 use crate::urls::{named_urls, urls_of};
 
 /// How long a server that has not answered is left out.
@@ -66,6 +72,24 @@ impl<'a> Servers<'a> {
         let members =
             urls.filter_map(|(name, url)| Some((council.member(name)?.key, self.at(url)?)));
         members.filter(|(key, _)| *key != us).collect()
+    }
+
+    /// Whether so many of those members give a status of which something `holds`.
+    pub async fn enough_say(
+        &mut self,
+        eras: &Genesis,
+        us: PublicKey,
+        count: usize,
+        holds: fn(&Status) -> bool,
+    ) -> bool {
+        let (network, answers) = (eras.hash(), FuturesUnordered::new());
+        for (key, server) in self.members(eras, us) {
+            answers.push(async move {
+                let status = timeout(OUT_OF_REACH, server.brief_status()).await;
+                matches!(status, Ok(Ok(it)) if (it.key, it.genesis) == (Some(key), network) && holds(&it))
+            });
+        }
+        answers.filter(|it| ready(*it)).take(count).count().await == count
     }
 
     fn at(&mut self, url: &String) -> Option<Server> {

@@ -1,0 +1,71 @@
+//! Lets a server start although a sector that it needs cannot be read.
+//!
+//! The read may work tomorrow, so nothing is cut off or overwritten. And many servers may share the fault,
+//! so nothing is done at all unless others show that they can make up for it.
+
+use std::future::ready;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidemark_client::Server;
+use tidemark_store::{Error, Folder, Wal};
+use tidemark_types::api::{State, Status};
+use tidemark_types::{Epoch, FinalBatch, PublicKey};
+use tokio::time::timeout;
+use tracing::error;
+
+use crate::attesting::Servers;
+use crate::history::History;
+use crate::timers::OUT_OF_REACH;
+use crate::urls::validator_urls;
+
+/// Any validator's copy of a batch, if it is signed and fits this history.
+pub async fn find_copy(history: &History, founders: &[String], epoch: Epoch) -> Option<Vec<u8>> {
+    let eras = &history.genesis();
+    let copy_at = async |url: String| {
+        let server = Server::unconfirmed(&url).ok()?;
+        let signed = timeout(OUT_OF_REACH, server.header(epoch))
+            .await
+            .ok()?
+            .ok()??
+            .batch;
+        let header = &signed.header;
+        let fits = header.epoch == epoch
+            && signed.verify(eras).is_ok()
+            && history.joins_the_chain([header].into_iter());
+        fits.then_some(())?;
+        let mut batch =
+            FinalBatch::from_untrusted(eras, &server.bytes_of(&signed).await.ok()?).ok()?;
+        (batch.header() == header && !batch.is_hollow()).then_some(())?;
+        batch.signed = signed.into();
+        Some(batch.to_bytes())
+    };
+    let copies =
+        FuturesUnordered::from_iter(validator_urls(eras, founders).into_iter().map(&copy_at));
+    copies.filter_map(ready).next().await
+}
+
+/// Does without a write-ahead log that has a bad sector, as if the disk were lost, provided that a quorum
+/// votes without us.
+pub async fn spare_the_wal(
+    folder: &Folder,
+    history: &History,
+    us: PublicKey,
+    founders: &[String],
+) -> Result<(), Error> {
+    let eras = history.genesis();
+    let quorum = eras.newest().membership.committee().quorum();
+    let votes = |it: &Status| matches!(it.state, State::Ready | State::Voting);
+    if Wal::has_bad_sectors(folder)
+        && Servers::new(founders)
+            .enough_say(&eras, us, quorum, votes)
+            .await
+    {
+        let aside = Wal::set_aside(folder)?;
+        error!(
+            ?aside,
+            "the write-ahead log has an unreadable sector, and was set aside: check the disk"
+        );
+    }
+    Ok(())
+}
