@@ -87,7 +87,7 @@ Three findings stand, as limits:
 - **An absence between two pages can cost over 100,000 gas** with many more than 20,000 results: 113,370 with a million, where a result costs 69,970. That is all calldata, and the page of 16 is part of the signed format.
 - **A council that goes back to a retired coin** overwrites that key's range of epochs. We first meant to keep a list of ranges for each key. That is not enough: anyone could post the key's second
   handover before its first, and shut out the era between. A statement would have to name its key's first epoch. But validators erase a coin's shares at the next era's first batch, so such a council could hardly vote.
-- **Epochs that can never be attested,** such as those of a key that was erased under an older release, are asked for again for ever: one page from each validator every 2 s.
+- **Epochs that can never be attested,** such as those of a key that was erased under an older release, are asked for again for ever: one page from each validator every 2 s. That has since [been slowed](bugs/handovers/unattestable-epochs-are-polled.md).
 
 These attacks failed:
 

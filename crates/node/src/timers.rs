@@ -156,6 +156,8 @@ pub const ANCHORED_POLL: Duration = Duration::from_millis(100);
 pub const SHORTEST_GATHERING_ROUND: Duration = Duration::from_millis(250);
 /// How long the older epochs are left alone after a look at them that achieved nothing.
 pub const SWEEP_PAUSE: Duration = Duration::from_secs(2);
+/// The longest rest from asking for old attestations that nobody gives.
+pub const LONGEST_GATHERING_REST: Duration = Duration::from_mins(15);
 /// How often we look whether the share of a retired key may be erased.
 pub const RETIREMENT_POLL: Duration = Duration::from_secs(1);
 /// How long one member may then take to show what it holds, so that a liar holds up no other for long.

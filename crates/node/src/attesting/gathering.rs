@@ -38,7 +38,11 @@ pub async fn keep_gathering(
         for epochs in pages {
             let asked = servers.since(&history.genesis(), epochs[0]).into_iter();
             let mut parts = SignatureParts::ask(asked, epochs[0], epochs[epochs.len() - 1]).await;
-            has_gained |= at_leisure(history, move |it| combine(it, &epochs, &mut parts)).await?;
+            let first = epochs[0];
+            let has_helped =
+                at_leisure(history, move |it| combine(it, &epochs, &mut parts)).await?;
+            sweep.note_asked(first, has_helped);
+            has_gained |= has_helped;
         }
         if has_gained {
             sweep.hurry();

@@ -11,6 +11,7 @@ mod gathering;
 mod headers;
 mod inheriting;
 mod leisure;
+mod rests;
 mod retiring;
 mod rules;
 mod servers;

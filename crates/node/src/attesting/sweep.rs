@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use tidemark_types::{Epoch, Genesis};
 
+use super::rests::Rests;
 use super::{PAGE, Slot};
 use crate::history::History;
 use crate::timers::SWEEP_PAUSE;
@@ -18,6 +19,10 @@ pub struct Sweep {
     /// The next look at the older epochs goes down from here.
     below: u64,
     looked_at: Option<Instant>,
+    /// Where the newest page began at the last look.
+    newest: u64,
+    rests: Rests,
+    rests_until: Option<Instant>,
 }
 
 impl Sweep {
@@ -36,15 +41,28 @@ impl Sweep {
             return Vec::new();
         };
         let mut older = None;
-        if self.looked_at.is_none_or(|it| it.elapsed() >= SWEEP_PAUSE) {
-            self.looked_at = Some(Instant::now());
-            if self.below == 0 {
+        let now = Instant::now();
+        self.newest = newest.start;
+        if self.below == 0 && self.rests_until.is_none() {
+            self.rests_until = Some(now + self.rests.after_lap(now));
+        }
+        if self.looked_at.is_none_or(|it| now >= it + SWEEP_PAUSE) && self.rests_until <= Some(now)
+        {
+            self.looked_at = Some(now);
+            if self.rests_until.take().is_some() {
                 self.below = newest.start;
             }
             let pages = pages(0..self.below).take(MOST_PAGES);
             older = (pages.inspect(|page| self.below = page.start)).find_map(wanted_in);
         }
         wanted_in(newest).into_iter().chain(older).collect()
+    }
+
+    /// Notes that other servers have been asked for the page with this epoch, and whether that helped.
+    pub fn note_asked(&mut self, epoch: Epoch, has_gained: bool) {
+        if epoch.0 < self.newest {
+            self.rests.note_asked(Instant::now(), has_gained);
+        }
     }
 
     /// Notes that the chore has achieved something, so the next look need not wait.
