@@ -9,7 +9,7 @@
 **Fix.** After each sync, the log's end is written to a second file. A log that is shorter than that is damaged, so its validator sits out. A folder without the file opens as before.
 
 That file is not synced, which would double every wait for the disk. Nor can it share the log's sync, since it could then get ahead of the log.
-So one case is left: a power cut in which the disk also loses what it had synced in the last half minute. Only the peers can tell of that.
+So [one case is left](power-cut-loses-synced-bytes.md): a power cut in which the disk also loses what it had synced in the last half minute. Only the peers can tell of that.
 
 **Cost.** One small write for each sync.
 
