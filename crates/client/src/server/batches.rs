@@ -134,8 +134,7 @@ impl Server {
     /// The header and results at a route that gives them as `/v1/batches/{epoch}` does, checked against
     /// these eras. The results may take as long as they keep coming.
     pub async fn outline_at(&self, route: &str, eras: &Genesis) -> Result<Offer, Error> {
-        let head = format!("{route}?results=false");
-        let BatchReply { batch, .. } = self.get_within(&head, MAX_HEADERS_BYTES).await?;
+        let batch = self.header_at(route).await?;
         batch.verify(eras)?;
         let results = match batch.header.results.count {
             0 => Vec::new(),
@@ -149,6 +148,13 @@ impl Server {
         };
         batch.header.verify_results(&results)?;
         Ok(Offer { batch, results })
+    }
+
+    /// Only the header at such a route, unchecked.
+    pub async fn header_at(&self, route: &str) -> Result<SignedHeader, Error> {
+        let head = format!("{route}?results=false");
+        let BatchReply { batch, .. } = self.get_within(&head, MAX_HEADERS_BYTES).await?;
+        Ok(batch)
     }
 
     async fn download_at(

@@ -128,3 +128,17 @@ async fn but_not_for_outlines_that_nobody_has() {
     let votes = async || rig.state(0).await.filter(|it| *it == State::Voting);
     until("it to say that it votes", votes).await;
 }
+
+#[tokio::test]
+async fn outlines_that_are_fetched_share_a_few_files() {
+    let ((rig, _), node) = (pruned().await, VALIDATORS[0]);
+    rig.until_final(0, Epoch(100)).await;
+    rig.wipe(&[node]);
+    launch_keeping_less(&rig, node);
+    rig.until_ready(node).await;
+    let files = fs::read_dir(rig.mesh.network.disk(node)).unwrap();
+    let names = files.map(|it| it.unwrap().file_name().into_string().unwrap());
+    let volumes =
+        Vec::from_iter(names.filter(|it| it.starts_with("outlines") && it.ends_with(".records")));
+    assert!((1..=3).contains(&volumes.len()), "{volumes:?}");
+}
