@@ -86,6 +86,10 @@ pub async fn check(
             "a newcomer must begin with `tidemark init`: stop it, delete its data folder, run \
              `tidemark init` and start it again, with no files of another key's beside its own"
         ),
+        State::Recovering if !client.eras().eras().last().is_some_and(had_a_seat) => bail!(
+            "this key has left the committee, and its disk is new, so it would count as faulty: \
+             enrol as a newcomer, with a new name and a new key"
+        ),
         state if state == State::Recovering || is_out_of_touch(&status) => {
             bail!("your validator is not ready: see `tidemark status`")
         }
