@@ -159,8 +159,9 @@ fn check_anchored_survive(record: &RunRecord, findings: &mut Findings) {
 }
 
 /// A validator that has reported an epoch as final must hold it, and all before it, ever after.
+/// Denials are collected after the run, so a lost disk excuses them only if it is still being refilled.
 fn check_validators_remember(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
-    let excused = record.conditions.liars | timeline.ever_forgot;
+    let excused = record.conditions.liars | timeline.unrecovered;
     let mut highest = BTreeMap::<ValidatorId, Epoch>::new();
     for report in &record.reports {
         match *report {

@@ -27,8 +27,8 @@ pub(super) struct SteadyPeriod {
 pub(super) struct Timeline {
     /// From time 0 to the end of the record, with no holes.
     pub phases: Vec<SteadyPeriod>,
-    /// The validators that lost a disk at any time.
-    pub ever_forgot: ValidatorSet,
+    /// The validators that have lost a disk, and had not said `ready` again by the end.
+    pub unrecovered: ValidatorSet,
 }
 
 enum Change<'a> {
@@ -53,7 +53,7 @@ impl Timeline {
         let mut mesh = MeshFaults::default();
         let mut timeline = Self {
             phases: Vec::new(),
-            ever_forgot: ValidatorSet::EMPTY,
+            unrecovered: ValidatorSet::EMPTY,
         };
         let mut from_ms = 0;
         let phase = |mesh: &MeshFaults, span| {
@@ -77,8 +77,8 @@ impl Timeline {
                 Change::Fault(action) => mesh.apply(action),
                 Change::Whole(validator) => mesh.forgot.remove(validator),
             }
-            timeline.ever_forgot = timeline.ever_forgot | mesh.forgot;
         }
+        timeline.unrecovered = mesh.forgot;
         timeline.phases.push(phase(&mesh, from_ms..record.ended_ms));
         timeline.phases.retain(|phase| !phase.span.is_empty());
         timeline

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_protocol::{Event, Mark, Phase, ProcessStatus};
+use tidemark_protocol::{Event, Mark, Message, Packet, Phase, Position, ProcessStatus};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use super::World;
@@ -21,6 +21,10 @@ pub(super) struct EraAmnesia {
     /// Those of them that must notice, because their disk is empty or enough peers remember a later
     /// position.
     warned: ValidatorSet,
+    /// The position that each was left with.
+    left: BTreeMap<ValidatorId, Position>,
+    /// The nonce of the start in which an honest peer's answer showed it a later one.
+    told_in: BTreeMap<ValidatorId, u64>,
     /// For each that has yet to recover, how many batches must be agreed before every epoch that
     /// was open on its lost disk is over.
     reach: BTreeMap<ValidatorId, u64>,
@@ -29,6 +33,25 @@ pub(super) struct EraAmnesia {
 impl EraAmnesia {
     fn unrecovered(&self) -> ValidatorSet {
         self.reach.keys().copied().collect()
+    }
+
+    /// Notes whether a packet shows the process with this nonce that its disk, now `at` this position, is old.
+    pub fn hear(
+        &mut self,
+        (id, nonce): (ValidatorId, u64),
+        at: impl Fn() -> Option<Position>,
+        packet: &Packet,
+    ) {
+        for message in &packet.messages {
+            if let Message::Recalled(answer) = message
+                && let Some(left) = self.left.get(&id).filter(|_| answer.nonce == nonce)
+                // The next incarnation may be its own, which it has yet to sync.
+                && (answer.positions.iter().flatten()).any(|it| it.position > *left && it.position.incarnation != left.incarnation + 1)
+                && at().unwrap_or_default() == *left
+            {
+                self.told_in.insert(id, nonce);
+            }
+        }
     }
 }
 
@@ -120,7 +143,9 @@ impl World<'_> {
             .filter(|(_, it)| it.amnesia.seated.contains(id));
         for number in Vec::from_iter(seated.map(|(number, _)| *number)) {
             let must_notice = self.must_notice(number, id);
+            let left = self.hosts[id.index()].disk.position(number);
             let era = self.era_mut(number);
+            era.amnesia.left.insert(id, left.unwrap_or_default());
             let known = era.amnesia.reach.entry(id).or_default();
             *known = reach.max(*known);
             era.amnesia.unaware.insert(id);
@@ -128,7 +153,6 @@ impl World<'_> {
                 era.amnesia.warned.insert(id);
             } else {
                 era.amnesia.warned.remove(id);
-                era.watch.excuse(era.seat_of(id));
             }
         }
         self.forgetful.insert(id);
@@ -148,11 +172,14 @@ impl World<'_> {
         disk.is_blank() || witnesses.count() + others.len() >= 2 * era.genesis.committee().faults()
     }
 
-    /// A rollback that goes unnoticed counts among the f for the rest of its era, as a lie would.
+    /// A rollback that goes unnoticed counts among the f for the rest of its era, as a lie would. It is
+    /// excused only once its validator serves, and only if no peer that answered at its start had seen more.
     pub(super) fn follow_recovery(&mut self, id: ValidatorId, number: u64, event: Event) {
         let (is_trusted, is_forgetful) =
             (self.eras[&number].trusts(id), self.forgetful.contains(id));
+        let nonce = self.hosts[id.index()].nonce;
         let amnesia = &mut self.era_mut(number).amnesia;
+        let must_notice = amnesia.warned.contains(id) || amnesia.told_in.get(&id) == Some(&nonce);
         let has_lost = is_forgetful || amnesia.reach.contains_key(&id);
         let wrong = match event {
             Event::Mark(Mark::Forgot) | Event::Phase(Phase::Recovering)
@@ -170,8 +197,12 @@ impl World<'_> {
             Event::Phase(Phase::Recovering) if amnesia.warned.contains(id) => {
                 return amnesia.unaware.remove(id);
             }
-            Event::Phase(Phase::Serving) if (amnesia.unaware & amnesia.warned).contains(id) => {
+            Event::Phase(Phase::Serving) if amnesia.unaware.contains(id) && must_notice => {
                 "serves, though it forgot"
+            }
+            Event::Phase(Phase::Serving) if amnesia.unaware.contains(id) => {
+                let era = self.era_mut(number);
+                return era.watch.excuse(era.seat_of(id));
             }
             Event::Phase(Phase::Serving) => return self.recover_in(id, number),
             _ => return,

@@ -35,6 +35,8 @@ pub(super) struct Host {
     /// How many times it has started. Events that were scheduled for an earlier process are
     /// ignored.
     pub life: u64,
+    /// The nonce of its last start.
+    pub nonce: u64,
     pub process: Option<SimProcess>,
     /// How many blows keep it down, and how many keep it frozen.
     pub crashes: u32,
@@ -180,6 +182,7 @@ impl Host {
             origin_ms,
             stepped_ms: 0,
             life: 0,
+            nonce: 0,
             process: None,
             crashes: 0,
             pauses: 0,

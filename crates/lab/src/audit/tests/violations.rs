@@ -267,17 +267,23 @@ fn a_validator_may_deny_a_batch_that_it_reported_only_if_it_lost_its_disk() {
         found(|record| record.reports.push(denial)),
         [Kind::BatchLost]
     );
-    let wiped = found(|record| {
-        record.reports.push(denial);
-        play(
-            record,
-            at(9, 0),
-            Action::Wipe {
-                validators: vec![1],
-            },
-        );
-    });
-    assert_eq!(wiped, []);
+    let wiped = |ready_at: Option<u64>| {
+        found(|record| {
+            record.reports.push(denial);
+            play(
+                record,
+                at(9, 0),
+                Action::Wipe {
+                    validators: vec![1],
+                },
+            );
+            let validator = ValidatorId(1);
+            (record.recoveries)
+                .extend(ready_at.map(|at_ms| crate::record::RecoveryReport { validator, at_ms }));
+        })
+    };
+    assert_eq!(wiped(None), []);
+    assert_eq!(wiped(Some(at(9, 1))), [Kind::BatchLost]);
 }
 
 #[test]
