@@ -99,7 +99,7 @@ a refused copy put the rest off by 1.4 s took asks from about 2.4 to 1.57, and l
 - **A lone client's first slow wave costs nine asks,** and a later one costs a copy every 1.4 s. Liars may hold a vote for only 2 s,
   so a client that knows nothing must hear from f + 1. Only a proof that it can be shown would spare it that.
 - **A client that knows of long queues gives a silent validator 1.75 times their length.** With queues of 2 s, a vote that is sent to a
-  frozen validator 5 s before its cutoff is late. Asking sooner near a cutoff would send copies all through a spell of slow links.
+  frozen validator 5 s before its cutoff was late. That is [partly fixed](bugs/clients/silent-validators-make-a-vote-late.md).
 - **A client that lists f + 1 believes one `busy`.** If its first validator and its copy's both lie, only a paid retry follows, perhaps too late.
 - One key that f + 1 keep refusing with a retry time spends the credit of keys that take turns with it.
 

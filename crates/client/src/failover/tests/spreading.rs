@@ -197,18 +197,28 @@ async fn liars_that_give_signs_of_life_hold_none_of_a_fleets_votes_for_two_secon
     }
 }
 
+/// The first few validators to be asked never answer, and the others have queues of 2 s.
+fn frozen_beside_queues(count: usize) -> Mesh {
+    let mut frozen = ValidatorSet::EMPTY;
+    Mesh::new(move |visit| {
+        if frozen.len() < count {
+            frozen.insert(visit.validator);
+        }
+        match visit.wait < ms(2_000) {
+            _ if frozen.contains(visit.validator) => Response::Hang,
+            true => Response::Queue(ms(2_000)),
+            false => visit.receipt(0, ms(2_000)),
+        }
+    })
+}
+
 /// Its copies are all refused, and so no honest validator has the vote until it asks again.
 #[tokio::test(start_paused = true)]
 async fn a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere_in_time_to_be_counted() {
     for experience in (0..50).map(located) {
         // Once it knows of the queues, it gives its first validator nearly twice their length.
         for left in [5_000, 7_000, 7_000].map(ms) {
-            let mut first = None;
-            let mesh = Mesh::new(move |visit| match visit.wait < ms(2_000) {
-                _ if *first.get_or_insert(visit.validator) == visit.validator => Response::Hang,
-                true => Response::Queue(ms(2_000)),
-                false => visit.receipt(0, ms(2_000)),
-            });
+            let mesh = frozen_beside_queues(1);
             sleep(EPOCH - left).await;
             let record = mesh.request(HOME, &experience).await;
             assert!(record.wait.is_some_and(|it| it < left), "{record:?}");
@@ -248,4 +258,30 @@ fn a_validator_is_chosen_while_tries_end_on_another_thread() {
             assert!(chosen.is_some());
         }
     }
+}
+
+/// Has 200 clients each vote three times, 5 s before the cutoff.
+async fn assert_none_is_late(mesh: impl Fn() -> Mesh) {
+    let mut late = 0;
+    for experience in (0..200).map(located) {
+        for _ in 0..3 {
+            let mesh = mesh();
+            sleep(EPOCH - ms(5_000)).await;
+            let record = mesh.request(HOME, &experience).await;
+            late += usize::from(record.wait.is_none_or(|it| it >= ms(5_000)));
+        }
+    }
+    assert!(late == 0, "{late} of 600 votes were late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_for_the_cutoff() {
+    assert_none_is_late(|| frozen_beside_queues(1)).await;
+}
+
+// Open bug: journal/bugs/clients/silent-validators-make-a-vote-late.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "votes were late")]
+async fn it_does_so_too_if_its_copy_goes_to_another_that_is_frozen() {
+    assert_none_is_late(|| frozen_beside_queues(2)).await;
 }
