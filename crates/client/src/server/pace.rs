@@ -53,3 +53,24 @@ impl Pace {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Open bug: journal/bugs/clients/slow-liar-delays-an-error.md
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the reader still waits")]
+    async fn a_liar_that_trickles_junk_is_given_up_within_two_minutes() {
+        let (mut pace, mut bytes) = (Pace::while_it_flows(TIMEOUT), 0);
+        for _ in 0..120 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if Instant::now() >= pace.deadline {
+                return;
+            }
+            bytes += 32 << 10;
+            pace.reached(bytes);
+        }
+        panic!("the reader still waits");
+    }
+}

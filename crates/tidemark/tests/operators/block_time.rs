@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use tidemark_types::Epoch;
 use tidemark_types::files::read_genesis;
 
-use crate::desk::error_of;
+use crate::desk::{error_of, eventually};
 use crate::network::Network;
 
 #[test]
@@ -61,4 +61,21 @@ fn the_clock_chooses_no_epoch_for_a_hash_that_cannot_be_recorded() {
             .status
             .success()
     );
+}
+
+/// Two snapshotters hash one block, and the second takes until the next epoch.
+// Open bug: journal/bugs/clients/clock-moves-a-vote.md
+#[test]
+#[should_panic(expected = "the slow run's vote has moved")]
+fn a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time() {
+    let network = Network::founded();
+    let desk = &network.outsider;
+    let genesis = read_genesis(&desk.folder.join("genesis.json")).unwrap();
+    let sign = "submit --sign-only --key 0.key --project 0 --file mesh.json";
+    let epoch = || Epoch(desk.json(sign)["claim"]["epoch"].as_u64().unwrap());
+    let quick = epoch();
+    eventually("the next epoch", || {
+        genesis.epoch_at(tidemark_client::unix_ms()) > quick
+    });
+    assert_eq!(epoch(), quick, "the slow run's vote has moved");
 }

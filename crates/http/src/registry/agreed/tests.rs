@@ -140,3 +140,12 @@ async fn a_batch_that_is_not_here_is_never_taken_for_a_quiet_one() {
         assert_eq!(archive.last(6, 1, 0..9).await, Ok(Some(6)));
     }
 }
+
+// Open bug: journal/bugs/clients/first-search-times-out.md
+#[tokio::test]
+#[should_panic(expected = "the first search gave up")]
+async fn the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old() {
+    let archive = Archive::new(|epoch| Ok((vec![result(0, 1, epoch == Epoch(0))], 120_000)));
+    let found = archive.last(0, 1, 0..14 * 7_200).await;
+    assert_eq!(found.expect("the first search gave up"), Some(0));
+}
