@@ -6,7 +6,7 @@ crashes, and the three return, so the mesh works with one fault. With --control 
 running.
 """
 
-from rigs.founders import CONTROL, Unjudged, main, until
+from rigs.founders import CONTROL, CannotJudge, main, until
 
 
 def play(rig):
@@ -30,7 +30,7 @@ def play(rig):
     resumed = rig.epoch()
     code = submit.wait(60)
     if code is None and rig.status("anchor").get("next", 0) < rig.epoch() - 1:
-        raise Unjudged("the mesh did not resume")
+        raise CannotJudge("the mesh did not resume")
     alive = key[-64:] in rig.run("desk", "registry", "show", "--submitter", "0")
     outcome = "still waits" if code is None else f"has exited with {code}"
     return (

@@ -4,28 +4,15 @@
 "use strict";
 const fs = require("node:fs");
 const net = require("node:net");
-const {
-  BIN,
-  CONTROL,
-  Mesh,
-  PORT,
-  deploy,
-  launch,
-  main,
-  range,
-  sleep,
-  startChain,
-  until,
-} = require("./rigs/connectors");
+const { CONTROL, main, sleep, startRelay, startWithContract, until } = require("./rigs/connectors");
 
 main(async () => {
   // As many gaps as a day's outage leaves at 12 s an epoch.
   const [GAPS, EPOCH_MS] = [CONTROL ? 0 : 7200, 300];
-  const mesh = await Mesh.create({ epochMs: EPOCH_MS, edit: (genesis) => (genesis.start_ms -= GAPS * EPOCH_MS) });
-  const chain = await startChain(PORT + 30);
-  await mesh.startAll();
-  await mesh.anchored(mesh.now() + 3);
-  const contract = await deploy(mesh, chain.url);
+  const { mesh, chain, contract } = await startWithContract({
+    epochMs: EPOCH_MS,
+    edit: (genesis) => (genesis.start_ms -= GAPS * EPOCH_MS),
+  });
 
   const far = (server) => {
     const pipe = (from, to) =>
@@ -47,17 +34,7 @@ main(async () => {
     JSON.stringify({ genesis: "genesis.json", validators: mesh.all.map(far), anchor: far("anchor") }),
   );
   const [first, start] = [mesh.now() + 3, Date.now()];
-  const relay = launch("relay", BIN, [
-    "relay",
-    "--mesh",
-    mesh.file("far.json"),
-    "--rpc",
-    chain.url,
-    "--contract",
-    contract,
-    "--key",
-    "relay.key",
-  ]);
+  const relay = startRelay(mesh, chain.url, contract, "far.json");
   const isAbreast = () => chain.isPosted(contract, mesh.now() - 15);
   const caughtUp = await until("", async () => (await isAbreast()) || void (await sleep(500)), 60_000).catch(
     () => false,
@@ -66,13 +43,9 @@ main(async () => {
   await mesh.anchored(first + 100);
   await sleep(8000);
 
-  const agreed = [];
-  for (const epoch of range(first, first + 100)) {
-    if ((await mesh.get("anchor", `batches/${epoch}?results=false`)).json.batch.header.digests.length > 0)
-      agreed.push(epoch);
-  }
+  const agreed = await mesh.agreed(first, first + 100);
   if (relay.exitCode !== null || agreed.length === 0) throw new Error(`the relay or the mesh stopped: ${relay.log()}`);
-  const count = (await Promise.all(agreed.map((it) => chain.isPosted(contract, it)))).filter(Boolean).length;
+  const count = await chain.countPosted(contract, agreed);
   console.log(relay.log().split("\n").slice(0, 2).join("\n"));
   console.log(
     caughtUp

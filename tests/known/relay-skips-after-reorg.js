@@ -8,7 +8,6 @@ const {
   PORT,
   deploy,
   main,
-  range,
   rpcProxy,
   sleep,
   startChain,
@@ -74,17 +73,11 @@ main(async () => {
   const first = await mesh.handOver(mesh.all, mesh.all);
   await until("the reorganisation", () => reorganisedAt);
   await mesh.anchored(first + 20);
-  const later = [];
-  for (const epoch of range(first, first + 20)) {
-    if ((await mesh.get("anchor", `batches/${epoch}?results=false`)).json.batch.header.digests.length > 0)
-      later.push(epoch);
-  }
-  const posted = async () =>
-    (await Promise.all(later.map((it) => quick.isPosted(contract, it)))).filter(Boolean).length;
-  await until("", async () => (await posted()) === later.length || void (await sleep(1000)), 45_000).catch(() => {});
+  const later = await mesh.agreed(first, first + 20);
+  await quick.awaitPosting(contract, later, 45_000);
   if (relay.exitCode !== null || later.length === 0) throw new Error(`the relay or the mesh stopped: ${relay.log()}`);
   console.log(`the relay's last words: ${relay.log().trim().split("\n").at(-1)}`);
-  const [isPosted, count] = [await quick.isPosted(contract, handover), await posted()];
+  const [isPosted, count] = [await quick.isPosted(contract, handover), await quick.countPosted(contract, later)];
   const seconds = Math.round((Date.now() - reorganisedAt) / 1000);
   return [
     count < later.length,

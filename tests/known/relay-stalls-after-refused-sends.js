@@ -5,28 +5,25 @@
 const {
   ACCOUNTS,
   CONTROL,
-  Mesh,
   PORT,
-  deploy,
   hex,
   main,
-  range,
   rpcProxy,
-  sleep,
-  startChain,
   startRelay,
+  startWithContract,
   until,
 } = require("./rigs/connectors");
 
 main(async () => {
-  const mesh = await Mesh.create({ epochMs: 500 });
-  const chain = await startChain(PORT + 30, ["--block-time", 0.5, "--base-fee", 100_000_000]);
-  await mesh.startAll();
-  const contract = await deploy(mesh, chain.url);
+  const { mesh, chain, contract, nonce } = await startWithContract({ epochMs: 500 }, [
+    "--block-time",
+    0.5,
+    "--base-fee",
+    100_000_000,
+  ]);
   const { address } = ACCOUNTS.relay;
   await chain.rpc("anvil_setBalance", address, hex(Math.round(1e18 * Number(process.env.ETHER ?? 0.1))));
   const balance = async () => Number(await chain.rpc("eth_getBalance", address, "latest")) / 1e18;
-  const nonce = async () => Number(await chain.rpc("eth_getTransactionCount", address, "latest"));
   const block = async () => Number(await chain.rpc("eth_blockNumber"));
   const funded = await balance();
 
@@ -47,17 +44,11 @@ main(async () => {
 
   const [first, before] = [mesh.now(), await balance()];
   await mesh.anchored(first + 20);
-  const agreed = [];
-  for (const epoch of range(first, first + 20)) {
-    if ((await mesh.get("anchor", `batches/${epoch}?results=false`)).json.batch.header.digests.length > 0)
-      agreed.push(epoch);
-  }
-  const posted = async () =>
-    (await Promise.all(agreed.map((it) => chain.isPosted(contract, it)))).filter(Boolean).length;
-  await until("", async () => (await posted()) === agreed.length || void (await sleep(1000)), 45_000).catch(() => {});
+  const agreed = await mesh.agreed(first, first + 20);
+  await chain.awaitPosting(contract, agreed, 45_000);
   if (relay.exitCode !== null || agreed.length === 0) throw new Error(`the relay or the mesh stopped: ${relay.log()}`);
   console.log(`the relay's last words: ${relay.log().trim().split("\n").at(-1)}`);
-  const [count, left] = [await posted(), await balance()];
+  const [count, left] = [await chain.countPosted(contract, agreed), await balance()];
   console.log(
     `a batch costs ${each.toFixed(6)} ether; since the endpoint came back the relay has spent ${(before - left).toFixed(6)}`,
   );

@@ -3,25 +3,19 @@
 // endpoint suggests the going tip from the start.
 "use strict";
 const {
-  ACCOUNTS,
   CONTROL,
-  Mesh,
   PORT,
-  deploy,
   hex,
   main,
   rpcProxy,
   sleep,
-  startChain,
   startRelay,
+  startWithContract,
   until,
 } = require("./rigs/connectors");
 
 main(async () => {
-  const mesh = await Mesh.create({ epochMs: 1500 });
-  const chain = await startChain(PORT + 30, ["--order", "fees"]);
-  await mesh.startAll();
-  const contract = await deploy(mesh, chain.url);
+  const { mesh, chain, contract, nonce } = await startWithContract({ epochMs: 1500 }, ["--order", "fees"]);
   await chain.rpc("evm_setAutomine", false);
   const mine = async () => [await chain.rpc("anvil_setNextBlockBaseFeePerGas", hex(30e9)), await chain.rpc("evm_mine")];
   await mine();
@@ -47,7 +41,6 @@ main(async () => {
     return { result: keccak256(bid.raw) };
   });
   let relay = startRelay(mesh, url, contract);
-  const nonce = async () => Number(await chain.rpc("eth_getTransactionCount", ACCOUNTS.relay.address, "latest"));
   await until("the first bid", () => pool.size > 0);
   for (; blocks < 90; blocks++) {
     await sleep(700);

@@ -97,6 +97,15 @@ class Mesh {
   anchored = (epoch) =>
     until(`epoch ${epoch} to be anchored`, async () => (await this.status("anchor")).next > epoch, 120_000);
 
+  /** The epochs of this range that are no gaps. They must be anchored. */
+  async agreed(from, to) {
+    const epochs = [];
+    for (const epoch of range(from, to)) {
+      const { header } = (await this.get("anchor", `batches/${epoch}?results=false`)).json.batch;
+      if (header.digests.length > 0) epochs.push(epoch);
+    }
+    return epochs;
+  }
   async run(args, server, env = {}) {
     const cwd = server === undefined ? dir : this.file(this.name(server));
     const running = promisify(execFile)(BIN, args.map(String), {
@@ -202,38 +211,44 @@ async function startChain(port, flags = []) {
   );
   const program = process.env.ANVIL ?? own;
   if (!fs.existsSync(program)) throw new Error("run `npm ci` in contracts/, or set $ANVIL");
-  const child = launch(`anvil-${port}`, program, [
-    "--host",
-    "127.0.0.1",
-    "--port",
-    port,
-    "--hardfork",
-    "osaka",
-    "--quiet",
-    ...flags,
-  ]);
+  launch(`anvil-${port}`, program, ["--host", "127.0.0.1", "--port", port, "--hardfork", "osaka", "--quiet", ...flags]);
   const url = `http://127.0.0.1:${port}`;
   const rpc = rpcAt(url);
   await until("anvil", () => rpc("eth_chainId"));
   const isPosted = async (to, epoch) =>
     BigInt(await rpc("eth_call", { to, data: `${IS_POSTED}${epoch.toString(16).padStart(64, "0")}` }, "latest")) === 1n;
-  return { url, rpc, child, isPosted };
+  const countPosted = async (to, epochs) =>
+    (await Promise.all(epochs.map((it) => isPosted(to, it)))).filter(Boolean).length;
+  const awaitPosting = (to, epochs, ms) =>
+    until("", async () => (await countPosted(to, epochs)) === epochs.length || void (await sleep(1000)), ms).catch(
+      () => {},
+    );
+  return { url, rpc, isPosted, countPosted, awaitPosting };
 }
 const IS_POSTED = "0x4270c1a2";
 const deploy = (mesh, url) => mesh.run(["relay", "--deploy", "--log", "error", "--rpc", url, "--key", "deployer.key"]);
-const startRelay = (mesh, url, contract, flags = []) =>
+const startRelay = (mesh, url, contract, directory = "mesh.json") =>
   launch("relay", BIN, [
     "relay",
     "--mesh",
-    mesh.file("mesh.json"),
+    mesh.file(directory),
     "--rpc",
     url,
     "--contract",
     contract,
     "--key",
     "relay.key",
-    ...flags,
   ]);
+
+/** Starts a chain with these flags and a mesh with these options, and deploys the contract. */
+async function startWithContract(options, flags) {
+  const mesh = await Mesh.create(options);
+  const chain = await startChain(PORT + 30, flags);
+  await mesh.startAll();
+  const contract = await deploy(mesh, chain.url);
+  const nonce = async () => Number(await chain.rpc("eth_getTransactionCount", ACCOUNTS.relay.address, "latest"));
+  return { mesh, chain, contract, nonce };
+}
 
 /** A JSON-RPC endpoint. `route(call)` gives the URL of the node to ask, or a reply of its own. */
 async function rpcProxy(port, route) {
@@ -303,6 +318,7 @@ module.exports = {
   sleep,
   startChain,
   startRelay,
+  startWithContract,
   typescript,
   until,
 };

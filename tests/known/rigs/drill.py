@@ -6,14 +6,14 @@ import json
 import os
 import random
 import shutil
-import signal
 import struct
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import traceback
+
+from .verdict import CannotJudge, conclude
 
 TIDEMARK = os.path.abspath(os.environ.get("TIDEMARK", "tidemark"))
 PORT = int(os.environ.get("PORT", 23000))
@@ -67,10 +67,6 @@ class Key:
         r = _h(self.prefix + m)
         R = _base(r)
         return R + ((r + _h(R + self.public + m) * self.a) % L).to_bytes(32, "little")
-
-
-class CannotJudge(Exception):
-    pass
 
 
 def need(ok, why):
@@ -506,22 +502,8 @@ MESHES = []
 def main(play, seconds=280):
     """`play` gives whether the bug showed, and the last line."""
 
-    def stop(*_):
-        raise CannotJudge("it ran out of time, or was stopped")
-
-    signal.signal(signal.SIGALRM, stop)
-    signal.signal(signal.SIGTERM, stop)
-    signal.alarm(seconds)
-    try:
-        shows, line = play()
-        status = int(bool(shows))
-    except Exception as error:
-        if not isinstance(error, CannotJudge):
-            traceback.print_exc()
-        status, line = 2, f"could not judge: {error}"
-    finally:
-        signal.alarm(0)
+    def close():
         for mesh in MESHES:
             mesh.close()
-    print(line)
-    sys.exit(status)
+
+    conclude(play, seconds, close)

@@ -8,17 +8,17 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import traceback
 import urllib.error
 import urllib.request
 from datetime import UTC, datetime
 from pathlib import Path
+
+from .verdict import conclude
 
 TIDEMARK = os.environ["TIDEMARK"]
 PORT = int(os.environ.get("PORT", "15000"))
@@ -357,18 +357,4 @@ class Fleet:
 
 def judge(main):
     """`main` returns whether the bug shows, and the figure."""
-
-    def stop(*_):
-        raise TimeoutError("stopped")
-
-    signal.signal(signal.SIGALRM, stop)
-    signal.signal(signal.SIGTERM, stop)
-    signal.alarm(285)
-    try:
-        shows, figure = main()
-    except Exception as why:
-        traceback.print_exc()
-        print(f"could not judge: {why}")
-        sys.exit(2)
-    print(figure)
-    sys.exit(int(bool(shows)))
+    conclude(main, 285)

@@ -8,18 +8,15 @@ import subprocess
 import sys
 import tempfile
 import time
-import traceback
 import urllib.error
 import urllib.request
+
+from .verdict import CannotJudge, conclude
 
 TIDEMARK = os.path.abspath(os.environ["TIDEMARK"])
 PORT = int(os.environ.get("PORT", 23000))
 CONTROL = "--control" in sys.argv
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-
-class Unjudged(Exception):
-    pass
 
 
 def until(what, test, seconds=30, must=True):
@@ -30,7 +27,7 @@ def until(what, test, seconds=30, must=True):
             return value
         time.sleep(0.1)
     if must:
-        raise Unjudged(f"timed out waiting for {what}")
+        raise CannotJudge(f"timed out waiting for {what}")
 
 
 def call(url, body=None, timeout=3):
@@ -118,7 +115,7 @@ class Rig:
     def run(self, who, *args, seconds=60):
         code, text = self.attempt(who, *args, seconds=seconds)
         if code != 0:
-            raise Unjudged(f"{who}: {' '.join(map(str, args))[:300]} gave {code}: {text[-600:]}")
+            raise CannotJudge(f"{who}: {' '.join(map(str, args))[:300]} gave {code}: {text[-600:]}")
         return text
 
     def keygen(self, who, file):
@@ -201,7 +198,7 @@ class Rig:
     def finish(self, jobs, seconds=60):
         for job in jobs:
             if job.wait(seconds) != 0:
-                raise Unjudged(f"{job.log} gave {job.code()}: {job.text()[-600:]}")
+                raise CannotJudge(f"{job.log} gave {job.code()}: {job.text()[-600:]}")
 
     def found(self, names, *flags):
         """Founds a network, starts it, and waits until every validator is ready."""
@@ -255,23 +252,6 @@ class Rig:
 
 def main(play, **options):
     """`play` returns whether the bug showed, and the last line to print."""
-
-    def give_up(*_):
-        raise Unjudged("it was stopped, or took too long")
-
-    signal.signal(signal.SIGALRM, give_up)
-    signal.signal(signal.SIGTERM, give_up)
-    signal.alarm(options.pop("seconds", 280))
+    seconds = options.pop("seconds", 280)
     rig = Rig(**options)
-    try:
-        shows, line = play(rig)
-        code = int(bool(shows))
-    except Exception as error:
-        if not isinstance(error, Unjudged):
-            traceback.print_exc()
-        code, line = 2, f"could not judge: {error}"
-    finally:
-        signal.alarm(0)
-        rig.close()
-    print(line, flush=True)
-    sys.exit(code)
+    conclude(lambda: play(rig), seconds, rig.close)
