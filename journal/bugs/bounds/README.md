@@ -28,6 +28,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One liar could make the Rust client, an observer or a validator take 500 to 800 MB](liar-bloats-rust-client.md) | a review |
 | [One liar could make a client take 4 MiB for each fate that it awaited](liar-fills-client-memory.md) | a tester on real processes |
 | [One liar could freeze the Python client for 50 s, or make it take gigabytes](liar-freezes-python.md) | a review |
+| [One liar could take 3 GB of a validator's memory by sending it 19 MB](liars-link-pins-gigabytes.md) | a tester on real processes, after a review had suspected it |
 | [A stranger with many addresses could evict honest clients](many-addresses-evict-clients.md) | a review |
 | [A stranger with many addresses could keep a validator from introducing itself](many-addresses-evict-validators.md) | a review |
 | [A stranger's two offers grew the anchor log by 700 MB](offers-unfold.md) | a review |
@@ -41,5 +42,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A small flood still kept out honest clients that shared one address](small-flood-keeps-out-a-shared-address.md) | a tester on real processes |
 | [A stranger with no key kept out every request of over 8 submissions that came on a new connection](small-flood-keeps-out-large-requests.md) | a review |
 | [A stranger could fill a server's log](stranger-fills-the-log.md) | a review |
+| [One liar, or a stranger, could halt the mesh with 3 Mbit/s to each validator](tiny-frames-halt-the-mesh.md) | a tester on real processes |
 | [A stranger's megabyte shut out new connections for up to 104 s](tiny-items-empty-the-fund.md) | a review |
 | [Unsent replies escaped the memory budget, into the kernel](unsent-replies-escape-the-budget.md) | a tester on real processes |

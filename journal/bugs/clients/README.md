@@ -6,32 +6,43 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
+| [From one URL, `agreed` was unconfirmed in each epoch's last 2 s](agreed-from-a-url-is-unconfirmed.md) | a tester on real processes |
 | [`tidemark batch --project` showed a result for a project that does not exist](batch-invents-a-project.md) | a tester on real processes |
 | [One liar could crash the Python client with a reply that broke half way](broken-reply-crashes-python.md) | a tester on real processes |
+| [A vote that was given to a closed fleet aborted the program](closed-fleet-panics.md) | a tester on real processes |
 | [A fleet called a vote that had counted too late](counted-vote-is-reported-too-late.md) | a tester on real processes |
 | [Validators that were not yet upgraded refused every request that named its crowd](crowd-refused-by-older-validators.md) | a tester on real processes |
+| [A fleet that was cut off or asleep failed a counted vote](cut-off-fleet-fails-a-counted-vote.md) | a tester on real processes |
 | [A fleet believed a damaged store](damaged-store-is-believed.md) | a tester on real processes |
 | [A client whose connections died in silence lost an epoch's votes](dead-connections-cost-an-epoch.md) | a tester on real processes |
 | [Lines that were long dead made a fleet's timely votes late](dead-lines-make-votes-late.md) | a tester on real processes |
+| [A vote with a mistaken time barred the true vote of that epoch](early-vote-bars-its-epoch.md) | a tester on real processes |
 | [A decimal comma and an empty cell moved a vote to another key](empty-cell-moves-a-vote.md) | a tester on real processes |
 | [Honest snapshotters cancelled their own votes](epoch-from-the-clock-makes-conflicts.md) | a review, on real processes |
 | [The example contract could be moved back to an older epoch](example-rolls-back.md) | a tester on real processes |
 | [Saved votes vanished after a minute's downtime](expired-vote-vanishes.md) | a tester on real processes |
 | [After one failed write, `outcomes` hung](failed-write-hangs-outcomes.md) | a tester on real processes |
 | [A clock that was briefly ahead locked a fleet's store](fast-clock-locks-the-store.md) | a tester on real processes |
+| [A fleet called a vote too late when it could not learn its fate](fate-unproved-is-too-late.md) | a review |
 | [A client that started from an observer's URL never read from it](first-observer-is-never-asked.md) | a tester on real processes |
 | [A fleet gave saved votes up at their cutoff](fleet-gives-up-at-the-cutoff.md) | a tester on real processes |
 | [`batch --follow` skipped batches if it was started during an outage](follow-begun-in-an-outage-skips-batches.md) | a tester on real processes |
 | [`batch --follow` ended if every server was down for a moment](follow-ends-in-an-outage.md) | a tester on real processes |
 | [`batch --follow` skipped batches if the anchor log was down too](follow-skips-if-the-log-is-down-too.md) | a tester on real processes |
+| [A Python child hung if it was forked while a host's name was being looked up](fork-during-a-lookup-hangs-the-child.md) | a tester on real processes |
 | [A child that was forked while a fleet opened kept its store locked](fork-while-opening-locks-store.md) | a tester on real processes |
 | [An anchor log that hung made votes late](hung-log-makes-votes-late.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](hung-validators-delay-commands.md) | a review |
+| [A large fleet lost an epoch's votes when a firewall forgot its connections](large-fleet-dead-connections.md) | a review |
 | [After an outage, a fleet's late votes kept its timely ones from counting](late-backlog-displaces-timely-votes.md) | a tester on real processes |
 | [One liar could crash the Python client](liar-crashes-python.md) | a review |
+| [A large fleet failed counted votes after a crash](many-counted-votes-are-too-late.md) | a tester on real processes |
 | [A name could not be looked up in the first epochs of an outage](names-fail-in-a-short-outage.md) | a tester on real processes |
 | [A client that started from an observer's URL did not ask it for batches](observer-is-not-asked-for-batches.md) | a tester on real processes |
+| [A fleet sent again, all at once, every vote that an outage had failed](old-store-resends-an-outage.md) | a tester on real processes |
 | [One validator that was down kept a fleet from ever deleting a vote](one-absentee-stops-tidying.md) | a tester on real processes |
+| [One fate that could not be proved hid all those beside it](one-fate-fails-its-group.md) | a tester, by reading |
+| [Commands that read exited with 1 when every server was down](outage-exits-with-1.md) | a tester, by reading |
 | [The Rust client stopped waiting for a fate when every validator was `recovering` for a moment](outcomes-gives-up-at-once.md) | a test on a busy machine |
 | [One liar could freeze a fleet with a padded parcel](padded-parcel-stalls-a-fleet.md) | a tester on real processes |
 | [The status page called a sound validator unreachable, if its URL had a password](page-calls-a-sound-validator-unreachable.md) | a tester, in a browser against real processes |
@@ -49,13 +60,18 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet reported counted votes as failed](receipted-vote-is-reported-failed.md) | a tester on real processes |
 | [One retired project cost a fleet its other votes, if it started from a URL](refusals-stall-a-url-client.md) | a tester on real processes |
 | [A second hash that a fleet had refused was signed by its next run](refused-second-hash-is-signed-later.md) | a tester on real processes |
+| [A relay accepted a back-doored copy of the contract](relay-accepts-other-code.md) | a review |
 | [A relay posted nothing while it read old gaps](relay-blocked-by-old-gaps.md) | a tester on real processes |
 | [A relay whose delay outlasted its window posted only handovers](relay-delay-over-catch-up.md) | a review |
 | [A key file was refused without saying which form was wanted](relay-key-refusal-names-no-cause.md) | a tester on real processes |
+| [After a pause, a relay paid to post batches far older than `--catch-up`](relay-posts-past-its-catch-up.md) | a tester on real processes |
 | [A relay never posted again what a reorganisation had taken](relay-skips-after-reorg.md) | a tester on real processes |
 | [A relay stopped for good after its endpoint had refused transactions](relay-stalls-after-refused-sends.md) | a tester on real processes |
+| [A relay that started during an outage posted no earlier batch](relay-started-in-an-outage.md) | a tester, by reading |
 | [A relay posted nothing under a provider's limit for each second](relay-starved-by-rate-limit.md) | a tester on real processes |
 | [A relay's tip froze far below its limit](relay-tip-frozen-at-cap.md) | a tester on real processes |
+| [A relay pays its whole limit after an endpoint has swallowed its transactions](relay-tips-its-whole-cap.md) | a tester on real processes |
+| [After a rescue swapped two keys' numbers, a quiet fleet refused their votes](renumbered-keys-lose-votes.md) | a tester, by reading, and then shown on real processes |
 | [A replaced key overwrote the saved vote of the key in force](replaced-key-overwrites-a-saved-vote.md) | a tester on real processes |
 | [After a rescue, a fleet reported another key's receipts](rescue-gives-anothers-receipt.md) | a tester on real processes |
 | [Python's `result("latest", …)` hung](result-of-latest-hangs.md) | a review |
@@ -65,7 +81,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet that restarted with its clock behind deleted its saved votes](slow-clock-drops-saved-votes.md) | a tester on real processes |
 | [A slow anchor log moved a hash into the next epoch](slow-log-moves-a-hash.md) | a review |
 | [On a slow uplink a client gave up sound connections](slow-uplink-loses-its-connections.md) | a tester on real processes |
+| [A fleet's store grew without end if the servers kept fewer epochs than it did](store-grows-if-servers-prune.md) | a review |
 | [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
+| [A counted vote failed if the store was tidied before its report](tidying-fails-an-unreported-vote.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
 | [TypeScript's `follow` hung at a batch that it could never get](ts-follow-hangs-on-large-batch.md) | a tester on real processes |
 | [One reply could freeze a TypeScript client for over a minute](ts-frozen-by-one-reply.md) | a tester on real processes |

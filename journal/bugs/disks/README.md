@@ -39,3 +39,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator that keeps little could not restart after a long outage of the anchor log](too-many-open-files.md) | a review |
 | [Intact disks were taken for old ones if f + 1 validators had once started without them](unmounted-disks-taken-for-old.md) | the outside check |
 | [An unreadable sector among the attestations was never mended](unreadable-attestations-never-mend.md) | a tester on real processes |
+| [One unreadable sector kept a server from starting](unreadable-sector-stops-the-start.md) | a review, and then a tester on real processes |

@@ -6,6 +6,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
+| [One absent newcomer could keep retired shares from being erased](absentee-blocks-the-erasure.md) | a tester, by reading |
 | [A benched validator stopped following the chain](benched-falls-behind.md) | a tester on real processes |
 | [A client believed the URLs of validators that had just left](clients-believe-leavers-for-twenty-seconds.md) | a review |
 | [A proposed council could outgrow its limit once it had its coin](council-outgrows-its-limit.md) | a review |
@@ -44,10 +45,13 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A new disk was ready before it had the old attestations](ready-before-attestations.md) | a tester on real processes |
 | [After a mere restart, a validator stayed `voting` while a peer was down](restart-unready-while-a-peer-is-down.md) | a tester on real processes |
 | [A retired coin could return, and the contract then shut out its first term](retired-coin-returns.md) | a tester on real processes |
+| [A retired committee's keys can answer an empty anchor log's roll call before any validator does](retired-keys-answer-the-roll-call.md) | a review |
 | [A retired committee's keys could fill an emptied anchor log with forged old batches](retired-keys-fill-the-log.md) | a review |
 | [A retired committee's keys could plant a batch in an archive](retired-keys-plant-a-batch.md) | a review |
 | [The Rust follower waited for ever on validators that had left](rust-follower-waits-on-leavers.md) | a tester on real processes |
+| [A newcomer on a very slow link could not sign its handover](slow-newcomer-cannot-sign.md) | a tester's script, on real processes |
 | [An anchor log that was put back to the middle of a handover took forged last batches of the old committee](snapshot-of-the-log-takes-forged-last-batches.md) | a review |
 | [A stranger who read the mailbox could halt a sound mesh for good](stranger-submits-held-back-handover.md) | a tester on real processes |
 | [The validators' check of the next committee misjudged those who stay](survey-misjudges-those-who-stay.md) | a tester on real processes |
+| [Epochs that can never be attested were asked for every 2 s, for ever](unattestable-epochs-are-polled.md) | a review |
 | [A newcomer whose address was wrong could not be reached, and two such stopped the mesh](unreachable-newcomer.md) | a tester on real processes |

@@ -10,6 +10,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One lost disk destroyed anchored batches, and ended anchoring](emptied-log-never-resumes.md) | a review, and then a tester on real processes |
 | [Entries that only an observer or a long-retired validator had never came back](entries-only-at-an-observer.md) | the outside check |
 | [One failed announcement sent an observer back to its largest offers](failed-announcement-resets-offers.md) | a review |
+| [Outlines that had been fetched slowed every later start](fetched-outlines-slow-every-start.md) | a tester on real processes |
 | [Strangers who kept an observer out for half an hour made a validator give up the entries that it had](flood-outlasts-the-wait-for-entries.md) | a review |
 | [After a rescue, hollow batches came back at one a second if there were empty ones among them](hollow-backfill-crawls.md) | a tester on real processes |
 | [A batch of over 1,000 KiB that only an unnamed observer had did not come back](large-batch-only-at-an-observer.md) | a review |
@@ -24,6 +25,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Validators never took back entries that they gave up while the observer that had them was away](observer-returns-too-late.md) | a tester on real processes |
 | [A validator could go on lacking an old batch that a peer had](old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
 | [One hollow batch at an honest peer let a liar have the entries of others given up](one-hollow-batch-excuses-others.md) | a review |
+| [One stranger could keep rescued validators `voting`](one-stranger-holds-validators-at-voting.md) | a tester on real processes |
 | [On a narrow link, a new disk never got its outlines](outlines-never-arrive.md) | a tester on real processes |
 | [Validators that had been paused gave up entries that an observer was offering](pause-counts-as-the-wait-for-entries.md) | a tester on real processes |
 | [Batches were deleted before they were signed](pruned-before-signed.md) | a tester on real processes |
@@ -32,5 +34,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A short `keep_epochs` slowed the return from a long outage](short-keep-slows-resuming.md) | a tester on real processes |
 | [Validators gave entries up while the observer that had them was sending them over a narrow link](slow-observer-loses-its-entries.md) | a tester on real processes |
 | [A stranger could keep an observer's copy from a validator until the entries were given up](strangers-crowd-out-offers.md) | a review |
+| [A new disk that reached no copy of the old headers said `voting`](voting-with-no-holder.md) | a review of [an earlier fix](voting-without-the-outlines.md) |
 | [A new disk could not get outlines from the peers that had the last ones](voting-without-the-outlines.md) | a tester on real processes |
 | [Batches were deleted on the word of whatever answered at the anchor log's URL](wrong-anchor-log.md) | a tester on real processes |

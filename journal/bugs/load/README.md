@@ -19,9 +19,12 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Reads of old batches delayed the newest batch on a stream of one project](old-reads-delay-a-projects-stream.md) | a tester on real processes |
 | [An overload came back a few seconds after the flood had gone](overload-comes-back.md) | the project's independent checker |
 | [A key that was assigned 2,000 projects could put only 64 claims in a lane](publisher-is-over-quota.md) | a trace with keys like a price publisher's |
+| [A full waiting room made parcels slower than the gate had allowed](queue-lengthens-the-flight.md) | a review of the tests |
 | [An idle mesh sat on a burst until the cutoff](quiet-lane-sits-on-votes.md) | a tester on real processes, and a review |
 | [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](refused-wave-is-given-up.md) | the simulator |
 | [A submitter's second vote waited until the whole room had drained](second-vote-starves.md) | the outside checker, and a tester on real processes |
+| [With agreements of 15 s, validators refused votes that they had room for](slow-agreements-lose-votes.md) | the benchmark, and the scenario of such agreements on a loaded machine |
+| [When every link slowed down at once, every validator was busy for a moment](slower-links-look-like-a-queue.md) | the second outside checker, and then the simulator |
 | [One short pause made a crowd's votes go round twice, for good](suspect-for-ever.md) | a tester on real processes |
 | [A client that asked nine validators without naming them had its first submissions sent round many times](unnamed-crowd-multiplies-copies.md) | the simulator |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](vote-does-not-come-back.md) | a review |

@@ -16,6 +16,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [In a container, a validator that was still starting ignored SIGTERM](container-misses-sigterm.md) | a review |
 | [A second `devnet` deleted the files that the user had put in its folder](devnet-deletes-users-files.md) | a review |
 | [`amend sign` printed a draft's terminal escapes](draft-steers-the-terminal.md) | a tester on real processes |
+| [An empty `SSL_CERT_FILE` hid `SSL_CERT_DIR`](empty-cert-file-hides-dir.md) | a tester, by reading |
 | [A ceremony published URLs that could not work, and one that was listed twice counted twice](enrolment-takes-unusable-urls.md) | a tester on real processes |
 | [A failed write of the program's copy was only a warning](failed-copy-is-only-a-warning.md) | a tester on real processes |
 | [After a failed `exec`, any reader who hung up killed the validator](failed-handover-lets-clients-kill.md) | a tester on real processes |
@@ -37,6 +38,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After a restore, a validator was ready for an upgrade that it could not make](ready-without-its-copy.md) | a tester on real processes |
 | [A withdrawn release could take over at a restart, once another was scheduled](replaced-plan-is-forgotten.md) | a review |
 | [A process whose program file had been replaced exited when it learned of a rescue](replaced-program-cannot-start-afresh.md) | a tester on real processes |
+| [A validator that was down at the switch called off an upgrade that the others had completed](restart-calls-off-a-finished-upgrade.md) | a tester on real processes |
 | [A process that is starting afresh after a rescue could die of a broken pipe](restart-dies-of-a-broken-pipe.md) | a review |
 | [A validator that was restored after an upgrade ran the old release](restore-brings-back-the-old-release.md) | a tester on real processes |
 | [A setting at the end of the file was ignored](setting-below-peers.md) | a tester on real processes |
@@ -48,5 +50,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A mailbox on a slow link never got a dealing](slow-mailbox-gets-no-dealings.md) | a tester on real processes |
 | [`tidemark status` counted validators that lack old batches as ready](status-counts-voting-as-ready.md) | a review |
 | [An anchor log that could never go on drew no warning](stuck-log-is-silent.md) | a tester on real processes |
+| [An `SSL_CERT_FILE` that was made readable was not read again](unreadable-authorities-stay-unread.md) | a tester, by reading |
 | [A cut at an upgrade's first batch stranded a validator](upgrade-strands-one.md) | a review, and then a tester on real processes |
 | [The metrics counted a request that was refused whole as one submission](whole-refusal-counts-once.md) | a tester on real processes |

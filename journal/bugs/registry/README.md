@@ -15,6 +15,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`amend submit` failed when it was run again](amend-submit-cannot-be-run-again.md) | a review |
 | [A command waited for an amendment that no running validator had](amendment-handed-in-once.md) | a tester on real processes |
 | [No validator took an amendment during an outage](amendment-refused-in-an-outage.md) | a test |
+| [A change was reported as done while a rescue could still undo it](applied-before-anchored.md) | a review |
 | [`registry submit` called a revocation applied that never was](draft-passes-for-applied.md) | a tester on real processes |
 | [An expired draft was called ready while the anchor log was down](expired-draft-passes-for-good.md) | a tester on real processes |
 | [A liar could have a validator keep an amendment without its signature](fetched-amendment-is-unsigned.md) | a review |

@@ -12,6 +12,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
 | [A rescue that was called off could be given to an anchor log that was being refilled](called-off-rescue.md) | a review |
 | [Whoever collected a rescue could skip the check of copies](collector-skips-the-check-of-copies.md) | a review, and then a tester on real processes |
+| [Whoever collected a rescue could skip its other checks](collector-skips-the-rest.md) | a review |
 | [Damage to a disk brought back two things that a rescue had voided](damage-revives-what-a-rescue-voided.md) | a review |
 | [Signing a rescue again did not mend a deposit that the anchor log's disk had damaged](damaged-deposit-stays-damaged.md) | a tester on real processes |
 | [A rescue is refused if the anchor log's last batch is damaged and no server has the next one](damaged-last-batch-blocks-a-rescue.md) | a tester on real processes, and a review |
@@ -19,13 +20,16 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Validators that were one batch behind at a rescue listed old submissions again](disks-one-batch-behind-list-again.md) | the simulator, and a tester on real processes |
 | [A rescue broke a receipt that a signer had kept, if the anchor log lost its disk before the mesh started](emptied-log-loses-signers-parcels.md) | a tester on real processes |
 | [An anchor log on an empty folder took batches that a rescue had replaced](empty-log-takes-replaced-batches.md) | the outside check |
+| [A rescue lost an anchored batch's entries although its parcels had survived on several disks](entries-survive-only-in-pieces.md) | a review |
 | [A liar's fork broke a receipt after a rescue](fork-breaks-receipt-in-rescue.md) | the simulator |
 | [Forks that liars had left on honest disks could crowd a receipt's branch out of a rescue](forks-crowd-out-a-receipt.md) | a review |
 | [After a restart of the anchor log, a rescue replaced batches that signers or their observer still held](give-up-before-the-log-can-take-copies.md) | a tester on real processes |
 | [A rescue lost the entries of an anchored batch that the intact disks had only signed](last-entries-lost-in-a-rescue.md) | a tester on real processes |
 | [A rescue broke a receipt that its last signer had kept, if the anchor log lost its disk before the mesh started](last-signers-parcels.md) | a review |
 | [A rescue broke the receipts that an intact disk held, if that disk started late](late-disk-breaks-receipts.md) | the outside check |
+| [Votes were listed twice after a rescue, if the one good disk signed and started late](late-signer-lets-votes-be-listed-twice.md) | a review |
 | [One liar could hold up `rescue sign` for over a minute, or make it take hundreds of megabytes](liar-holds-up-a-rescue.md) | a review |
+| [The anchor log could anchor a replaced or a rival history](log-anchors-another-history.md) | a review |
 | [An anchor log that knew its batches to be replaced served them again after each restart](log-forgets-that-it-holds-replaced-batches.md) | a tester on real processes |
 | [The anchor log went on after it had failed to write a signer's parcels](log-goes-on-after-failing-to-keep-parcels.md) | a review |
 | [A liar's endless lane on the anchor log made a rescue lose honest lanes' receipts](long-lane-spoils-a-rescue.md) | a tester on real processes |
@@ -38,6 +42,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One stale server passed for f + 1 witnesses of a rescue](one-stale-server-witnesses-a-rescue.md) | a tester on real processes |
 | [After a rescue, a validator's own orphans made its first client wait a whole beat](orphans-take-the-first-beat.md) | a review |
 | [An open status page went on showing a batch that a rescue had replaced](page-keeps-replaced-batch.md) | a tester, in a browser against real processes |
+| [After a rescue, every validator passed `/readyz` while one had the only entries](readyz-hides-the-last-copy.md) | a review of [an earlier fix](voting-hides-the-last-copy.md) |
 | [A committee that a rescue had replaced went on giving receipts, although it could reach the rescued mesh](replaced-committee-ignores-the-old-one.md) | the outside check |
 | [A validator that held a replaced handover could learn of the rescue only from the anchor log](replaced-handover-needs-the-log.md) | a review |
 | [After a rescue, a liar could answer a resent submission with a void receipt](replayed-receipt-after-a-rescue.md) | a tester on real processes |
@@ -58,6 +63,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After signing a rescue twice, a validator no longer recorded its final batches in its key folder](signing-twice-turns-off-final-before.md) | a tester on real processes |
 | [The first receipt after a rescue took over two epochs](slow-receipts-after-a-rescue.md) | the simulator |
 | [An anchor log that was put back to before a rescue could take the batches that the rescue replaced](snapshot-of-the-log-misses-a-rescue.md) | a review |
+| [Validators that had only fetched a stale peer's batches passed for witnesses of a rescue](started-disks-witness-a-rescue.md) | a tester on real processes |
 | [A copy that survived a rescue in a parcel was listed a second time](survivor-listed-twice.md) | a review |
 | [After a quick rescue, a submission was called too late an epoch early](too-late-too-early.md) | the outside check |
 | [After a rescue, every check passed while one disk had the only entries](voting-hides-the-last-copy.md) | a review, and then a tester on real processes |
