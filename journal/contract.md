@@ -76,7 +76,7 @@ The contract and the attestations were read again by one who had written neither
 | finding | answer | test |
 |---|---|---|
 | Each request for a handover's attestation decoded two whole coins, with a subgroup check for each of 34 points, although the route claimed to do no such work. A stranger could repeat it. | A coin is read once, in `Attesters::of`. That replaced the node's own cache, which `Statement::of` went around. A request now decompresses one point of G1. | `a_coin_is_read_only_once` |
-| A retired share was never erased if one batch of its era could not be fetched, or if the URLs in `directory` did not answer. There was only a warning. Before attestations it went within seconds, and a quorum of such shares can forge a batch. | After a day it waits only for its own share of the handover. The day is of the process's running, since by the epochs a validator that had slept would erase before it had signed. | `a_batch_that_nobody_keeps_and_a_handover_that_is_never_whole_delay_an_erasure_only_for_a_time` |
+| A retired share was never erased if one batch of its era could not be fetched, or if the URLs in `directory` did not answer. There was only a warning. Before attestations it went within seconds, and a quorum of such shares can forge a batch. | After a day it waits only for its own share of the handover. The day is of the process's running, since by the epochs a validator that had slept would erase before it had signed. | Gone, since [that limit lost attestations](bugs/handovers/handover-attestation-lost.md). |
 | A share that had once been released for erasure never signed again, even if a later council took its coin back. | Each round says afresh which may go. | `a_share_is_erased_only_once_it_is_finished` |
 | With `directory` unset, which is its default, no server ever made an attestation. And a result's proof was packed from one. | The relay combines shares itself, by the same code as a server. `packProof` takes the batch's hash and header. | `devnet.test.js`, after its rescue |
 | The guide let a leaver stop as soon as the next era was anchored. If more than *f* did so before their shares were copied, the contract would be stuck for good. | The guide now says to wait for the last batch's attestation, and `amend submit` for the share's erasure. | `a_real_mesh_attests_to_every_batch_although_f_lie_and_then_all_leave` |

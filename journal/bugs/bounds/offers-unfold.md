@@ -11,4 +11,4 @@ real one can be is refused before it is decoded.
 
 **Cost.** The good batches before a malformed part may be kept.
 
-**Test.** `two_offers_that_unfold`, in `crates/tidemark/tests/strangers/offers.rs`.
+**Test.** `two_offers_that_unfold_do_not_cost_the_anchor_log_300_mb`, in `crates/tidemark/tests/strangers/offers.rs`.

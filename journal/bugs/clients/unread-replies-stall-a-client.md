@@ -14,5 +14,5 @@ News of an era that takes over half a second is also asked for on a new connecti
 
 **Cost.** A connection for each stream, and 8 MiB read twice for each batch that had to wait.
 
-**Test.** The three in `crates/client/tests/hostile/unread.rs`, and `test_many_streams_from_one_server_hold_up_no_other_request` and
-`test_replies_that_wait_for_a_new_era_do_not_hold_up_the_news_of_it`, in `clients/python/tests/test_one_liar_more.py`.
+**Test.** The three in `crates/client/tests/hostile/unread.rs`, and `test_many_streams_from_one_server_hold_up_no_other_request`,
+in `clients/python/tests/test_one_liar_more.py`.

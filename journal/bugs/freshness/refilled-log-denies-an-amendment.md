@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_refilled_log_does_not_deny_an_amendment_that_its_batches_name`, in `crates/anchor/tests/anchor_log/roll_calls.rs`.
+**Test.** `a_log_that_has_lost_an_amendment_which_its_batches_name_does_not_deny_it`, in `crates/anchor/tests/anchor_log/amendments.rs`.

@@ -31,6 +31,6 @@ this fix counted almost none of the waves. The old release still counted about h
 not shed until the cutoff, and what was queued then slows the next epoch. In the simulator, the second epoch after such an overload was all counted.
 [A wave that cannot even be read in time](late-wave-loses-votes.md) still loses votes.
 
-**Test.** `a_late_wave_is_all_counted_if_its_validators_can_read_it_before_the_cutoff`, in `crates/sim/tests/sim/intake.rs`,
-`a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end`, in `crates/protocol/src/desk/gate.rs`, and
-`an_overload_that_is_long_over_has_no_request_of_the_next_wave_refused`, in `crates/node/src/api/door.rs`.
+**Test.** `a_late_wave_is_all_counted_if_its_validators_can_read_it_before_the_cutoff`, in `crates/sim/tests/sim/intake.rs`, and
+`a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end`, in `crates/protocol/src/desk/window/tests.rs`.
+The door's test went [with the door](../../waiting-room.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `an_address_that_is_dropped_is_listed`, in `crates/tidemark/src/amend/report.rs`.
+**Test.** `an_address_that_is_dropped_is_listed`, in `crates/tidemark/src/succession/report.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `nor_may_it_replace_a_key_with_a_new_one_and_revoke_that`, in `crates/client/src/registrar.rs`.
+**Test.** `nor_may_it_replace_a_key_with_a_new_one_and_take_that_away`, in `crates/client/src/registrar.rs`.

@@ -13,4 +13,4 @@ marked secret out of its last error.
 **Cost.** None.
 
 **Test.** `a_secret_that_is_given_in_place_of_its_path_is_never_printed` and the two that begin with
-`nor_is_a_secret_printed`, in `crates/tidemark/tests/operators/wrong_answers.rs`.
+`nor_is_a_secret_printed_…`, in `crates/tidemark/tests/operators/wrong_answers.rs`.
