@@ -4,15 +4,16 @@
 "use strict";
 const fs = require("node:fs");
 const net = require("node:net");
-const { CONTROL, main, sleep, startRelay, startWithContract, until } = require("./rigs/connectors");
+const { CONTROL, Mesh, PORT, deploy, main, sleep, startChain, startRelay, until } = require("./rigs/connectors");
 
 main(async () => {
   // As many gaps as a day's outage leaves at 12 s an epoch.
   const [GAPS, EPOCH_MS] = [CONTROL ? 0 : 7200, 300];
-  const { mesh, chain, contract } = await startWithContract({
-    epochMs: EPOCH_MS,
-    edit: (genesis) => (genesis.start_ms -= GAPS * EPOCH_MS),
-  });
+  const mesh = await Mesh.create({ epochMs: EPOCH_MS, edit: (genesis) => (genesis.start_ms -= GAPS * EPOCH_MS) });
+  const chain = await startChain(PORT + 30);
+  await mesh.startAll();
+  await mesh.anchored(mesh.now() + 3);
+  const contract = await deploy(mesh, chain.url);
 
   const far = (server) => {
     const pipe = (from, to) =>
