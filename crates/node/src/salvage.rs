@@ -24,7 +24,7 @@ use crate::{Handle, survivors};
 
 /// A signer's part. `end` is the first epoch that the anchor log lacks.
 ///
-/// A log that takes nothing, as an earlier release's does not, stops no rescue: it all stays on this disk.
+/// What the log refuses, such as a huge batch's entries, stops no rescue, since it stays on this disk.
 pub async fn save_the_last_batches(
     log: &Server,
     (eras, key): (&Genesis, &SecretKey),

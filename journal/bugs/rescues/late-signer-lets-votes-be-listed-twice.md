@@ -10,7 +10,7 @@ surviving parcel held too, was listed again as late. Once the fourth started, bo
 **Fix.** `rescue sign` leaves the entries of the last batches with the log, which checks them against its headers. Each validator that lacks them fetches them when it starts.
 If no signer has them, or the log is down too, [the bug remains](lost-entries-are-listed-again.md).
 
-**Cost.** One more route, and about 360 kB on the log's disk for each of seven batches at the rated load. Nothing changes outside a rescue. A log of an earlier release takes no entries,
-and `rescue sign` then warns and goes on.
+**Cost.** One more route, and about 360 kB on the log's disk for each of seven batches at the rated load. Nothing changes outside a rescue. If the log refuses entries, as it does over 8 MiB,
+`rescue sign` warns and goes on.
 
 **Test.** `nothing_is_listed_twice_although_the_only_good_disk_signs_and_does_not_start`, in `crates/tidemark/tests/disks/last_entries.rs`.
