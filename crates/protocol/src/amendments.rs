@@ -7,11 +7,11 @@
 //!
 //! 1. Someone hands an amendment to a validator's API. A worker *judges* it, that is, checks it
 //!    against the newest membership. If it is valid, the validator writes it to disk, and it
-//!    becomes *pending* there. Only one amendment of each kind is pending at a time. Of two
-//!    competitors, that is the one with the lower hash, so that all validators come to hold the same.
-//! 2. Each validator announces its pending amendments, each as a [`Proposal`]. A peer that would
-//!    prefer one to its own fetches it, judges it and announces it too. A change of committee is
-//!    [withheld](successors) while the next committee could not work.
+//!    becomes *pending* there. A change of committee is [withheld](successors) while the next
+//!    committee could not work. Of the rest, the validator *backs* the one of each kind that has the
+//!    lowest hash, so that all validators come to back the same.
+//! 2. Each validator announces what it backs, each as a [`Proposal`]. A peer that would prefer one
+//!    to its own fetches it, judges it and announces it too.
 //! 3. Once a quorum have announced an amendment, a validator puts the proposal in its digests.
 //! 4. If f + 1 of a batch's digests make the same proposal, the batch
 //!    [adopts](crate::proposal::adopted) it for the epoch that the batch opens.
@@ -83,9 +83,9 @@ pub(crate) struct Amendments {
     asked_for_signature: ValidatorSet,
     /// Whether a worker is computing the next membership.
     applying: bool,
-    /// The amendments that may follow `newest`: the valid one of each kind that has the lowest
-    /// hash, until it expires.
-    pending: BTreeMap<AmendmentKind, PendingAmendment>,
+    /// The amendments that may follow `newest`, each until it expires. Of the registry's, which are
+    /// large and never withheld, only the one with the lowest hash is here.
+    pending: BTreeMap<(AmendmentKind, Hash), PendingAmendment>,
     /// The proposals that follow `newest` and have been found valid, so we do not fetch them again.
     judged: BTreeSet<Proposal>,
     /// What each peer has lately announced, and when.
@@ -320,8 +320,11 @@ impl Amendments {
         } else if self.prefers(kind, proposal.to.of(kind).hash) {
             self.judged.insert(proposal);
             self.keep(cx, signed);
+            if kind == AmendmentKind::Registry {
+                self.pending.retain(|it, _| it.0 != kind);
+            }
             self.pending.insert(
-                kind,
+                (kind, proposal.to.of(kind).hash),
                 PendingAmendment {
                     is_withheld: !self.surveys.allow(cx, &after, ValidatorSet::EMPTY),
                     proposal,
@@ -332,10 +335,22 @@ impl Amendments {
         }
     }
 
-    /// Whether a valid amendment of this kind and with this hash would become the pending one.
+    /// Whether a valid amendment of this kind and with this hash would become pending.
     fn prefers(&self, kind: AmendmentKind, hash: Hash) -> bool {
-        let pending = self.pending.get(&kind);
-        pending.is_none_or(|it| hash < it.proposal.to.of(kind).hash)
+        let backed = self.backed_of(kind);
+        backed.is_none_or(|it| hash < it.proposal.to.of(kind).hash)
+            && !self.pending.contains_key(&(kind, hash))
+    }
+
+    fn backed_of(&self, kind: AmendmentKind) -> Option<&PendingAmendment> {
+        let mut pending = self.pending.iter();
+        pending.find_map(|(key, it)| (key.0 == kind && !it.is_withheld).then_some(it))
+    }
+
+    /// The amendments that we back, the committee's first.
+    fn backed(&self) -> impl Iterator<Item = &PendingAmendment> {
+        let kinds = [AmendmentKind::Committee, AmendmentKind::Registry];
+        kinds.into_iter().filter_map(|kind| self.backed_of(kind))
     }
 
     fn keep(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
@@ -382,8 +397,7 @@ impl Amendments {
         for pending in self.pending.values_mut() {
             pending.is_withheld = !self.surveys.allow(cx, &pending.after, peers.heard(cx));
         }
-        let announced = self.pending.values().filter(|it| !it.is_withheld);
-        let proposals = Vec::from_iter(announced.map(|it| it.proposal));
+        let proposals = Vec::from_iter(self.backed().map(|it| it.proposal));
         if !proposals.is_empty() {
             cx.broadcast(Message::Proposals(proposals));
         }
@@ -438,11 +452,7 @@ impl Amendments {
                 .filter(|(_, (_, all))| all.contains(proposal));
             announcing.map(|(peer, _)| *peer).chain([cx.me]).collect()
         };
-        let live = self
-            .pending
-            .values()
-            .filter(|pending| !pending.is_withheld)
-            .filter(|pending| pending.expires >= epoch);
+        let live = self.backed().filter(|pending| pending.expires >= epoch);
         live.map(|it| &it.proposal)
             .find(|it| holders(it).len() >= cx.committee().quorum())
             .copied()
@@ -495,5 +505,47 @@ mod tests {
         let mut council = base.council().clone();
         council.registrar = Some(network.validators[0].public().into());
         assert!(is_kept(&Change::Committee(council), Epoch(most + 3)));
+    }
+
+    #[test]
+    fn a_change_of_committee_that_is_withheld_keeps_out_no_other() {
+        for (first, ready) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let cx = &mut Network::new().context();
+            cx.tuning.awaits_surveys = true;
+            let base = Arc::new(Membership::clone(&cx.genesis));
+            let mut peers = Peers::new(cx, 0);
+            let mut amendments = Amendments::new(Membership::clone(&base), AmendmentLog::default());
+            let mut council = base.council().clone();
+            council.version += 1;
+            let both = [8, 9].map(|it| base.draft(Change::Committee(council.clone()), Epoch(it)));
+            for amendment in [&both[first], &both[1 - first]] {
+                let after = Arc::new(base.apply(amendment).unwrap());
+                let valid = UnjudgedAmendment {
+                    source: None,
+                    base: base.clone(),
+                    signed: Arc::new(amendment.clone().sign(&base, [])),
+                };
+                amendments.on_judged(cx, Judged(valid, Some(after)), Epoch(0));
+            }
+            let mut backed_once_ready = |amendment: &Amendment| {
+                let survey = Survey {
+                    ready: council.validators.iter().map(|it| it.key).collect(),
+                    ..Survey::default()
+                };
+                amendments.on_survey(cx, amendment.hash(), survey);
+                amendments.tick(cx, &mut peers, Epoch(0));
+                let proposals = both.each_ref().map(|it| Proposal {
+                    from: base.editions(),
+                    to: base.apply(it).unwrap().editions(),
+                });
+                for peer in cx.peers().iter() {
+                    amendments.on_announced(cx, peer, proposals.into());
+                }
+                Some(amendments.proposal(cx, Epoch(0))?.to.committee.hash)
+            };
+            assert_eq!(backed_once_ready(&both[ready]), Some(both[ready].hash()));
+            let lower = both.iter().map(Amendment::hash).min();
+            assert_eq!(backed_once_ready(&both[1 - ready]), lower);
+        }
     }
 }

@@ -11,6 +11,6 @@ and took them as enough from one that had not answered.
 **Fix.** The survey reports who is ready. One that gave no status counts only if it has signed the amendment, which it does only with its share, and is serving as a peer.
 
 **Cost.** Without `directory`, a founder that is benched, or whose signature the stored copy lacks, does not count. The log says so.
-An amendment that is held back keeps out any other change of the council until it expires.
+An amendment that was held back [kept out any other](held-back-amendment-blocks.md).
 
 **Test.** `a_founder_that_cannot_be_asked_and_has_not_signed_is_not_taken_to_have_its_share`, and the rule's own in `crates/protocol/src/amendments/successors.rs`.

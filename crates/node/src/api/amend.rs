@@ -10,7 +10,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use tidemark_http::{Account, BatchSource, Format, Json, Result};
 use tidemark_types::api::{self, AmendmentReply, Problem};
-use tidemark_types::{AmendmentError, BusyReason, Change, Hash, SignedAmendment};
+use tidemark_types::{AmendmentError, AmendmentKind, BusyReason, Change, Hash, SignedAmendment};
 use tokio::time::timeout;
 
 use super::state::Api;
@@ -88,7 +88,8 @@ impl Api {
         membership.check_room_in(&log, &signed.amendment)?;
 
         // What we have taken once we take again, even if a competitor has come from a peer since.
-        if log.get(&hash).is_some() {
+        // No change of committee keeps out another, since the first may be withheld until it expires.
+        if log.get(&hash).is_some() || signed.amendment.kind() == AmendmentKind::Committee {
             return Ok(hash);
         }
         let is_competitor = |other: &&Arc<SignedAmendment>| {
