@@ -314,6 +314,7 @@ impl Board {
             self.hash,
             dealer,
             self.proposal.members(),
+            &self.proposal.enrolments,
             self.committee.quorum(),
         )
     }
@@ -395,14 +396,14 @@ impl Outcome<'_> {
         fingerprint(share).is_some_and(|it| Some(it) == fingerprint_for(&council, key))
     }
 
-    /// A member's secret share. It needs the secret of its card, if it sent one.
-    pub fn share(
+    /// A member's secret share. It needs the secrets of its card and of its enrolment, as far as the dealers used them.
+    pub fn share<'s>(
         &self,
         key: &SecretKey,
-        secret: Option<&CeremonySecret>,
+        secrets: impl IntoIterator<Item = &'s CeremonySecret>,
     ) -> Result<Vec<u8>, Error> {
         let seat = self.board.seat_of(&key.public()).ok_or(Error::Stranger)?;
-        let keys = Vec::from_iter(secret.map(card_key).into_iter().chain([key.clone()]));
+        let keys = Vec::from_iter(secrets.into_iter().map(card_key).chain([key.clone()]));
         let mut sum = Scalar::zero();
         for GoodDealing {
             dealer, dealing, ..
@@ -419,6 +420,6 @@ impl Outcome<'_> {
     }
 }
 
-fn card_key(CeremonySecret(secret): &CeremonySecret) -> SecretKey {
+pub(super) fn card_key(CeremonySecret(secret): &CeremonySecret) -> SecretKey {
     SecretKey::from_seed(Hash::tagged("tidemark/v1/card-secret", secret).0)
 }

@@ -1,6 +1,7 @@
 //! A proposal: everything about a new network or a new committee except its coin.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,9 @@ use tidemark_types::{
     Hash, Member, PublicKey, SecretKey, Signature, encode,
 };
 
+use super::board::card_key;
 use crate::card::check_name;
-use crate::{Error, secrets};
+use crate::{CeremonySecret, Error, secrets};
 
 const TAG: &str = "tidemark/v1/enrolment";
 
@@ -59,7 +61,11 @@ pub struct Enrolment {
     pub contact: Contact,
     /// Its key.
     pub key: PublicKey,
-    /// That key's signature on the contact.
+    /// The key for its pieces if its card comes too late. An enrolment by an earlier release has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "write_if_any")]
+    pub sealing_key: Option<PublicKey>,
+    /// The validator's signature on the contact and the sealing key.
     pub signature: Signature,
 }
 
@@ -124,7 +130,7 @@ impl Proposal {
         for member in members.iter().filter(is_new) {
             let is_theirs = |it: &Enrolment| {
                 it.member() == *member
-                    && secrets::is_signed_by(&it.key, TAG, &it.contact, &it.signature)
+                    && it.is_signed()
                     && succession.is_none_or(|s| s.next.contact(&member.name) == Some(&it.contact))
             };
             if !enrolments.next().is_some_and(is_theirs) {
@@ -155,14 +161,26 @@ impl Succession {
 }
 
 impl Enrolment {
-    /// Signs a validator's name and addresses.
-    pub fn new(contact: Contact, key: &SecretKey) -> Result<Self, Error> {
+    /// Signs a validator's name and addresses, and the sealing key that comes from this secret.
+    pub fn new(contact: Contact, key: &SecretKey, secret: &CeremonySecret) -> Result<Self, Error> {
         check_name(&contact.name)?;
+        let sealing_key = card_key(secret).public();
         Ok(Self {
             key: key.public(),
-            signature: secrets::sign(key, TAG, &contact),
+            sealing_key: Some(sealing_key),
+            signature: secrets::sign(key, TAG, &(&contact, sealing_key)),
             contact,
         })
+    }
+
+    fn is_signed(&self) -> bool {
+        let (key, signature) = (&self.key, &self.signature);
+        match self.sealing_key {
+            Some(it) => {
+                it.is_sound() && secrets::is_signed_by(key, TAG, &(&self.contact, it), signature)
+            }
+            None => secrets::is_signed_by(key, TAG, &self.contact, signature),
+        }
     }
 
     /// The validator, as a council lists it.
@@ -172,4 +190,10 @@ impl Enrolment {
             key: self.key,
         }
     }
+}
+
+/// Leaves no trace of a missing key, so that a proposal by an earlier release keeps its hash.
+fn write_if_any(key: &Option<PublicKey>, writer: &mut impl io::Write) -> io::Result<()> {
+    key.iter()
+        .try_for_each(|it| BorshSerialize::serialize(it, writer))
 }
