@@ -63,7 +63,7 @@ pub fn check_coin(eras: &Genesis, next: &Council) -> Result<(), AmendmentError> 
 
 /// The format in which a validator speaks to its peers. It is empty for a release that did not say.
 pub fn peer_format(status: &Status) -> &str {
-    status.formats.split(',').next().unwrap_or_default()
+    crate::release::between_peers(&status.formats)
 }
 
 /// The format that most of a committee speak. Of several, it is the last.

@@ -23,5 +23,10 @@ pub fn formats() -> String {
 /// Whether two releases can be each other's peers, given their [`formats`]. What a validator stores
 /// is no concern of the others.
 pub fn speak_alike(ours: &str, theirs: &str) -> bool {
-    ours.split(',').next() == theirs.split(',').next()
+    between_peers(ours) == between_peers(theirs)
+}
+
+/// The one of these [`formats`] that peers speak.
+pub fn between_peers(formats: &str) -> &str {
+    formats.split_once(',').map_or(formats, |it| it.0)
 }

@@ -37,8 +37,9 @@ pub async fn warn_if_other(port: &Port, peer: ValidatorId, address: &str) -> boo
     true
 }
 
-/// Whether the peers that prove their keys and name our format would make a quorum with us.
-pub async fn quorum_speaks_ours(
+/// Whether the peers that prove their keys and name this format would make a quorum with us.
+pub async fn quorum_speaks(
+    format: &str,
     port: &Port,
     addresses: &BTreeMap<ValidatorId, Vec<String>>,
     committee: Committee,
@@ -48,7 +49,7 @@ pub async fn quorum_speaks_ours(
     let (mut ours, mut others) = (BTreeSet::new(), BTreeSet::new());
     while ours.len() + 1 < committee.quorum() && others.len() <= committee.faults() {
         match answers.next().await {
-            Some(Some((Some(peer), format))) if is_ours(port, &format) => ours.insert(peer),
+            Some(Some((Some(peer), theirs))) if theirs == format => ours.insert(peer),
             Some(Some((Some(peer), _))) => others.insert(peer),
             Some(_) => continue,
             None => break,

@@ -12,6 +12,6 @@ mod contact;
 pub mod exec;
 pub mod plan;
 pub mod programs;
-mod quorum;
+pub mod quorum;
 mod rule;
 pub mod upgrader;

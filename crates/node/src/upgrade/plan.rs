@@ -157,10 +157,18 @@ impl Programs {
     }
 
     /// Records the running program as the current one, and returns whether that completes a plan.
+    ///
+    /// One that mends the next program only takes that one's place, since the mesh may yet go back.
     pub fn adopt(&mut self, me: Program) -> bool {
-        let plan = self
-            .next
-            .take_if(|it| it.program.release == me.release || it.has_worked());
+        let is_current = self.is_current(&me.release);
+        let is_mended = |it: &&mut Plan| it.has_worked() && it.program.release != me.release;
+        if let Some(plan) = self.next.as_mut().filter(is_mended)
+            && !is_current
+        {
+            plan.program = me;
+            return false;
+        }
+        let plan = self.next.take_if(|it| it.program.release == me.release);
         self.passed_over.retain(|it| *it != me.release);
         let last = self.current.take().map(|it| it.release);
         self.passed_over

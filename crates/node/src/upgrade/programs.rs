@@ -9,11 +9,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use tidemark_client::unix_ms;
 use tidemark_store::failed;
 use tidemark_types::Hash;
 use tidemark_types::files::{read_text, sync_folder_of, write_whole};
 
-use super::plan::{Program, Programs, Release, Stage};
+use super::plan::{Plan, Program, Programs, Release, Side, Stage};
 use crate::owner::refuse_root;
 use crate::{Config, release};
 
@@ -27,10 +28,14 @@ pub fn this_release() -> Release {
     }
 }
 
-/// Whether this program may change the data folder's format, as no other is to be gone back to.
-pub fn is_settled(config: &Config) -> Result<bool> {
-    let current = Shelf::of(config).read()?.current;
-    Ok(current.is_none_or(|it| it.release.formats == release::formats()))
+/// The formats of the program that this one may yet go back to, if they are not its own. The data
+/// folder must then stay fit for that one.
+pub fn way_back(config: &Config) -> Result<Option<String>> {
+    let formats = Shelf::of(config)
+        .read()?
+        .current
+        .map(|it| it.release.formats);
+    Ok(formats.filter(|it| *it != release::formats()))
 }
 
 pub struct Shelf {
@@ -120,6 +125,16 @@ impl Shelf {
     /// Whether there is a copy of a program, which may yet prove damaged.
     pub fn has_copy(&self, program: &Program) -> bool {
         self.path(program.hash).exists()
+    }
+
+    /// Whether the next program, `me`, must run on for want of a copy of this one to go back to.
+    pub fn lacks_way_back(&self, to: &Program, programs: &Programs, me: &Release) -> bool {
+        let is_on_trial = |it: &Plan| {
+            it.program.release == *me
+                && it.age_at(unix_ms()).is_some()
+                && it.findings.in_use != Some(Side::Current)
+        };
+        programs.next.as_ref().is_some_and(is_on_trial) && !self.has_copy(to)
     }
 
     /// Whether this process runs one of the copies, and not the installed program.

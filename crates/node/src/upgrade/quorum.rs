@@ -30,6 +30,11 @@ pub fn linked(status: &Status) -> Reach {
     }
 }
 
+/// Whether it has a seat, and too few links to vote.
+pub fn is_missing(status: &Status) -> bool {
+    has_seat(status) && linked(status) == Reach::Few
+}
+
 /// One without a seat fetches batches whichever program made them. So it needs the word of an honest
 /// validator that votes in these formats, and has no switch ahead of it. It may know too few URLs to tell.
 pub async fn is_reported(genesis: &Genesis, founders: &[String]) -> Option<bool> {

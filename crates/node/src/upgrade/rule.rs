@@ -26,7 +26,7 @@ pub enum Step {
     Check,
     /// Record these findings.
     Note(Findings),
-    /// Record the running program as the current one. There is then no way back.
+    /// [Adopt](Programs::adopt) the running program. There is then no way back to the one that it replaces.
     Adopt,
     /// Call the upgrade off.
     GiveUp,

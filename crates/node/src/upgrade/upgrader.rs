@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::env;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Once, mpsc};
 use std::thread;
 use std::time::Instant;
 
@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::contact::{Contact, Look, Reach};
-use super::exec::exec;
+use super::exec::{Installed, exec_leaving};
 use super::plan::{Plan, Program, Programs, Stage};
 use super::programs::{Shelf, this_release};
 use super::quorum;
@@ -36,24 +36,30 @@ pub struct Upgrader {
     unlinked: Contact,
     /// When the next program last failed its check at a switch.
     failed_check: Mutex<Option<Instant>>,
+    /// Whether the operator has been told that there is no copy to go back to.
+    warned: Once,
 }
 
 impl Upgrader {
     /// Hands the process to the program that should run, and returns if that is this one.
-    pub fn start(config: &Config) -> Result<Self> {
+    /// With `may_follow`, the other program [hands it back](crate::upgrade_missed) if the peers run this one.
+    pub fn start(config: &Config, may_follow: bool) -> Result<Self> {
         let (shelf, began_ms) = (Shelf::of(config), unix_ms());
         let this = Self {
             unlinked: Contact::new(shelf.runs_copy(), began_ms),
             shelf,
             keeps_program: config.keep_program,
             failed_check: Mutex::default(),
+            warned: Once::new(),
         };
         let (shelf, me) = (&this.shelf, this_release());
         let programs = shelf.read()?;
         let step = decide(&programs, &me, unix_ms(), this.unlinked);
-        if let Step::Run(program) = step {
+        if let Step::Run(program) = step
+            && !shelf.lacks_way_back(&program, &programs, &me)
+        {
             refuse_root(&config.key)?;
-            let Err(error) = this.hand_over(&program, &programs);
+            let Err(error) = this.hand_over(&program, &programs, may_follow);
             if !programs.is_current(&me) {
                 let (release, record) = (program.release, shelf.record().display());
                 bail!(
@@ -66,35 +72,47 @@ impl Upgrader {
         Ok(this)
     }
 
-    fn hand_over(&self, program: &Program, programs: &Programs) -> Result<Infallible> {
+    fn hand_over(
+        &self,
+        program: &Program,
+        programs: &Programs,
+        may_follow: bool,
+    ) -> Result<Infallible> {
         let (shelf, me) = (&self.shelf, this_release());
         let copy = shelf.copy_of(program)?;
-        // A data folder from a backup lacks this program's copy, which the other cannot make.
-        let is_lost = |it: &Plan| {
-            it.stage == Stage::Ready
-                && it.program.release == me
-                && shelf.copy_of(&it.program).is_err()
-        };
-        if programs.next.as_ref().is_some_and(is_lost) {
-            shelf.change(|programs| {
-                if let Some(plan) = programs.next.as_mut().filter(|it| is_lost(it)) {
-                    plan.program = shelf.keep(me.clone())?;
-                }
-                Ok(())
-            })?;
-        }
-        // Nor may the current program leave without a copy to come back to.
+        self.renew_next(programs)?;
+        // The current program may not leave without a copy to come back to.
         if let Some(current) = programs.current.as_ref().filter(|it| it.release == me)
             && shelf.copy_of(current).is_err()
         {
             shelf.change(|programs| self.take(Step::Adopt, programs))?;
         }
         info!(program = %program.release, "handing over to another program");
+        let run = || exec_leaving(copy, may_follow.then(Installed::this));
         // A release without short turns would never unblock the signal either.
         Err(Error::from(match programs.has_short_turns {
-            true => holding_hangups(|| exec(copy)),
-            false => exec(copy),
+            true => holding_hangups(run),
+            false => run(),
         }))
+    }
+
+    /// A new data folder, or one from a backup, lacks the next program's copy, which the other cannot make.
+    fn renew_next(&self, programs: &Programs) -> Result<()> {
+        let (shelf, me) = (&self.shelf, this_release());
+        let is_lost = |it: &Plan| {
+            it.stage == Stage::Ready
+                && it.program.release == me
+                && shelf.copy_of(&it.program).is_err()
+        };
+        if !programs.next.as_ref().is_some_and(is_lost) {
+            return Ok(());
+        }
+        shelf.change(|programs| {
+            if let Some(plan) = programs.next.as_mut().filter(|it| is_lost(it)) {
+                plan.program = shelf.keep(me.clone())?;
+            }
+            Ok(())
+        })
     }
 
     /// Records that the switch to this program cannot be made.
@@ -203,11 +221,20 @@ impl Upgrader {
         {
             programs = self.call_off(&plan.program, why)?;
         }
+        if is_first && !contact.is_copy {
+            self.renew_next(&programs)?;
+        }
         if !programs.is_due_at(unix_ms()) {
             *self.failed_check.lock() = None;
         }
         match due(&programs) {
             Step::Run(next) if programs.is_current(&me) && !self.passes_check(&next) => {
+                return Ok(Some(programs));
+            }
+            Step::Run(current) if shelf.lacks_way_back(&current, &programs, &me) => {
+                self.warned.call_once(|| {
+                    warn!(program = %current.release, "there is no quorum, and no copy of the program to go back to: install it if the other validators run it");
+                });
                 return Ok(Some(programs));
             }
             Step::Run(_) => {
@@ -316,7 +343,7 @@ mod tests {
             ..Config::default()
         };
         std::fs::write(&config.key, "").unwrap();
-        let upgrader = Upgrader::start(&config).unwrap();
+        let upgrader = Upgrader::start(&config, false).unwrap();
         upgrader
             .step(upgrader.shelf.read().unwrap(), Contact::default(), false)
             .unwrap();

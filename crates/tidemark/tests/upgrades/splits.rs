@@ -87,3 +87,47 @@ async fn one_that_is_restored_from_backups_of_before_the_upgrade_follows_its_pee
     }
     stage.clear_away();
 }
+
+#[tokio::test]
+async fn one_that_is_restored_while_no_peer_answers_follows_when_they_do() {
+    let stage = Stage::start("cut-off", 4, 3_000).await;
+    let record = stage.data(3).with_file_name("validator.programs");
+    stage.crash(3);
+    stage.until(3..4, |_| record.exists()).await;
+    stage.mesh.kill(&[Node::Validator(3)]);
+    stage.schedule(0..3).await;
+    stage.until_switched(0..3).await;
+    stage.mesh.kill(&[0, 1, 2].map(Node::Validator));
+    stage.crash(3);
+    stage.until(3..4, |it| it.formats.ends_with(FORMAT)).await;
+    for index in 0..3 {
+        // They have no way back, as after an upgrade that is complete.
+        fs::remove_file(stage.data(index).with_file_name("validator.programs")).unwrap();
+        stage.crash(index);
+    }
+    stage.until_upgraded(0..4).await;
+    stage.clear_away();
+}
+
+#[tokio::test]
+async fn one_whose_disk_is_replaced_during_an_upgrade_can_still_go_back_with_the_rest() {
+    let stage = Stage::start("new-disk", 4, 3_000).await;
+    stage.schedule(0..3).await;
+    stage.until_switched(0..3).await;
+    stage.mesh.kill(&[Node::Validator(0)]);
+    stage.until(1..4, votes_with_old).await;
+    fs::remove_dir_all(stage.data(0)).unwrap();
+    stage.crash(0);
+    stage
+        .until(0..1, |_| {
+            stage
+                .log(0)
+                .contains("no copy of the program to go back to")
+        })
+        .await;
+    stage.assert_label(0..1, FORMAT);
+    stage.install("old");
+    stage.crash(0);
+    stage.until(0..1, votes_with_old).await;
+    stage.clear_away();
+}

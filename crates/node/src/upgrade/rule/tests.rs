@@ -138,6 +138,15 @@ fn and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member() {
         Some((Quorum, ms / EPOCH))
     });
     assert_eq!(at_start(&programs), Step::Adopt);
+    programs.adopt(mended.clone());
+    assert_eq!(at_start(&programs), Step::Stay);
+    // Nor does it end the plan that the current program renews its copy.
+    programs.adopt(old());
+    for (reach, step) in [(Few, Step::Run(old())), (All, Step::Adopt)] {
+        let sees = |ms| Some((reach, ms / EPOCH));
+        let end = run(&mut programs.clone(), mended.clone(), SWITCH, sees);
+        assert_eq!(end.unwrap().1, step);
+    }
     assert!(programs.adopt(mended.clone()));
     assert_eq!(at_start(&programs), Step::Stay);
 }
