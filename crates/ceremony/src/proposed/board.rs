@@ -18,6 +18,7 @@ use tidemark_types::{
 use super::letter::Cards;
 use super::pieces::{Pieces, Recipients};
 use super::{Body, Dealing, Kind, Letter, Proposal, Transcript};
+use crate::secrets::card_key;
 use crate::{CeremonySecret, Error, fingerprint, fingerprint_for};
 
 /// How many letters of one kind are kept from one sender. The second shows that it sent two.
@@ -418,8 +419,4 @@ impl Outcome<'_> {
         let share = Share::new(Participant::new(seat as u32), Private::new(sum));
         Ok(share.encode().to_vec())
     }
-}
-
-pub(super) fn card_key(CeremonySecret(secret): &CeremonySecret) -> SecretKey {
-    SecretKey::from_seed(Hash::tagged("tidemark/v1/card-secret", secret).0)
 }

@@ -10,7 +10,6 @@ use tidemark_types::{
     Hash, Member, PublicKey, SecretKey, Signature, encode,
 };
 
-use super::board::card_key;
 use crate::card::check_name;
 use crate::{CeremonySecret, Error, secrets};
 
@@ -164,7 +163,7 @@ impl Enrolment {
     /// Signs a validator's name and addresses, and the sealing key that comes from this secret.
     pub fn new(contact: Contact, key: &SecretKey, secret: &CeremonySecret) -> Result<Self, Error> {
         check_name(&contact.name)?;
-        let sealing_key = card_key(secret).public();
+        let sealing_key = secrets::card_key(secret).public();
         Ok(Self {
             key: key.public(),
             sealing_key: Some(sealing_key),
