@@ -14,6 +14,6 @@ those has a limit. But one who announces and brings nothing has had his chance, 
 **Cost.** Strangers who keep crowding that route can keep a validator `voting`, with old batches missing, for as long as they like. So might some fifty
 honest observers that all offer at once. Batches and receipts go on. The operator ends it by letting only known observers post there.
 
-**Since then.** Entries that were given up are [taken back](observer-returns-too-late.md) whenever they come, so [this rule was deleted](one-stranger-holds-validators-at-voting.md), and its cost with it.
-
-**Test.** `an_observer_that_was_away_when_its_entries_were_given_up_still_gives_them_back`, in `crates/tidemark/tests/disks/observer.rs`.
+**Test.** `no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`, in `crates/protocol/src/follower/tests/holes.rs`;
+`an_offer_waits_until_the_one_before_it_has_been_checked` and `an_upload_that_is_dropped_to_make_room_counts_as_turned_away`, in
+`crates/node/src/api/tests/wanted.rs`.

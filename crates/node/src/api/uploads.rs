@@ -19,6 +19,8 @@ const MOST_BYTES: usize = 128 << 20;
 pub(super) struct Uploads {
     /// Oldest first.
     unfinished: VecDeque<Upload>,
+    /// Set whenever an upload is dropped to make room.
+    pub have_overflowed: bool,
 }
 
 struct Upload {
@@ -75,6 +77,7 @@ impl Uploads {
         }
         while self.sizes().sum::<usize>() > MOST_BYTES + self.sizes().max().unwrap_or(0) {
             self.unfinished.pop_front();
+            self.have_overflowed = true;
         }
         Ok(None)
     }

@@ -15,6 +15,7 @@ use tidemark_types::api::{Problem, Wanted};
 use tidemark_types::{Epoch, decode};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
 use super::state::Api;
 use crate::timers::{LONGEST_OFFER_CHECK, OFFER_GAP, UPLOAD_IDLE};
@@ -29,7 +30,8 @@ impl Api {
         account: &Account,
         read: impl FnOnce(&[Wanted]) -> Result<Option<Vec<Vec<u8>>>>,
     ) -> Result<Json> {
-        let turn = self.offers.line.wait(account, 1).await?;
+        let turn = self.offers.line.wait(account, 1).await;
+        let turn = turn.inspect_err(|_| self.offers.are_crowded.store(true, SeqCst))?;
         let (run, reply) = match read(&[self.missing(), self.given_up()].concat()) {
             Ok(run) => (run, Ok(Json::of(&self.listed()))),
             Err(error) => (None, Err(error)),
@@ -52,6 +54,15 @@ impl Api {
         if report.is_awake() {
             if self.offers.are_under_way.swap(false, SeqCst) {
                 inbox.news(ShellInput::OfferUnderWay);
+            }
+            if self.offers.were_turned_away() && !self.missing().is_empty() {
+                inbox.news(ShellInput::OfferTurnedAway);
+                self.offers.warning.call_once(|| {
+                    warn!(
+                        "offers of old batches crowd each other out, and no entries are given up \
+                         while they do: if this goes on, let only known observers post to /v1/wanted"
+                    );
+                });
             }
             if let Some(run) = run.filter(|_| !self.missing().is_empty()) {
                 inbox.news(ShellInput::Offer(run));

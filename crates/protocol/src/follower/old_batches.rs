@@ -100,4 +100,10 @@ impl Follower {
     pub fn on_offer_under_way(&mut self, now: Now) {
         self.backfill.offered_at = Some(now.steady_ms);
     }
+
+    /// Notes that an offer was crowded out. Its sender has had no chance, so the wait begins again.
+    pub fn on_offer_turned_away(&mut self, now: Now) {
+        self.on_offer_under_way(now);
+        self.backfill.quiet_since = None;
+    }
 }

@@ -36,6 +36,8 @@ pub enum ShellInput {
     Offer(Vec<Vec<u8>>),
     /// Someone is sending such batches, or says so.
     OfferUnderWay,
+    /// An offer of such batches found no turn or no room, and nobody knows whether it was real.
+    OfferTurnedAway,
     /// A server's answer to [`Query::Amendments`](crate::Query::Amendments).
     Amendments(Vec<Arc<SignedAmendment>>),
     /// Who is ready for the change of committee with this hash.
@@ -135,6 +137,7 @@ impl<M: Machine> Seats<M> {
             }
             ShellInput::Offer(run) => self.follower.on_offer(run),
             ShellInput::OfferUnderWay => self.follower.on_offer_under_way(now),
+            ShellInput::OfferTurnedAway => self.follower.on_offer_turned_away(now),
             ShellInput::Amendments(answer) => self.on_amendments(now, answer),
             ShellInput::Survey(hash, survey) => {
                 self.give_all(now, || Input::Survey(hash, survey.clone()))
