@@ -151,12 +151,30 @@ impl StatusCommand {
         self.output.show(&report, lines.join("\n"))?;
         Ok(if ready + voting + count(State::Barred) < quorum {
             ExitCode::FAILURE
-        } else if voting > 0 && ready <= faults {
+        } else if has_scarce_history(&validators, faults) {
             ExitCode::from(PENDING)
         } else {
             ExitCode::SUCCESS
         })
     }
+}
+
+/// Whether a voter lacks history that at most f are known to hold. Those who keep less do not count.
+fn has_scarce_history(validators: &[StatusOrError<api::Status>], faults: usize) -> bool {
+    // Validators with the same setting do not prune at the same instant.
+    const SLACK: u32 = 2;
+    let kept_from = |state| {
+        validators.iter().filter_map(move |it| match it {
+            StatusOrError::Given(it) if it.voting_state() == state => Some(it.history.kept_from),
+            _ => None,
+        })
+    };
+    let holders = |from: tidemark_types::Epoch| {
+        kept_from(State::Ready)
+            .filter(|it| *it <= from.plus(SLACK))
+            .count()
+    };
+    kept_from(State::Voting).any(|from| holders(from) <= faults)
 }
 
 impl<T> StatusOrError<T> {
