@@ -128,7 +128,12 @@ impl Process {
         ));
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
         let founders = setup.history.founders.clone();
-        let attesting = attest(handle.clone(), self.key_folder.clone(), founders);
+        let attesting = attest(
+            handle.clone(),
+            self.key_folder.clone(),
+            founders,
+            setup.history.without_entries,
+        );
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
         let exits = Exits {
             outbox: self.outbox,

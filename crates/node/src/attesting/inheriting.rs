@@ -23,9 +23,15 @@ use crate::timers::SHORTEST_GATHERING_ROUND;
 const STRIDE: u64 = 64 * PAGE;
 
 /// Seeks them all, and then keeps a note of that for later starts. A key that retires later is not erased
-/// until enough members hold its attestations. It returns only if the disk fails.
-pub async fn inherit(handle: &Handle, us: PublicKey, founders: &[String]) -> Result<(), Error> {
-    seek_all(handle, us, founders).await?;
+/// until enough members hold its attestations. `does_without` is the operator's word that what a rescue
+/// left behind is lost. It returns only if the disk fails.
+pub async fn inherit(
+    handle: &Handle,
+    us: PublicKey,
+    founders: &[String],
+    does_without: bool,
+) -> Result<(), Error> {
+    seek_all(handle, us, founders, does_without).await?;
     let (history, mut noted) = (&handle.history, Epoch(0));
     let mut finals = history.watch();
     loop {
@@ -38,7 +44,12 @@ pub async fn inherit(handle: &Handle, us: PublicKey, founders: &[String]) -> Res
 }
 
 /// Returns once we are up to date, and have sought them all.
-async fn seek_all(handle: &Handle, us: PublicKey, founders: &[String]) -> Result<(), Error> {
+async fn seek_all(
+    handle: &Handle,
+    us: PublicKey,
+    founders: &[String],
+    does_without: bool,
+) -> Result<(), Error> {
     let (history, mut servers, mut sought) = (&handle.history, Servers::new(founders), 0);
     loop {
         let is_current = handle.report.freshness().is_current;
@@ -48,7 +59,7 @@ async fn seek_all(handle: &Handle, us: PublicKey, founders: &[String]) -> Result
             return Ok(());
         }
         if !rest.is_empty() {
-            sought = seek(handle, us, &mut servers, rest.clone()).await?;
+            sought = seek(handle, us, &mut servers, rest.clone(), does_without).await?;
             history.attestations.note_sought(Epoch(sought));
         }
         if sought == rest.start {
@@ -64,6 +75,7 @@ async fn seek(
     us: PublicKey,
     servers: &mut Servers<'_>,
     Range { start, end }: Range<u64>,
+    does_without: bool,
 ) -> Result<u64, Error> {
     let mut epochs = at_leisure(history, move |it| lacking(it, start..end)).await;
     let Some(&first) = epochs.first() else {
@@ -80,11 +92,15 @@ async fn seek(
     let others = newest.committee().size() - usize::from(newest.validator_with(&us).is_some());
     // By a slip, two members may have one URL.
     let urls = BTreeSet::from_iter(known.iter().map(|(_, it)| it.url()));
+    let distinct = urls.len();
     let answers = urls
         .into_iter()
         .filter(|it| parts.answers.contains_key(*it))
         .count();
-    let is_enough = has_asked_enough(newest.committee(), others, known.len(), answers);
+    // A rescue follows the loss of over f disks, so a quorum may lack what one absent member has.
+    let needs_all = !does_without && eras.last_restart().is_some_and(|it| first < it.epoch);
+    let is_enough = has_asked_enough(newest.committee(), others, known.len(), answers)
+        && (!needs_all || answers == distinct);
     let store = move |history: &History| {
         combine(history, &epochs, &mut parts)?;
         let is_settled = |epoch: &Epoch| {

@@ -40,6 +40,7 @@ pub async fn attest(
     handle: Handle,
     key_folder: Option<Arc<KeyFolder>>,
     founders: Vec<String>,
+    without_entries: bool,
 ) -> Error {
     let history = &handle.history;
     let as_a_validator = async {
@@ -49,7 +50,7 @@ pub async fn attest(
             return Ok(());
         };
         let Err(error) = tokio::try_join!(
-            inheriting::inherit(&handle, us, &founders),
+            inheriting::inherit(&handle, us, &founders, without_entries),
             retiring::keep_retiring(&handle, (us, key_folder), &founders),
             retiring::keep_reminding(history, key_folder).map(Ok::<Infallible, _>),
         );
