@@ -20,6 +20,8 @@ pub const UPKEEP_PAUSE: Duration = Duration::from_secs(1);
 /// The same while the archive is being read back. It leaves the disk mostly free for the syncs that
 /// receipts wait for.
 pub const READ_BACK_PAUSE: Duration = Duration::from_millis(100);
+/// The further pause after the disk has failed one of those reads.
+pub const FAILED_READ_PAUSE: Duration = Duration::from_secs(1);
 
 // What the operator sees and does.
 

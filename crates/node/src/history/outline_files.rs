@@ -63,6 +63,12 @@ impl Outlines {
         !self.lacks(epoch) && self.stored.holds(epoch.0)
     }
 
+    pub fn is_unreadable(&self, epoch: Epoch) -> bool {
+        self.stored
+            .read(epoch.0)
+            .is_err_and(|it| it.is_unreadable())
+    }
+
     fn lacks(&self, epoch: Epoch) -> bool {
         self.lacking.lock().end_of(epoch.0).is_some()
     }
