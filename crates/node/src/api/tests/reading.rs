@@ -338,3 +338,19 @@ async fn readers_past_the_limit_are_refused_and_evict_none_that_came_before() {
         "{http1} and {http2}"
     );
 }
+
+#[tokio::test]
+async fn a_read_that_finds_its_batch_gone_when_its_turn_comes_is_told_not_kept() {
+    use axum::response::IntoResponse;
+    let api = Fixture::start();
+    let mut later = api.batch(&[], &[]);
+    Arc::make_mut(&mut later.signed).header.epoch = Epoch(1);
+    api.archive(later);
+    api.handle.history.keep_from(Epoch(1));
+    let read = tidemark_http::BatchSource::outline(&api.handle, Epoch(0));
+    let status = read.map(drop).into_response().status().as_u16();
+    assert_eq!(
+        status,
+        Problem::new(tidemark_types::api::RequestCode::NotKept, "").status
+    );
+}
