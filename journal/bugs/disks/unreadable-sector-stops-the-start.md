@@ -1,6 +1,6 @@
 # One unreadable sector kept a server from starting
 
-**Status:** fixed for the batches and the write-ahead log.  **Found by:** a review, and then a tester on real processes.
+**Status:** partly fixed: for the batches and the write-ahead log.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** Reads of 512 bytes in a recent batch failed with `EIO`. A validator, and the anchor log, each failed
 three starts of three, although every other server had that batch.

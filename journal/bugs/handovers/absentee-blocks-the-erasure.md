@@ -1,6 +1,6 @@
 # One absent newcomer could keep retired shares from being erased
 
-**Status:** fixed.  **Found by:** a tester, by reading.
+**Status:** partly fixed: a liar can still do it.  **Found by:** a tester, by reading.
 
 **How it showed.** If the rest of a new committee kept less than the leavers, the leavers waited for every member. One that never came kept their shares alive, and them running.
 
@@ -14,3 +14,4 @@ Both only keep a share, and the log says why.
 **Cost.** A newcomer that returns later gets those entries only if a leaver is started again.
 
 **Test.** `a_member_that_stays_away_is_awaited_only_if_the_quorum_needs_it`, in `crates/node/src/attesting/rules.rs`.
+`a_member_that_pretends_to_be_fetching_keeps_no_share_alive`, there, is expected to fail.

@@ -109,6 +109,14 @@ mod tests {
         assert_eq!(judge(2, 2), Succession::Unsafe);
     }
 
+    /// An open bug: see journal/bugs/handovers/absentee-blocks-the-erasure.md.
+    #[test]
+    #[should_panic(expected = "the share is kept")]
+    fn a_member_that_pretends_to_be_fetching_keeps_no_share_alive() {
+        let verdict = succession(committee(4), &[Epoch(9); 3], Some(Epoch(0)), 0);
+        assert_ne!(verdict, Succession::Unsafe, "the share is kept");
+    }
+
     #[test]
     fn a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching() {
         let judge = |holders: &[u64], ours: Option<u64>| {
