@@ -18,6 +18,9 @@ fn rescued_disks_are_recovering_until_they_have_copied_the_only_entries() {
     world.start(&new);
     world.run_for(2);
     world.rescue(&FOUNDERS);
+    for host in FOUNDERS {
+        world.hosts[host].data.genesis = world.log.genesis.clone();
+    }
     world.start(&FOUNDERS);
     world.assert_resumes(&FOUNDERS);
     world.run_for_ms(30_000);
