@@ -4,7 +4,7 @@
 
 **How it showed.** Six of seven lost their disks after a change of coin, and held a rescue without the seventh. All six said `ready`, although none had the handover's attestation.
 
-**Cause.** A quorum's word that it has none [was taken as proof](ready-before-attestations.md) that none exists. That holds only if at most f disks are lost.
+**Cause.** A quorum's word that it has none [was taken as proof](../handovers/ready-before-attestations.md) that none exists. That holds only if at most f disks are lost.
 
 **Fix.** For epochs from before a rescue, every member must answer, unless the operator has set `without_entries`.
 
