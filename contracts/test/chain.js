@@ -41,6 +41,9 @@ export function reverts(call, name) {
   });
 }
 
+/** The body of a test of an open bug. It passes only while `check` fails with this message. */
+export const expectedToFail = (message, check) => (context) => assert.rejects(check(context), message);
+
 /** Starts a chain that lasts until the present test ends, or the file's tests do. */
 export async function startChain(hardfork = "osaka") {
   const program = path("contracts/node_modules/.bin/anvil");

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keccak256 } from "viem";
 import { constructorArguments } from "../calls.js";
-import { reverts, startChain, writtenByRust } from "./chain.js";
+import { expectedToFail, reverts, startChain, writtenByRust } from "./chain.js";
 
 const { history, committees } = writtenByRust("contract-cases.json");
 const { genesis, batches } = history;
@@ -55,6 +55,23 @@ test("a replay changes nothing, the first hash for an epoch stands, and a key ha
   await reverts(contract.post(history.rival), "EpochTaken");
   await reverts(contract.post(history.later_rival), "AlreadyHandedOver");
 });
+
+// Two open bugs: journal/what-cannot-be-known.md
+test(
+  "a rescued mesh's batch takes the place of one that the rescue gave up",
+  expectedToFail(/EpochTaken/, async () => {
+    const contract = await having(10);
+    await contract.post(history.rival);
+  }),
+);
+
+test(
+  "retired shares cannot name another successor before their handover is posted",
+  expectedToFail(/Missing expected rejection/, async () => {
+    const contract = await having(9);
+    await assert.rejects(contract.post(history.later_rival));
+  }),
+);
 
 test("the signature covers every field, so a handover can be neither added, changed nor left out", async () => {
   const contract = await having();

@@ -7,10 +7,10 @@ import { createServer } from "node:http";
 import net from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { keccak256, parseEther, parseGwei, parseTransaction, toHex } from "viem";
+import { concat, keccak256, parseEther, parseGwei, parseTransaction, size, toHex } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { constructorArguments } from "../calls.js";
-import { compiled, path, startChain, writtenByRust } from "./chain.js";
+import { compiled, expectedToFail, path, startChain, writtenByRust } from "./chain.js";
 import { eventually, startDevnet, untilPosted } from "./devnet.js";
 
 const devnet = await startDevnet(0);
@@ -294,6 +294,38 @@ test("it refuses other code that gives the right answers, unless it is told that
   await client.setCode({ address, bytecode: code.slice(0, -86) + "11".repeat(32) + code.slice(-22) });
   await relay("", birch).says("relaying");
 });
+
+// An open bug: journal/bugs/clients/relay-accepts-other-code.md
+test(
+  "it refuses the right code from a constructor that has stored a second key",
+  expectedToFail(/it took the contract/, async (context) => {
+    const { client, contract, contractAt, url } = await setUp(context);
+    const [code, thief] = [await client.getCode(contract), keccak256("0x01")];
+    const [slot, term] = [
+      keccak256(concat([thief, toHex(0, { size: 32 })])),
+      toHex((2n ** 64n - 1n) << 64n, { size: 32 }),
+    ];
+    // It stores the term, and returns the code that follows these 77 bytes.
+    const data = concat([
+      "0x7f",
+      term,
+      "0x7f",
+      slot,
+      "0x5561",
+      toHex(size(code), { size: 2 }),
+      "0x80604d5f395ff3",
+      code,
+    ]);
+    const { contractAddress } = await client.waitForTransactionReceipt({
+      hash: await client.sendTransaction({ data }),
+    });
+    assert.deepEqual(await contractAt("Tidemark", contractAddress).read("terms", thief), [0n, 2n ** 64n - 1n]);
+    const running = devnet.start(`relay --rpc ${url} --contract ${contractAddress} --key ${ash.file}`);
+    await eventually("a verdict", () => /relaying|error/.test(running.output));
+    await running.stop("SIGKILL");
+    assert.doesNotMatch(running.output, /relaying/, "it took the contract");
+  }),
+);
 
 test("it refuses a delay after which no batch would be recent enough", async (context) => {
   const { url, contract } = await setUp(context);

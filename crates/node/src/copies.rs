@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use futures_util::future::join_all;
+use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
 use tidemark_client::Server;
 use tidemark_types::api::Offer;
-use tidemark_types::{Epoch, Genesis, Teller};
+use tidemark_types::{Epoch, Genesis, Handover, Rescue, Teller};
 use tokio::time::timeout;
 
 use crate::anchoring::{Holder, offer, offer_amendments};
@@ -16,26 +17,48 @@ use crate::timers::OUT_OF_REACH;
 /// Anchors what these servers, and the validators of these eras, hold beyond the log's end. Returns
 /// the epoch after the last batch that any of them proved to be final, anchored or not.
 ///
+/// Fails if one proves a rescue that the first of these eras lack, which must not happen a second time.
 /// The log verifies each batch, so a liar can only waste a little time.
-pub async fn anchor_copies(log: &Server, eras: &[&Genesis], urls: &[String]) -> Epoch {
+pub async fn anchor_copies(log: &Server, eras: &[&Genesis], urls: &[String]) -> Result<Epoch> {
     let councils = eras.iter().flat_map(|it| it.eras());
     let contacts = councils.flat_map(|era| &era.membership.council().contacts);
     let urls = BTreeSet::from_iter(urls.iter().chain(contacts.map(|it| &it.api)));
     let servers = urls
         .into_iter()
         .filter_map(|it| Server::unconfirmed(it).ok());
-    let copies = servers.map(async |server| copy_from(&server, log, eras[0]).await);
-    let ends = join_all(copies).await;
-    ends.into_iter().flatten().max().unwrap_or_default()
+    let copies = servers.map(async |server| {
+        let Ok(Ok(status)) = timeout(OUT_OF_REACH, server.status()).await else {
+            return Ok(None);
+        };
+        let missed = timeout(OUT_OF_REACH, missed_rescue(&server, status.next, eras[0]));
+        if let Ok(Some(number)) = missed.await {
+            bail!(
+                "{} proves that rescue {number} has happened, and the anchor log lacks it: save that \
+                 server's /v1/handovers, and start the log with --handovers",
+                server.url()
+            );
+        }
+        Ok(copy_from(&server, status.next, log, eras[0]).await)
+    });
+    let ends = try_join_all(copies).await?;
+    Ok(ends.into_iter().flatten().max().unwrap_or_default())
 }
 
-/// Returns `None` as soon as the server turns out to be of no use.
-async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoch> {
-    let end = timeout(OUT_OF_REACH, server.status())
-        .await
-        .ok()?
-        .ok()?
-        .next;
+/// The number of a rescue after these eras, if the server's last header, before `end`, proves it.
+async fn missed_rescue(server: &Server, end: Epoch, eras: &Genesis) -> Option<u64> {
+    let (mut told, newest) = (eras.clone(), eras.newest().number());
+    let handovers = server.held_handovers(newest).await.ok()?;
+    handovers
+        .iter()
+        .find(|it| matches!(it, Handover::Rescue(_)))?;
+    let last = server.header(end.minus(1)).await.ok()??.batch;
+    told.believe(&handovers, Teller::Other(Some(&last)));
+    let restart = told.last_restart().filter(|it| it.era > newest)?;
+    Some(restart.era / Rescue::STRIDE)
+}
+
+/// Returns `None` as soon as the server, whose batches are those before `end`, turns out to be of no use.
+async fn copy_from(server: &Server, end: Epoch, log: &Server, eras: &Genesis) -> Option<Epoch> {
     let mut next = log.anchor_status().await.ok()?.next;
     let read = |epochs: RangeInclusive<u64>| async move {
         let reply = server.header(Epoch(*epochs.end())).await;

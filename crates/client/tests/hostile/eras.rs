@@ -14,19 +14,19 @@ use crate::reading::{CLAIM, LATE, ON_TIME, honest, whole};
 
 /// A rescue after batch 0, and the history that follows it, in which the claim is late. The batches
 /// that it replaced had the claim on time.
-struct Rescued {
+pub struct Rescued {
     handover: Handover,
     network: Network,
 }
 
 impl Rescued {
-    fn new(old: &Network) -> Self {
+    pub fn new(old: &Network) -> Self {
         let (handover, network) = old.rescued(old.chain(LATE)[0].header().clone());
         Self { handover, network }
     }
 
     /// What an honest server says after the rescue.
-    fn says(&self, asked: &Asked) -> Reply {
+    pub fn says(&self, asked: &Asked) -> Reply {
         let reply = match asked.route.split('?').next().unwrap() {
             "handovers" => Reply::json(&[&self.handover]),
             _ => honest(&self.network, LATE, asked),
@@ -35,7 +35,7 @@ impl Rescued {
     }
 }
 
-fn network() -> Network {
+pub fn network() -> Network {
     Network::new(4, 300_000)
 }
 
@@ -164,7 +164,7 @@ async fn a_receipt_of_a_reopened_epoch_still_binds_and_a_later_one_is_called_rep
 }
 
 /// A directory in which every URL leads to the server that gives it.
-fn only_itself(url: &OnceLock<String>) -> Reply {
+pub fn only_itself(url: &OnceLock<String>) -> Reply {
     let anchor = url.get().cloned().unwrap();
     Reply::json(&api::Addresses {
         validators: vec![anchor.clone(); 4],

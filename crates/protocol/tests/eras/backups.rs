@@ -7,7 +7,7 @@ use crate::world::{FOUNDERS, World};
 
 /// Runs on for some agreements after the backups, and then puts them back, with the key folders or
 /// without. Returns the first epoch that the backups lack.
-fn roll_back(world: &mut World, agreements: u64, with_keys: bool) -> Epoch {
+pub fn roll_back(world: &mut World, agreements: u64, with_keys: bool) -> Epoch {
     world.run_for(3);
     let until = world.agreements(0) + 1;
     world.run_until(|it| FOUNDERS.iter().all(|host| it.agreements(*host) == until));
@@ -32,7 +32,7 @@ fn roll_back(world: &mut World, agreements: u64, with_keys: bool) -> Epoch {
 }
 
 #[track_caller]
-fn assert_makes_no_batch(world: &mut World, next: Epoch) {
+pub fn assert_makes_no_batch(world: &mut World, next: Epoch) {
     world.start(&FOUNDERS);
     world.run_for(6);
     for host in FOUNDERS {

@@ -1,6 +1,7 @@
 //! A rescue gives up nothing in silence, and nor does what follows it.
 
 use std::process::Command;
+use tidemark_lab::mesh::Node;
 
 use tidemark_types::api::State;
 
@@ -100,4 +101,26 @@ async fn assert_fetching_makes_no_witness(has_old_data: bool) {
         rig.sign_rescue(node, &["--accept-the-risk"]);
     }
     assert_fails_saying(rig.submit_rescue(&VALIDATORS, &[]), "add --give-up-before");
+}
+
+#[tokio::test]
+async fn key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log() {
+    let rig = Rig::start().await;
+    rig.listing(&rig.save().await).await;
+    rig.wipe(&[&VALIDATORS[..], &[Node::Anchor]].concat());
+    VALIDATORS
+        .into_iter()
+        .for_each(|it| rig.forget_final_batches(it));
+    rig.resume_anchor().await;
+    let submit_with = |flags: &[&str]| {
+        for node in [VALIDATORS; 2].concat() {
+            rig.sign_rescue(node, flags);
+        }
+        rig.submit_rescue(&VALIDATORS, &[])
+    };
+    assert_fails_saying(
+        submit_with(&["--accept-the-risk"]),
+        "add --give-up-before 1",
+    );
+    assert_succeeds(submit_with(&["--accept-the-risk", "--give-up-before=1"]));
 }

@@ -1,0 +1,68 @@
+//! Open bugs, in which a reader is wrong about a rescue. See `journal/what-cannot-be-known.md`.
+//!
+//! The claim is on time in the first history, and late in the one that follows the rescue.
+
+use std::sync::{Arc, OnceLock};
+
+use tidemark_client::Client;
+use tidemark_types::{Fate, ValidatorId};
+
+use crate::eras::{Rescued, network, only_itself};
+use crate::mesh::{ANCHOR, Mesh, Reply};
+use crate::reading::{CLAIM, ON_TIME, honest};
+
+async fn assert_does_not_believe(client: &Client, fate: Fate) {
+    let believed = client.fate(&CLAIM).await.ok().map(|it| it.fate);
+    assert_ne!(believed, Some(fate), "it believed the wrong history");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it believed the wrong history")]
+async fn a_liar_cannot_pass_off_a_replaced_batch_to_a_reader_who_hears_nobody_else() {
+    let mesh = Mesh::start(network(), &[1, 2, 3, ANCHOR], |old, asked| {
+        honest(old, ON_TIME, asked)
+    });
+    assert_does_not_believe(&mesh.client, Fate::Backed).await;
+}
+
+/// The validators who know of the rescue are out of reach.
+#[tokio::test]
+#[should_panic(expected = "it believed the wrong history")]
+async fn the_log_cannot_hide_a_rescue() {
+    let mesh = Mesh::start(network(), &[1, 2, 3], |old, asked| {
+        honest(old, ON_TIME, asked)
+    });
+    assert_does_not_believe(&mesh.client, Fate::Backed).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a good batch was refused: Invalid(Replaced)")]
+async fn the_log_cannot_show_a_rescue_that_was_called_off() {
+    let mesh = Mesh::start(network(), &[], |real, asked| {
+        match asked.server == ANCHOR && asked.route.starts_with("handovers") {
+            true => Rescued::new(real).says(asked),
+            false => honest(real, ON_TIME, asked),
+        }
+    });
+    mesh.client
+        .fate(&CLAIM)
+        .await
+        .expect("a good batch was refused");
+}
+
+/// Every other server would tell of the rescue, but the reader never learns their URLs.
+#[tokio::test]
+#[should_panic(expected = "it believed the wrong history")]
+async fn a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue() {
+    let liars_url = Arc::new(OnceLock::<String>::new());
+    let url = liars_url.clone();
+    let mesh = Mesh::start(network(), &[], move |old, asked| match &*asked.route {
+        _ if asked.server != 0 => Rescued::new(old).says(asked),
+        route if route.starts_with("genesis") => Reply::json(old.genesis.charter()),
+        "directory" => only_itself(&url),
+        _ => honest(old, ON_TIME, asked),
+    });
+    let url = liars_url.get_or_init(|| mesh.client.validator(ValidatorId(0)).url().into());
+    let reader = Client::connect(url, mesh.client.genesis().hash()).await;
+    assert_does_not_believe(&reader.unwrap(), Fate::Backed).await;
+}

@@ -1,0 +1,124 @@
+//! Open bugs, in which nothing in reach shows what has happened. See `journal/what-cannot-be-known.md`.
+
+use std::sync::Arc;
+
+use tidemark_types::{Change, Registration, RegistryChange, SubmitterId};
+
+use crate::backups::{assert_makes_no_batch, roll_back};
+use crate::world::{FOUNDERS, World};
+
+fn rescue_and_resume(world: &mut World, signers: &[usize]) {
+    world.log_is_up = true;
+    world.rescue(signers);
+    world.start(signers);
+    world.assert_resumes(signers);
+}
+
+#[test]
+#[should_panic(expected = "a final batch was replaced")]
+fn a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach() {
+    let mut world = World::new();
+    world.run_for(3);
+    world.log_is_up = false;
+    world.run_for(4);
+    let epoch = world.submit(0).unwrap().claim().epoch;
+    world.run_for(3);
+    let kept = world.hosts[3].data.archive[&epoch].header().hash();
+    world.stop(&FOUNDERS);
+    world.wipe(&FOUNDERS[..3]);
+    rescue_and_resume(&mut world, &FOUNDERS[..3]);
+    let anchored = world.log.archive[&epoch].header().hash();
+    assert_eq!(anchored, kept, "a final batch was replaced");
+}
+
+#[test]
+#[should_panic(expected = "the revoked key got a receipt")]
+fn a_rescue_keeps_a_revocation_of_which_no_copy_is_left() {
+    assert_a_revocation_outlasts_a_rescue(&FOUNDERS);
+}
+
+#[test]
+#[should_panic(expected = "the revoked key got a receipt")]
+fn a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch() {
+    assert_a_revocation_outlasts_a_rescue(&FOUNDERS[..3]);
+}
+
+/// Validator 3 stops after it has stored the amendment, and before a batch applies it.
+fn assert_a_revocation_outlasts_a_rescue(lost: &[usize]) {
+    let mut world = World::with_registrar();
+    world.run_for(3);
+    world.run_for_ms(300);
+    world.log_is_up = false;
+    let change = Change::Registry(RegistryChange {
+        projects: Vec::new(),
+        submitters: vec![Registration {
+            submitter: SubmitterId(0),
+            key: None,
+            projects: Arc::default(),
+        }],
+    });
+    let amendment = world.log.genesis.draft(change, world.epoch().plus(5));
+    let signed = amendment.sign(&world.log.genesis, [&world.submitter]);
+    world.hand_in(&FOUNDERS, &signed.into());
+    world.run_for_ms(100);
+    world.stop(&[3]);
+    world.run_for(10);
+    world.submit(0).expect_err("the key was never revoked");
+
+    world.wipe(lost);
+    rescue_and_resume(&mut world, &FOUNDERS);
+    world.run_for(10);
+    world.submit(0).expect_err("the revoked key got a receipt");
+}
+
+#[test]
+#[should_panic(expected = "it made a rival")]
+fn restored_machines_make_no_rival_although_the_log_is_down() {
+    let mut world = World::new();
+    let next = roll_back(&mut world, 3, true);
+    world.log_is_up = false;
+    assert_makes_no_batch(&mut world, next);
+}
+
+#[test]
+#[should_panic(expected = "one rescue gave an epoch two batches")]
+fn a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it() {
+    let mut world = World::new();
+    world.run_for(3);
+    let machines = FOUNDERS.map(|it| {
+        (
+            world.hosts[it].data.clone(),
+            world.hosts[it].secrets.clone(),
+        )
+    });
+    let log = world.log.clone();
+    rescue_and_resume(&mut world, &FOUNDERS);
+    let epoch = world.submit(0).unwrap().claim().epoch;
+    world.run_for(3);
+    let first = world.log.archive[&epoch].signed.clone();
+
+    world.stop(&FOUNDERS);
+    for (host, backup) in world.hosts.iter_mut().zip(machines) {
+        (host.data, host.secrets) = backup;
+    }
+    world.log = log;
+    rescue_and_resume(&mut world, &FOUNDERS);
+    let is_same = first.header == *world.log.archive[&epoch].header();
+    let is_void = first.verify(&world.log.genesis).is_err();
+    assert!(is_same || is_void, "one rescue gave an epoch two batches");
+}
+
+#[test]
+#[should_panic(expected = "a forged batch verifies")]
+fn retired_keys_cannot_forge_a_batch_of_their_own_era() {
+    let mut world = World::new();
+    world.run_for(1);
+    let epoch = world.submit(0).unwrap().claim().epoch;
+    world.run_for(2);
+    world.start(&[4, 5, 6, 7]);
+    world.amend(&[4, 5, 6, 7]);
+    world.run_until(|it| it.agreements(4) == 20);
+    let forged = &world.forged_from(epoch)[&epoch];
+    assert_ne!(forged.header(), world.log.archive[&epoch].header());
+    (forged.signed.verify(&world.log.genesis)).expect_err("a forged batch verifies");
+}

@@ -1,0 +1,81 @@
+# What cannot be known after more than f faults
+
+## The problem
+
+Several open bugs lose data or give a wrong answer once more than f disks are lost, more than f machines are restored, or a quorum's keys have leaked.
+We used to say that they have no cure. That was too simple. Some follow from a choice, and parts of others were plain bugs.
+
+## The argument
+
+A validator, a log, a reader or a contract acts on its **view**: its disk, its clock and what it has received. Take two runs that give it the same view.
+It does the same in both, or if it tosses coins, with the same odds. Say that in the first run a promise makes it act within some time, and that in the second
+the same act is wrong. Then every program breaks that promise, or is wrong in the second run. Another format, key or record does not help, since the two runs can be built for that program too.
+
+We use only these promises. A quorum that is back in touch resumes within two epochs, whoever else is down. A quorum's signatures make a batch final, and a submission saved.
+An epoch has one batch, and batches come in order. Messages can be delayed for any time.
+
+The argument covers only what is out of reach. Wherever the view did show the difference, we had a bug:
+[a server that proved an earlier rescue](bugs/rescues/rescue-repeated-beside-its-proof.md), [a flag that was left in place, an unchecked link](bugs/rescues/log-anchors-another-history.md),
+and [a change that the log did not have](bugs/registry/applied-before-anchored.md).
+
+## Restored machines
+
+| | the run in which it must act | the run that looks the same |
+|---|---|---|
+| A restored quorum makes second batches and void receipts. | All lose power at noon. A quorum is back at one, with the log still down, and must resume. | The mesh went on. At one that quorum is put back to its snapshots of noon, and cut off from the rest. |
+| [Snapshots revive an era that is over.](bugs/disks/snapshots-revive-an-era.md) | The same. | The same, and the mesh has changed its committee meanwhile. |
+| One rescue happens twice. | The mesh has been stopped since noon, and is rescued at one. | It was rescued earlier. At one the log and a quorum are put back to noon, and cut off from the rest. |
+| [Retired keys fill an emptied log.](bugs/handovers/retired-keys-answer-the-roll-call.md) | The log has lost all that it had, and the founders, still in office, refill it. | They have retired. A thief sends the same bytes, and the present committee's are delayed. |
+
+**The true condition** for the first two is a quorum of one committee, each of whom is restored with its key folder, or has been down since, or lies. Of 25, that can be
+8 who slept, 8 liars and **one** restored machine. It is still f + 1 faults of that committee, but after a handover the liars may have left, and only one is the present committee's.
+
+In the last two, no promise forces the act: a program could refuse every rescue, and never refill a log. Asking a person does not change the view, unless that person
+knows more. One who does can already say so, with `--handovers`. A `--trust-folder` that is given for a snapshot is the same case.
+
+## A rescue is a choice
+
+In one run a disk has burned. In the other it is cut off, and holds the only copy of a final batch. The signers' views are the same. If they ever go on, their batch for that
+epoch is a second one. Skipping the epoch breaks the order, and its receipts too if the disk has burned. **Waiting keeps every promise,** since those let a mesh with no quorum pause.
+But it may last for ever. So the mesh waits, and only its operators can choose otherwise, with `--give-up-before`. Two things follow from that choice:
+
+- **Amendments go with their batches.** If no copy is left, a run in which a key was revoked looks like one in which it was not, and must be served. So the key works again, and a number can pass to another.
+  The registrar is now told of success only once the change is anchored, so a confirmed one is undone only if the log has lost it too.
+- **The contract keeps a batch that was given up.** To it the rescued mesh's batch looks just like a rival from stolen shares, and taking it would give one epoch two answers. Before either is
+  posted, the old attestation looks as it would if there had been no rescue.
+
+## Readers
+
+| | the run in which it must believe | the run that looks the same |
+|---|---|---|
+| A liar passes off a replaced batch or receipt. | There was no rescue. One honest validator answers, with a quorum's signatures. | There was one. A liar sends the same bytes, and the others' are delayed. |
+| The log hides a rescue. | The same, and the log rightly tells of none. | The log lies, and those who know better are delayed. |
+| A reader with one URL misses a rescue. | That server is honest, and so are those that it names. | It lies, and plays all of those. |
+| Retired keys forge their own era. | The batch is real. | The real one is another, and whoever has that is delayed. |
+
+A log that shows a rescue which was called off looks like one that has just taken it, before any validator has heard. So a reader may not accept those batches. It could say "cannot tell" in place of
+`REPLACED`, as [one does that doubts its log](bugs/rescues/named-log-tells-of-a-called-off-rescue.md). But [we promise](../docs/promises.md) that verdict (D73), and so trust the log with this one decision.
+
+Retired keys can also pause a validator while the log is down. It sees what it would if a real rescue had undone its handover, and then [its receipts would be void](bugs/rescues/replaced-committee-ignores-the-old-one.md).
+
+To the contract, retired shares look like a committee in office until their handover is posted, and afterwards like a relay that is late. It could refuse every epoch that is unposted at the
+handover, but then whoever posts the handover first could keep real batches out for good. Deployed contracts cannot change in any case.
+
+**Keys for each era, erased at its end,** would not change these runs, in which a quorum has kept its keys or restored them. They would make such a leak less likely. We have not built them:
+shares are erased already, and leavers are told to destroy their keys.
+
+## What we tried
+
+ATTEMPTS
+
+## Tests
+
+These are expected to fail.
+
+| where | what |
+|---|---|
+| `crates/protocol/tests/eras/unknowable.rs` | a batch out of reach; a revocation with no copy, and with one; restored machines; a second rescue; a forged batch |
+| `crates/client/tests/hostile/unknowable.rs` | a liar; a log that hides a rescue, or shows one; a reader with one URL |
+| `contracts/test/posting.test.js` | a batch that was given up; retired shares |
+| `nor_does_it_together_with_an_old_data_folder` | a revived era |
+| `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` | an emptied log |
