@@ -26,8 +26,7 @@ def play():
     m.until(1.5)
     m.kill("anchor")
     open(m.file("orders.txt"), "w").write("project fresh open\n")
-    apply = ["registry", "apply", "orders.txt", "--key", "registrar.key", "--lifetime", 3]
-    need("is in force" in m.run(apply, must=False).stdout, "the project was not added")
+    m.run(["registry", "apply", "orders.txt", "--key", "registrar.key", "--lifetime", 3])
     e = int(m.now()) + 4
     m.until(e + 0.3)
     lines = "".join(

@@ -39,8 +39,6 @@ class Operators {
         const { stdout, stderr } = await this.mesh.tidemark(args, server);
         return stdout + stderr;
       } catch (error) {
-        // The change is in force, and only the anchor log is behind.
-        if (/is final, but the anchor log/.test(error.stderr)) return error.stdout + error.stderr;
         this.mesh.note('command failed', { command: args.slice(0, 2).join(' '), server, text: error.stderr });
         this.mesh.say(`${args.slice(0, 2).join(' ')} ${server ?? ''} failed: ${error.stderr?.trim()}`);
       }

@@ -4,9 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::{Client, Directory};
-use tidemark_types::{AmendmentKind, Edition, Hash};
-
-use crate::output::NotYet;
+use tidemark_types::{Amendment, Edition, Hash};
 
 #[derive(clap::Args)]
 pub struct MeshArgs {
@@ -89,29 +87,15 @@ pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     outcome
 }
 
-/// Waits until an amendment that a batch has applied is anchored, since a rescue can undo it until then.
-pub async fn await_anchoring(client: &Client, kind: AmendmentKind, applied: Edition) -> Result<()> {
-    ensure!(
-        client.has_anchored(kind, applied).await,
-        NotYet(format!(
-            "amendment {} is final, but the anchor log does not show it yet, so a rescue could still \
-             undo it: run this again once the log is ready",
-            applied.number
-        ))
-    );
-    Ok(())
-}
-
-/// The same for the amendment that began an era which a batch has announced.
-pub async fn await_handover(client: &Client, era: u64) -> Result<()> {
-    let eras = client.eras();
-    let era = eras
-        .numbered(era)
-        .context("a rescue has undone the change")?;
-    await_anchoring(
-        client,
-        AmendmentKind::Committee,
-        era.membership.editions().committee,
-    )
-    .await
+/// Waits until an amendment that a batch has applied is anchored, or else says that it is not.
+pub async fn await_anchoring(client: &Client, applied: &Amendment) {
+    let (number, hash) = (applied.number, applied.hash());
+    if !client
+        .has_anchored(applied.kind(), Edition { number, hash })
+        .await
+    {
+        eprintln!(
+            "warning: amendment {number} is final, but the anchor log does not show it yet, so a rescue could still undo it"
+        );
+    }
 }

@@ -1,14 +1,12 @@
-# A change was reported as done while a rescue could still undo it
+# A change is reported as done while a rescue could still undo it
 
-**Status:** fixed.  **Found by:** a review.
+**Status:** not a bug by itself: it is part of [a rescue's undoing of amendments](../rescues/rescue-undoes-amendments.md).  **Found by:** a review.
 
-**How it showed.** With the anchor log down, `registry apply` revoked a key and exited with 0. Only a warning said that a rescue could bring the key back.
-`registry submit`, `amend submit` and `ceremony join` did the same, and a second `registry submit` did not even warn.
+**How it showed.** With the anchor log down, `registry apply` revokes a key, warns, and exits with 0.
 
-**Cause.** We had taken "a revocation must not wait for the log" to mean that the command must succeed without it.
+**What was tried.** In `e947f7d5`, the four commands that amend waited 15 s for the log, and then exited with 3. That broke every script which amends while the log is down,
+as the released manual allows, and three of our own tests. It kept no amendment from being undone. We took it back.
 
-**Fix.** Each command first has all its amendments applied, and prints them. Then it waits for the log, and exits with 3 if that does not show the last within 15 s.
+**Why the answer is right.** Status 0 says that a final batch has applied the change, which is true. Only a rescue that gives up final batches undoes that, as it does a receipt.
 
-**Cost.** A script that changes the registry or the committee while the log is down gets status 3, and must run the command again.
-
-**Test.** `a_change_succeeds_only_once_it_is_anchored_but_takes_effect_without_the_log`, in `crates/tidemark/tests/operators/verdicts.rs`.
+**Test.** `without_the_anchor_log_no_command_claims_what_only_it_could_show`, in `crates/tidemark/tests/operators/verdicts.rs`, checks the warning.

@@ -231,11 +231,8 @@ class Mesh:
     def order(self, *orders):
         """Applies the registrar's orders, and returns the epoch from which they are in force."""
         (self.dir / "orders.txt").write_text("\n".join(orders) + "\n")
-        done = self.run("registry", "apply", "orders.txt", "--key", "registrar.key", check=False)
-        # With the anchor log down, they are in force but not anchored.
-        if done.returncode not in (0, 3):
-            raise RuntimeError(done.stderr)
-        return int(re.findall(r"epoch (\d+)", done.stdout)[-1])
+        said = self.run("registry", "apply", "orders.txt", "--key", "registrar.key").stdout
+        return int(re.findall(r"epoch (\d+)", said)[-1])
 
     def lose_disks_and_rescue(self):
         """Every validator loses its data folder, and the operators rescue the mesh as docs/operators.md says."""

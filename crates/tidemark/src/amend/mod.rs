@@ -17,7 +17,7 @@ use self::propose::ProposeCommand;
 use crate::ceremony::address;
 use crate::ceremony_files::{PrivateFiles, PublicFiles, read_json, write_json_whole};
 use crate::config::ValidatorFlags;
-use crate::mesh::{MeshArgs, await_handover};
+use crate::mesh::{MeshArgs, await_anchoring};
 use crate::output::OutputArgs;
 use crate::succession::councils::{check_against_history, council_of};
 use crate::succession::ready;
@@ -156,8 +156,8 @@ impl Copies {
             }
             client.amend(&signed).await?
         };
-        show_applied(&self.output, era, first)?;
-        await_handover(&client, era).await
+        await_anchoring(&client, &signed.amendment).await;
+        show_applied(&self.output, era, first)
     }
 
     fn merged(&self) -> Result<SignedAmendment> {

@@ -155,12 +155,9 @@ impl Join {
             }
             let board = &part.post.board;
             ticker.show(board, troubles.clone())?;
-            match applied.zip(approver.as_ref()) {
+            match applied {
                 _ if needs_share && share.is_none() => {}
-                Some(((era, first), approver)) => {
-                    show_applied(&self.output, era, first)?;
-                    break approver.await_anchoring(era).await?;
-                }
+                Some((era, first)) => break show_applied(&self.output, era, first)?,
                 None if part.post.owes_endorsement(key.public()) => {}
                 None if approver.is_none() => break self.show_founded(&part)?,
                 None => {}

@@ -9,7 +9,7 @@ use tidemark_client::{Client, Error, plan_changes};
 use tidemark_types::api::RequestCode;
 use tidemark_types::files::{make_folder, read_key, read_text, write_whole};
 use tidemark_types::{
-    AmendmentKind, Change, Epoch, Membership, RegistryChange, SecretKey, SignedAmendment, encode,
+    Change, Epoch, Membership, RegistryChange, SecretKey, SignedAmendment, encode,
 };
 
 use super::describe::{ORDERS, summary};
@@ -132,15 +132,13 @@ impl Apply {
             if let Some(key) = key {
                 let expires = client.current_epoch().plus(self.lifetime);
                 let empty = membership.draft(Change::Registry(Default::default()), expires);
-                let signed = empty.sign(&membership, [key]);
-                self.send(client, &signed).await?;
-                membership = membership.apply(&signed.amendment)?;
+                self.send(client, &empty.sign(&membership, [key])).await?;
             }
-            self.output
-                .show(&json!(null), "The registry already says all of that.")?;
-        } else {
-            membership.check_room(changes.iter().map(RegistryChange::weight).sum())?;
+            return self
+                .output
+                .show(&json!(null), "The registry already says all of that.");
         }
+        membership.check_room(changes.iter().map(RegistryChange::weight).sum())?;
         for change in changes {
             let summary = summary(membership.registry(), &change);
             let expires = client.current_epoch().plus(self.lifetime);
@@ -159,15 +157,6 @@ impl Apply {
                 .show(&value, format!("Amendment {number} {summary}. {outcome}"))?;
             membership = membership.apply(&amendment)?;
         }
-        // This comes last, so that no revocation waits for the anchor log.
-        if key.is_some() {
-            await_anchoring(
-                client,
-                AmendmentKind::Registry,
-                membership.editions().registry,
-            )
-            .await?;
-        }
         Ok(())
     }
 
@@ -182,7 +171,9 @@ impl Apply {
                 write_whole(&file.with_extension("bin"), &encode(signed))?;
             }
         }
-        Ok(client.amend(signed).await?)
+        let in_force = client.amend(signed).await?;
+        await_anchoring(client, &signed.amendment).await;
+        Ok(in_force)
     }
 }
 

@@ -24,7 +24,7 @@ use crate::ceremony_files::read_json;
 pub struct Draft {
     registrar: Registrar,
     /// Those of its amendments that are in the registry's chain.
-    pub applied: Vec<Edition>,
+    applied: Vec<Edition>,
     /// Those that no batch has applied yet.
     pub amendments: Vec<Part>,
 }

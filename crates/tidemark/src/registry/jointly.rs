@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tidemark_client::{Client, plan_changes, unix_ms};
 use tidemark_types::files::{read_key, read_text};
-use tidemark_types::{AmendmentKind, Change, Edition, RegistryChange};
+use tidemark_types::{Change, RegistryChange};
 
 use super::describe::ORDERS;
 use super::draft::Draft;
@@ -121,21 +121,19 @@ impl Copies {
     pub async fn submit(self) -> Result<()> {
         let client = self.mesh.light_client().await?;
         let draft = self.merged(&client).await?;
-        let Some(last) = draft.amendments.last() else {
-            self.output.show(&json!(null), &draft)?;
-            let applied = *draft.applied.last().expect("no draft is empty");
-            return await_anchoring(&client, AmendmentKind::Registry, applied).await;
-        };
+        if draft.amendments.is_empty() {
+            return self.output.show(&json!(null), draft);
+        }
         draft.check_signed().context("nothing was sent")?;
         for part in &draft.amendments {
             let (number, epoch) = (part.number, client.amend(&part.signed).await?);
+            await_anchoring(&client, &part.signed.amendment).await;
             let value = json!({ "number": number, "hash": part.hash, "in_force": epoch });
             let summary = &part.summary;
             let text = format!("Amendment {number} {summary}. It is in force from epoch {epoch}.");
             self.output.show(&value, text)?;
         }
-        let (number, hash) = (last.number, last.hash);
-        await_anchoring(&client, AmendmentKind::Registry, Edition { number, hash }).await
+        Ok(())
     }
 
     async fn merged(&self, client: &Client) -> Result<Draft> {

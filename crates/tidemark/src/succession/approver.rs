@@ -12,7 +12,7 @@ use tidemark_types::{Epoch, SecretKey};
 use super::councils::check_against_history;
 use super::ready;
 use super::ready::Bench;
-use crate::mesh::await_handover;
+use crate::mesh::await_anchoring;
 
 pub struct Approver<'a> {
     client: Client,
@@ -40,11 +40,6 @@ impl<'a> Approver<'a> {
         })
     }
 
-    /// Waits until the anchor log has the handover to this era.
-    pub async fn await_anchoring(&self, era: u64) -> Result<()> {
-        await_handover(&self.client, era).await
-    }
-
     /// The new era and its first epoch, if the amendment has been applied. Fails if it never can be.
     pub async fn applied(&self, board: &Board) -> Result<Option<(u64, Epoch)>> {
         self.client.find_committee().await;
@@ -55,6 +50,7 @@ impl<'a> Approver<'a> {
             let any_coin = || proposed.amendment(era.membership.council().coin.clone());
             let ours = board.amendment().map_or_else(any_coin, |it| it.amendment);
             if era.membership.editions().committee.hash == ours.hash() {
+                await_anchoring(&self.client, &ours).await;
                 return Ok(Some((draft.number, era.first_epoch)));
             }
         }

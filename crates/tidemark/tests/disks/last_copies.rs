@@ -1,8 +1,8 @@
 //! A rescue gives up nothing in silence, and nor does what follows it.
 
 use std::process::Command;
-use tidemark_lab::mesh::Node;
 
+use tidemark_lab::mesh::Node;
 use tidemark_types::api::State;
 
 use crate::rig::{PROGRAM, Rig, VALIDATORS, assert_fails_saying, assert_succeeds, until};

@@ -157,8 +157,15 @@ fn a_name_in_a_draft_cannot_steer_the_signers_terminal() {
 fn without_the_anchor_log_no_command_claims_what_only_it_could_show() {
     let network = founded_with_a_registrar();
     let (desk, mut processes) = (&network.outsider, network.start());
+    let apply = |orders| {
+        desk.write("orders.txt", orders);
+        let output = desk.attempt("registry apply orders.txt --key registrar.key");
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
     processes.remove(0);
-    desk.write("orders.txt", "revoke 0");
+    assert!(apply("revoke 0").contains("a rescue could still undo it"));
+
     desk.run("registry draft orders.txt old.json --expires-in 5s");
     desk.run("amend draft 1.json --no-registrar --expires-in 5s");
     let draft: Value = desk.read("1.json").parse().unwrap();
@@ -177,33 +184,5 @@ fn without_the_anchor_log_no_command_claims_what_only_it_could_show() {
             format!("{output:?}").contains("its time was up"),
             "{output:?}"
         );
-    }
-}
-
-#[test]
-fn a_change_succeeds_only_once_it_is_anchored_but_takes_effect_without_the_log() {
-    let network = founded_with_a_registrar();
-    let (desk, mut processes) = (&network.outsider, network.start());
-    desk.write("orders.txt", "revoke 0");
-    desk.run("registry draft orders.txt draft.json");
-    desk.run("registry sign draft.json --key registrar.key");
-    processes.remove(0);
-    let cannot_tell = |line| {
-        let output = desk.attempt(line);
-        assert_eq!(output.status.code(), Some(3), "{output:?}");
-        assert!(String::from_utf8_lossy(&output.stderr).contains("a rescue could still undo it"));
-        String::from_utf8(output.stdout).unwrap()
-    };
-    let lines = [
-        "registry submit draft.json",
-        "registry apply orders.txt --key registrar.key",
-    ];
-    assert!(cannot_tell(lines[0]).contains("is in force from"));
-    // Neither has anything left to change.
-    std::thread::scope(|scope| _ = lines.map(|line| scope.spawn(|| cannot_tell(line))));
-
-    let _log = network.spawn(desk, "anchor");
-    for line in lines {
-        desk.run(line);
     }
 }
