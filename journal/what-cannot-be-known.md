@@ -16,7 +16,7 @@ An epoch has one batch, and batches come in order. Messages can be delayed for a
 
 The argument covers only what is out of reach. Wherever the view did show the difference, we had a bug:
 [a server that proved an earlier rescue](bugs/rescues/rescue-repeated-beside-its-proof.md), [a flag that was left in place, an unchecked link](bugs/rescues/log-anchors-another-history.md),
-and [a change that the log did not have](bugs/registry/applied-before-anchored.md).
+and [signers who had only fetched what they vouched for](bugs/rescues/started-disks-witness-a-rescue.md).
 
 ## Restored machines
 
@@ -40,7 +40,6 @@ epoch is a second one. Skipping the epoch breaks the order, and its receipts too
 But it may last for ever. So the mesh waits, and only its operators can choose otherwise, with `--give-up-before`. Two things follow from that choice:
 
 - **Amendments go with their batches.** If no copy is left, a run in which a key was revoked looks like one in which it was not, and must be served. So the key works again, and a number can pass to another.
-  The registrar is now told of success only once the change is anchored, so a confirmed one is undone only if the log has lost it too.
 - **The contract keeps a batch that was given up.** To it the rescued mesh's batch looks just like a rival from stolen shares, and taking it would give one epoch two answers. Before either is
   posted, the old attestation looks as it would if there had been no rescue.
 
@@ -66,7 +65,8 @@ shares are erased already, and leavers are told to destroy their keys.
 
 ## What we tried
 
-ATTEMPTS
+Two parts are not covered by the argument, since the view does differ. We built a fix for each, and kept neither:
+[reviving an amendment that a signer still holds](bugs/rescues/rescue-undoes-amendments.md), and [asking the log before every answer](bugs/rescues/liar-passes-off-a-replaced-batch.md).
 
 ## Tests
 

@@ -16,6 +16,8 @@ resume in the second too.
 Never starting without the log chooses the other side: every power cut would then last until the log is back. Doing so only after a long
 absence does the same to every long outage, and lets a recent snapshot through. A signing key for each era does not help, since the snapshot has that too.
 
+[One restored machine can be enough](../../what-cannot-be-known.md#restored-machines), with f sleepers and f liars.
+
 **Cost.** A restored machine must be started only where it reaches the anchor log. Readers who know the handover are not
 fooled about the epochs after it.
 

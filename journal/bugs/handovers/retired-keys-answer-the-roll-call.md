@@ -1,6 +1,6 @@
 # A retired committee's keys can answer an empty anchor log's roll call before any validator does
 
-**Status:** fixed, but for a limit that is proved below.  **Found by:** a review.
+**Status:** partly fixed: a limit remains, and is proved below.  **Found by:** a review.
 
 **How it showed.** The log starts on an empty folder, without `--handovers`. Someone with a quorum of the founders' keys answers its
 roll call first, and says that there was never a handover. The log is then ready, and takes his batches.
@@ -17,6 +17,7 @@ from before the handover until the keys leaked.
 **Why no fix is possible for that.** Such a log has the same bytes on its disks in both networks above, and receives the same messages.
 The difference has to come from outside its disks and the network, and only the operator is left.
 
+- [Keys for each era](../../what-cannot-be-known.md#readers) would make a leak less likely, but a quorum can keep those too.
 - A wait only makes the forger cut the validators off for that long.
 - The log could ask the validators itself, but it knows only the founders' addresses and keys.
 - Telling a new network's first start from a lost disk does not help. Both networks above have lost a disk.

@@ -8,9 +8,7 @@
 
 **Why it stays open.** If no copy is left, [nothing shows that there was an amendment](../../what-cannot-be-known.md#a-rescue-is-a-choice).
 
-**What was tried.** K18TRY
-
-We also [made the registrar's command fail until its change is anchored](../registry/applied-before-anchored.md), in `e947f7d5`, and took that back.
+**What was tried.** We [made the registrar's command fail until its change is anchored](../registry/applied-before-anchored.md), in `e947f7d5`, and took that back.
 
 **What to do.** After a rescue, the registrar applies its recent orders again.
 

@@ -66,3 +66,17 @@ async fn a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue() {
     let reader = Client::connect(url, mesh.client.genesis().hash()).await;
     assert_does_not_believe(&reader.unwrap(), Fate::Backed).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "it believed the wrong history")]
+async fn a_liar_cannot_pass_off_a_batch_that_was_replaced_a_moment_ago() {
+    let flag = Arc::new(OnceLock::new());
+    let is_rescued = flag.clone();
+    let mesh = Mesh::start(network(), &[], move |old, asked| match asked.server {
+        ANCHOR if is_rescued.get().is_some() => Rescued::new(old).says(asked),
+        _ => honest(old, ON_TIME, asked),
+    });
+    mesh.client.fate(&CLAIM).await.unwrap();
+    flag.set(()).unwrap();
+    assert_does_not_believe(&mesh.client, Fate::Backed).await;
+}
