@@ -24,8 +24,19 @@ const words = Array.from({ length: 100_000 }, (_, at) => `w${at}`);
 test.each([
   ["kinds of field", Object.fromEntries(words.map((it) => [it, 0]))],
   ["texts", words],
+  ["kinds of field", words.map((_, at) => ({ [`a${at % 300}`]: 0, [`b${at % 301}`]: 0 }))],
+  ["numbered fields", words.map(() => ({ 34: 0, padding: 0 }))],
+  ["items", Array(1_000_000).fill(0)],
+  ["items", words.map(() => 0.5)],
 ])("a flat reply with too many %s is not parsed", async (what, lie) => {
   await expect(fetched(JSON.stringify(lie))).rejects.toThrow(`too many ${what}`);
+});
+
+test("the densest replies that an honest server gives are parsed", async () => {
+  const revoked = words.map((_, submitter) => ({ submitter, key: null, projects: [] }));
+  const assigned = Array(2000).fill({ key: HASH, projects: [...Array(300).keys()] });
+  for (const reply of [revoked.slice(0, 80_000), assigned])
+    expect(await fetched(JSON.stringify(reply))).toHaveLength(reply.length);
 });
 
 test("one server's unfinished replies share a budget, which those that end give back", async () => {

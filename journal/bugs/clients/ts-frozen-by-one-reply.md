@@ -9,6 +9,6 @@
 **Fix.** Each value's type and length are checked before its coder sees it. A reply is not parsed if it is nested too deeply, or has more
 lists and objects than its length can honestly hold. That first fix left flat lies: an object with two million names took 2.1 s and 560 MB. So names and listed texts are counted too.
 
-**Cost.** One more pass over each reply. The costliest replies of 16 MiB that we could still devise take 0.6 s and 450 MB. An honest one takes 0.5 s and 200 MB.
+**Cost.** One more pass over each reply. [A third fix](ts-flat-lie.md) followed.
 
 **Test.** `clients/typescript/test/padding.test.ts`.
