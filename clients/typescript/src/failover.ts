@@ -56,6 +56,10 @@ export class Failover {
       }
     };
 
+    /** A receipt may have come, and be waiting for its turn. It goes first, and may make this needless. */
+    const unlessServedWithin = (ms: number, then: () => void) =>
+      race.after(ms, () => void mesh.turn().then(() => race.signal.aborted || then()));
+
     const ask = async (url: string) => {
       if (!reasons.has(url)) reasons.set(url, { url, code: "silent", message: "It did not answer." });
       underWay++;
@@ -99,8 +103,8 @@ export class Failover {
       // With more than f under way, an honest validator is at work.
       free = underWay < enough ? enough : 0;
       askFreely(1);
-      race.after(SECOND_AT_MS, () => askFreely(1));
-      race.after(ENOUGH_AT_MS, () => askFreely(enough));
+      unlessServedWithin(SECOND_AT_MS, () => askFreely(1));
+      unlessServedWithin(ENOUGH_AT_MS, () => askFreely(enough));
     };
 
     const retry = () => {
@@ -141,7 +145,7 @@ export class Failover {
     };
 
     round();
-    race.after(ENOUGH_AT_MS + FIRST_PAUSE_MS, retry);
+    unlessServedWithin(ENOUGH_AT_MS + FIRST_PAUSE_MS, retry);
     race.after(giveUpMs - Date.now(), giveUp);
     return race.outcome;
   }
@@ -154,6 +158,9 @@ export class Failover {
 
   async #receiptFrom(url: string, submission: Submission, signal: AbortSignal): Promise<Receipted> {
     const json = await this.#mesh.get(url, "submission?sole=true", signal, { body: submission, mostBytes: 256 << 10 });
+    // Verifying costs far more than sending and has no cutoff, so the rest of a burst is sent first.
+    await this.#mesh.turn();
+    signal.throwIfAborted();
     const receipted = await this.#mesh.unlessReplaced(
       () => this.#mesh.network.verifyReceipt(json),
       (it) => it.deadline,

@@ -198,3 +198,20 @@ test("votes that could still count do not come back to a mesh that is busy", asy
   await vi.advanceTimersByTimeAsync(30_000);
   expect(postedAt).toHaveLength(10 * 9 + 5);
 });
+
+test("no vote of a burst waits to be sent while the others' receipts are verified", async () => {
+  const [{ client }, fetching] = [await meshThat(), vi.spyOn(globalThis, "fetch")];
+  onTestFinished(() => fetching.mockRestore());
+  const submitter = client.submitter(SEED);
+  await submitter.submit(vote);
+  // Each receipt comes at once, as from validators that do not share our thread.
+  fetching.mockImplementation(async (_, { body }) => Response.json(history.receipt(JSON.parse(body))));
+  fetching.mockClear();
+  const burst = Array.from({ length: 200 }, (_, at) =>
+    submitter.submit({ ...vote, hash: new Uint8Array(32).fill(at), allowSecondHash: true }),
+  );
+  await Promise.any(burst);
+  const sent = new Set(fetching.mock.calls.flatMap(([, request]) => request.body ?? []));
+  await Promise.all(burst);
+  expect(sent.size).toBe(burst.length);
+});
