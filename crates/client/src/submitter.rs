@@ -29,18 +29,18 @@ impl Client {
     /// Call it before signing, since a hash with a mistaken time would bar the true one of that epoch.
     /// Our clock may be behind, so the newest batch must show it too.
     pub async fn check_not_too_early(&self, epoch: Epoch) -> Result<(), Failure> {
-        let genesis = self.genesis();
-        let early_ms = |now_ms| {
-            let ms = genesis.start_ms(epoch).saturating_sub(now_ms);
-            Some(ms).filter(|&it| Duration::from_millis(it) > self.options.patience)
-        };
-        if early_ms(unix_ms()).is_some()
-            && let Ok(newest) = Box::pin(self.recent_epoch()).await
-            && let Some(ms) = early_ms(genesis.cutoff_ms(newest.next()))
-        {
-            return Err(Failure::Refused(RefusalCode::TooEarly.retry_after(ms)));
+        let early_ms = self.genesis().start_ms(epoch).saturating_sub(unix_ms());
+        if Duration::from_millis(early_ms) <= self.options.patience {
+            return Ok(());
         }
-        Ok(())
+        match Box::pin(self.recent_epoch()).await {
+            // Just after a cutoff, the epoch in progress is the second after the newest batch.
+            Ok(newest) if epoch <= newest.plus(2) => Ok(()),
+            Ok(_) => Err(Failure::Refused(
+                RefusalCode::TooEarly.retry_after(early_ms),
+            )),
+            Err(_) => Err(Failure::Unanswered),
+        }
     }
 
     /// Like [`submitter`](Self::submitter), without the lookup, for a caller that knows the

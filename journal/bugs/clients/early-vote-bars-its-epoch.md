@@ -6,7 +6,8 @@
 
 **Cause.** The hash was signed and recorded first. The record must stand, since a liar that has seen the signature can send it on later.
 
-**Fix.** `submit` and Python's `submit` sign nothing for an epoch that will not begin within their patience. The clock and the newest batch must both show that, so a slow clock loses no vote.
+**Fix.** `submit` and Python's `submit` sign nothing for an epoch that will not begin within their patience. They go by the clock, unless the newest batch shows that the epoch may have begun, so a slow clock loses no vote.
+The first try (`6938be73`) still signed two epochs ahead, and whenever no server answered.
 
 **Cost.** A machine whose clock is over 15 s behind may ask for the newest header before a vote. `--sign-only` and `sign` ask nobody, and still sign.
 

@@ -50,7 +50,7 @@ async fn a_blocks_time_gives_its_epoch_and_a_time_in_the_wrong_unit_is_refused()
 
 #[tokio::test]
 async fn an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock() {
-    for (newest, is_too_early) in [(NOW.minus(1), true), (NOW.plus(2), false)] {
+    for (newest, is_too_early) in [(NOW.minus(1), true), (NOW.next(), false)] {
         let mesh = Mesh::start(Network::new(4, 300_000), &[], move |network, _| {
             let mut header = network.chain(&[&[]])[0].header().clone();
             header.epoch = newest;
@@ -58,7 +58,11 @@ async fn an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock() 
         });
         mesh.client.check_not_too_early(NOW).await.unwrap();
         assert!(mesh.log().is_empty());
-        let verdict = mesh.client.check_not_too_early(NOW.plus(3)).await;
+        let verdict = mesh.client.check_not_too_early(NOW.plus(2)).await;
         assert_eq!(verdict.is_err(), is_too_early);
     }
+    let down = Mesh::start(Network::new(4, 300_000), &[], |_, _| {
+        Reply::Body(502, String::new())
+    });
+    (down.client.check_not_too_early(NOW.plus(2)).await).unwrap_err();
 }
