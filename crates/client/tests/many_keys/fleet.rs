@@ -435,3 +435,19 @@ async fn a_store_that_keeps_more_epochs_than_the_servers_stops_growing_but_keeps
     let left = left_after(&fleet, &mesh, 35, &[20, 29, 30, 31, 40]).await;
     assert_eq!(left, [vec![], vec![], vec![0], vec![], vec![0]]);
 }
+
+// Open bug: journal/bugs/clients/full-fleet-downloads-every-batch.md
+#[tokio::test]
+#[should_panic(expected = "it downloaded a whole batch")]
+async fn a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch() {
+    let (mesh, folder) = (anchored_up_to(8, &[]), tempdir().unwrap());
+    let fleet = keeping(&mesh, &folder, u64::MAX).await;
+    get_receipt(&fleet, 4, 0).await;
+    drop(fleet);
+    left_after(&keeping(&mesh, &folder, 0).await, &mesh, 4, &[]).await;
+    let is_whole = |it: &Asked| it.route.contains("/binary");
+    assert!(
+        !mesh.log().iter().any(is_whole),
+        "it downloaded a whole batch"
+    );
+}

@@ -203,3 +203,12 @@ fn an_answer_from_the_other_side_of_a_rescue_does_not_count() {
     assert!(request.is_answered_by(&reply, &network.genesis));
     assert!(!request.is_answered_by(&reply, &rescued.genesis));
 }
+
+// Open bug: journal/bugs/clients/first-start-on-a-slow-link.md
+#[tokio::test]
+#[should_panic(expected = "it waited for the whole genesis")]
+async fn a_first_start_from_a_url_does_not_wait_for_the_whole_genesis() {
+    let (mesh, _) = connected(NOW, truth).await;
+    let has_waited = mesh.log().iter().any(|it| it.route == "genesis");
+    assert!(!has_waited, "it waited for the whole genesis");
+}
