@@ -8,6 +8,7 @@
 
 **Fix.** The last try begins after the window. If that is refused as too late, the fleet [asks for the fate](fate-unproved-is-too-late.md).
 
-**Cost.** In a long outage each vote is tried once more. If the link is still down then, its error says that no validator answered, and to send it again.
+**Cost.** In a long outage each vote is tried once more. If the link is still down then, its error says that it may have been counted, and giving it again finds out.
+It is not left to the next run, which an hour's outage would burden with millions.
 
 **Test.** `tests/known/cut-off-fleet-fails-a-counted-vote.py`.

@@ -70,7 +70,7 @@ pub enum VoteError {
     Early(Epoch),
     #[error("it may have a receipt, which the next run will find out: {0}")]
     Undecided(Box<VoteError>),
-    #[error("it may have been counted, but that can no longer be proved: {0}")]
+    #[error("it may have been counted, but no server proves whether it was: {0}")]
     Unprovable(Box<VoteError>),
     #[error(transparent)]
     LookUp(#[from] Arc<Error>),

@@ -140,7 +140,9 @@ impl Shared {
                 Before::Receipted(receipt) if self.verify_stored(&receipt).await.is_ok() => {
                     self.end(vote.row, vote.given, Ok(*receipt));
                 }
-                Before::Deleted => Box::pin(self.find_out(vote, &answers)).await,
+                Before::Deleted => {
+                    Box::pin(self.find_out(vote, RefusalCode::TooLate.into(), &answers)).await
+                }
                 Before::Nothing => votes.push(vote),
                 _ => {
                     unheard.insert(vote.claim);
@@ -181,13 +183,20 @@ impl Shared {
                     Err(why)
                         if is_renumbered || is_in_time && self.is_worth_another_try(epoch, why) =>
                     {
+                        unheard.insert(vote.claim);
                         votes.push(vote);
                     }
-                    Err(Failure::Refused(it))
-                        if it.code == RefusalCode::TooLate
-                            && (has_tried_in_time || unheard.contains(&vote.claim)) =>
+                    Err(why @ Failure::Refused(it))
+                        if !may_pass(why) && unheard.contains(&vote.claim)
+                            || it.code == RefusalCode::TooLate && is_in_time =>
                     {
-                        Box::pin(self.find_out(vote, &answers)).await;
+                        Box::pin(self.find_out(vote, it, &answers)).await;
+                    }
+                    Err(why @ Failure::Unanswered)
+                        if has_tried_in_time && !vote.given.is_resumed =>
+                    {
+                        let why = VoteError::Unprovable(Box::new(why.into()));
+                        self.end(vote.row, vote.given, Err(why));
                     }
                     answer => _ = answers.send((vote, answer)),
                 }

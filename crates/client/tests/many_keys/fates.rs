@@ -14,7 +14,7 @@ use tidemark_types::*;
 use tokio::task::spawn_blocking;
 
 use crate::fleet::{cast, open, vote};
-use crate::mesh::{Asked, Mesh, Network, Reply};
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
 
 /// The claim of `vote(0, 1)` in an epoch whose late window has closed.
 const OLD: Claim = Claim {
@@ -60,12 +60,23 @@ struct Unheard {
 
 impl Unheard {
     async fn new() -> Self {
+        Self::refused_as(RefusalCode::TooLate, 1).await
+    }
+
+    /// The anchor log has so many batches.
+    async fn refused_as(code: RefusalCode, anchored: u64) -> Self {
         let (fate, folder) = (Arc::new(Mutex::new(None::<Script>)), tempdir().unwrap());
         let told = fate.clone();
         let script = move |network: &Network, asked: &Asked| match *told.lock() {
             None => Reply::Hang,
             Some(fate) if asked.route.starts_with("submissions/") => fate(network),
-            Some(_) => Reply::answers([Err(RefusalCode::TooLate.into())]),
+            Some(_) if asked.route.starts_with("handovers") => Reply::Body(200, "[]".into()),
+            Some(_) if asked.route.starts_with("batches") => {
+                let mut header = network.chain(&[&[]])[0].header().clone();
+                (header.epoch, header.schedule.open[2].epoch) = (Epoch(anchored - 1), NOW);
+                Reply::json(&api::BatchReply::new(network.sign(header), None))
+            }
+            Some(_) => Reply::answers([Err(code.into())]),
         };
         let mesh = Mesh::start(Network::new(4, 300_000), &[], script);
         let (fleet, _) = open(&mesh, &folder).await.unwrap();
@@ -149,7 +160,7 @@ async fn a_vote_that_is_given_to_a_closed_fleet_fails_without_a_panic() {
     let (fleet, _) = open(mesh, folder).await.unwrap();
     fleet.close();
     for _ in 0..2 {
-        let late = fleet.vote_in(crate::mesh::NOW, &[vote(0, 1)]).await;
+        let late = fleet.vote_in(NOW, &[vote(0, 1)]).await;
         assert!(late.is_err_and(|it| it.to_string().contains("closed")));
     }
 }
@@ -203,4 +214,18 @@ async fn a_large_fleet_asks_for_its_old_votes_fates_a_few_at_a_time() {
     let sent = mesh.log().into_iter().flat_map(|it| it.submit.submissions);
     assert_eq!(fates(), 128);
     assert!(BTreeSet::from_iter(sent.map(|it| it.claim)).len() <= 1024);
+}
+
+#[tokio::test]
+async fn a_vote_whose_anchored_batches_have_lost_their_entries_is_reported_as_unknown_once() {
+    let unheard = Unheard::refused_as(RefusalCode::TooLate, 5).await;
+    assert!(is_left_open(&unheard.resume(cannot_tell).await[0]));
+    assert!(unheard.resume(cannot_tell).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_vote_that_counted_unheard_gets_its_receipt_although_its_key_has_been_revoked() {
+    let unheard = Unheard::refused_as(RefusalCode::Revoked, 5).await;
+    let reports = unheard.resume(backed).await;
+    assert!(matches!(reports[..], [Ok(_)]), "{reports:?}");
 }
