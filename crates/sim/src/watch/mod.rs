@@ -94,10 +94,8 @@ impl Watch {
     pub fn inherit(&mut self, disk: &SimDisk) {
         let restart = self.genesis.era().restart.iter();
         let reopened = Vec::from_iter(restart.flat_map(|it| &it.schedule.open).map(|it| it.epoch));
-        for (_, record) in disk.wal.iter().map(with_era) {
-            if let Record::Parcel(parcel) = record
-                && reopened.contains(&parcel.header().epoch)
-            {
+        for parcel in disk.wal.iter().flat_map(Record::parcels) {
+            if reopened.contains(&parcel.header().epoch) {
                 self.parcels.keep(parcel);
             }
         }

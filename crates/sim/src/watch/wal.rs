@@ -31,11 +31,10 @@ impl<'a> EpochRecords<'a> {
             .committee
             .number;
         let all = self.disk.wal.iter().rev().map(with_era);
-        all.filter_map(move |(era, record)| match record {
-            Record::Parcel(parcel) if era >= first_era => Some(parcel.header()),
-            _ => None,
-        })
-        .filter(move |header| header.epoch == self.epoch)
+        all.filter(move |(era, _)| *era >= first_era)
+            .flat_map(|(_, record)| record.parcels())
+            .map(|parcel| parcel.header())
+            .filter(move |header| header.epoch == self.epoch)
     }
 
     /// The parcels in one place: more than one, if the lane forked.
