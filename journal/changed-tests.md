@@ -57,7 +57,7 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `a_vote_that_expired_while_the_fleet_was_down_is_reported_once`, `a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window` | The first one's servers prove the vote absent. They share a fixture. | It relied on [the bug](bugs/clients/fate-unproved-is-too-late.md). | The same assertions. `fates.rs` has the unproved case. |
 | `a_new_disk_is_ready_only_once_it_has_the_attestations_of_a_retired_key`, `the_status_does_not_pass_while_one_absent_disk_has_the_only_entries`, and the test of the alerts | They demand `recovering` where `voting` did, and the alert's new words. | `voting` [hid the last copy](bugs/history/voting-with-no-holder.md). | Stricter. |
 | `no_entries_are_given_up_for_as_long_as_offers_are_crowded_out` | Deleted. `an_upload_that_is_dropped_to_make_room_counts_as_turned_away` became `the_oldest_upload_is_dropped_to_make_room`, and `an_offer_waits_until_the_one_before_it_has_been_checked` expects no news of a refusal. | Their rule let [a stranger hold validators at `voting`](bugs/history/one-stranger-holds-validators-at-voting.md). | **Weaker:** the rule was also a promise, and nothing takes its place. |
-| `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching`, `a_read_that_fails_at_a_start_cuts_nothing_off`, and the relay's test of a rate limit | A shared function, or one more argument. | New tests use them. | The same assertions. |
+| `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's test of a rate limit | A shared function, or one more argument. | New tests use them. | The same assertions. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
 
 ## The testers' scripts
