@@ -128,60 +128,55 @@ won, and our wrong guesses.
 ## Open bugs
 
 [The README](../README.md#known-issues) says what each means for a user. An *expected failure* is a test that CI runs, and that passes only while the bug shows.
-A fix was *tried* if one was built and fell short. Where *none is possible*, the page gives the argument.
+A fix was *tried* if one was built and fell short. After a *partial* one, the rest was not tried. Where *none is possible*, the page gives the argument.
 
 ### Lost data and wrong answers, with at most 8 faulty validators
 
 | bug | a fix | expected failure |
 |---|---|---|
-| Without `--block-time`, or Python's `block_time`, a slow run votes in the next epoch, and its hash for the next block is then refused | not tried | none |
-| By default, any one registered key decides an open project's result in an epoch in which nobody else votes | not tried | none |
+| [Without its block's time, a slow run votes in the next epoch](bugs/clients/clock-moves-a-vote.md) | tried | `a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time` |
 
 ### Lost data and wrong answers, after more than 8 have failed
 
 | bug | a fix | expected failure |
 |---|---|---|
-| A rescue with `--give-up-before` replaces final batches whose copies are merely out of reach | not tried | none |
-| A rescue that gives up batches undoes their amendments, so revoked keys work again | not tried | none |
-| [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | tried | `a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out` |
-| [Under a flood, a validator with `without_entries` can say `ready` before an observer has given back the only entries](bugs/history/one-stranger-holds-validators-at-voting.md) | not tried | none |
+| [A rescue replaces final batches whose copies are merely out of reach](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | none is possible | `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach` |
+| [A rescue undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | tried | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left`, `a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch` |
+| [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | partial | `a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out` |
 | [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bugs/rescues/absent-disk-returns-too-late.md) | tried | `and_also_if_that_disk_returns_after_its_window` |
 | [After a rescue, a receipted vote on an intact disk is lost with its bundle](bugs/rescues/orphan-is-lost-with-its-bundle.md) | tried | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
 | [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bugs/rescues/replaced-committee-gives-void-receipts.md) | tried | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
 | [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | tried | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |
-| A liar can pass off a replaced batch for 20 s, or for good to a reader who hears nobody honest | not tried | none |
-| The log can hide a rescue, or show one that was called off | not tried | none |
-| [A reader with one URL cannot tell whether there was one](bugs/rescues/named-log-tells-of-a-called-off-rescue.md) | none is possible | none |
-| The contract keeps an anchored batch that a rescue gave up | not tried | none |
-| [A quorum that is restored with old key folders, out of the log's reach, makes second batches and void receipts](bugs/disks/quorum-from-backups.md) | not tried | none |
+| [A liar can pass off a batch or a receipt that a rescue replaced](bugs/rescues/liar-passes-off-a-replaced-batch.md) | tried | `a_liar_cannot_pass_off_a_replaced_batch_to_a_reader_who_hears_nobody_else`, `a_liar_cannot_pass_off_a_batch_that_was_replaced_a_moment_ago` |
+| [The anchor log can hide a rescue, or show one that was called off](bugs/rescues/log-hides-a-rescue.md) | none is possible | `the_log_cannot_hide_a_rescue`, `the_log_cannot_show_a_rescue_that_was_called_off` |
+| [A reader with one URL cannot tell whether there was a rescue](bugs/rescues/one-url-hides-a-rescue.md) | none is possible | `a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue` |
+| [The contract keeps a batch that a rescue gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
+| [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | none is possible | `restored_machines_make_no_rival_although_the_log_is_down` |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | none is possible | `nor_does_it_together_with_an_old_data_folder` |
-| [With the log and the key folders restored, one rescue can happen twice](bugs/rescues/rescue-signed-twice-on-old-log.md) | not tried | none |
-| A quorum of a retired committee's keys can forge its receipts and batches, and pause validators while the log is down | not tried | none |
+| [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
+| [A quorum of retired keys can forge its own era](bugs/handovers/retired-keys-forge-their-era.md) | none is possible | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
 | [A retired committee's keys can fill an emptied log with forgeries](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` |
-| A retired committee's shares can sign for the contract | not tried | none |
+| [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible | "retired shares cannot name another successor before their handover is posted" |
 
 ### Halts and hangs
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [A validator with a new disk completes an upgrade alone, and is stranded](bugs/operating/new-disk-settles-alone.md) | not tried | none |
 | Liars can leave a few validators in the new format after an upgrade has gone back | not tried | none |
 | One fault can strand them too, if you go straight from `30db6329` to a release with another format between peers | not tried | none |
-| A validator that is restored from before an upgrade, and starts while cut off, needs another restart | not tried | none |
 | A next program that cannot read the plan, or a `noexec` data folder, defeats an upgrade | not tried | none |
 | SIGHUP at the instant of a switch from or to `30db6329` kills a validator | not tried | none |
 | An upgrade that goes back loses about a quarter of an epoch's votes, and older clients lose votes in one that not all have joined | not tried | none |
 | Two validators never connect if each has a wrong address for the other under `[peers]` | not tried | none |
-| [One unreadable sector in an index, an amendment or a handover keeps a server from starting](bugs/disks/unreadable-sector-stops-the-start.md) | tried | `a_bad_sector_in_the_index_stops_no_start` |
+| [One unreadable sector in an index, an amendment or a handover keeps a server from starting](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_in_the_index_stops_no_start` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
-| [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | none is possible | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
+| [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
+| [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
 | Resuming may take over two epochs on slow links too, if liars have filled their lanes | not tried | none |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their disks as they take office](bugs/handovers/stranger-submits-held-back-handover.md) | not tried | none |
-| A change of committee that is held back keeps out any other until it expires | not tried | none |
-| A retired validator on a new disk cannot be added again | not tried | none |
 | A server with 3,500 to 5,000 followers refuses more, or ends some streams to make room | not tried | none |
 | Connections that keep making requests are charged more and more memory, so a full server closes them | not tried | none |
 
@@ -191,7 +186,7 @@ A fix was *tried* if one was built and fell short. Where *none is possible*, the
 |---|---|---|
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
 | An idle mesh can leave a burst unanswered until the cutoff, if its earlier submitters have all used their quotas | not tried | none |
-| A frozen or lying validator can make a vote late that was sent 5 s early | not tried | none |
+| [Frozen or lying validators can make a vote late that was sent 5 s early, if queues are long or links slow](bugs/clients/silent-validators-make-a-vote-late.md) | tried | `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` |
 | A request can queue for 400 ms longer than it said that it would wait | not tried | none |
 | [Votes for the epochs that a rescue reopens are late](bugs/rescues/votes-for-reopened-epochs-are-late.md) | not tried | `a_vote_for_an_epoch_that_a_rescue_has_reopened_is_on_time` |
 | After several times the load that the processors can carry, many votes go uncounted for two epochs or more | not tried | none |
@@ -199,7 +194,7 @@ A fix was *tried* if one was built and fell short. Where *none is possible*, the
 | Liars, or thousands of keys, can crowd honest votes out | not tried | none |
 | At ten times the rated load, liars can push the lag to 3.8 s, and cost votes | not tried | none |
 | After an outage, a key's timely vote is refused if its late ones have used its allowance at every live validator | not tried | none |
-| Hundreds of TypeScript votes at once can be late, and so can a client's first on a slow link | not tried | none |
+| [A client's first vote can be late on a slow link](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
 
 ### The rest
 
@@ -210,28 +205,29 @@ A fix was *tried* if one was built and fell short. Where *none is possible*, the
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
 | Registered keys' connections can take 550 MB beyond the budget | not tried | none |
 | A dishonest registrar can take 1 to 4 GiB of each validator's memory | not tried | none |
-| A liar's reply can cost the TypeScript client 450 MB | not tried | none |
-| [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | not tried | `tests/known/run absentees-share-is-rebuilt` |
-| [A lying newcomer can keep retired shares from being erased, if the rest keep less history than the leavers](bugs/handovers/absentee-blocks-the-erasure.md) | not tried | none |
+| [The erased share of a sitting validator that missed a ceremony can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | partial | `nor_does_that_of_a_sitting_validator` |
+| [A lying newcomer can keep retired shares from being erased, if the rest keep less history than the leavers](bugs/handovers/absentee-blocks-the-erasure.md) | partial | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | none |
 | The theft of the last validator's key may raise no alert | not tried | none |
-| [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | not tried | none |
+| [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | tried | "it refuses the right code from a constructor that has stored a second key" |
 | `pip install tidemark` fetches a stranger's package | not tried | none |
 | [A later name cannot be looked up while every server is down](bugs/clients/no-names-without-servers.md) | none is possible | `a_new_client_finds_a_later_name_while_every_server_refuses` |
 | A newcomer or a restarted validator knows of no submitter's debt | not tried | none |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
-| [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | not tried | `in_a_lasting_overload_a_new_client_comes_back_no_more_often` |
+| [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | tried | `in_a_lasting_overload_a_new_client_comes_back_no_more_often` |
 | A lying proposer can make single epochs take over 3 s | not tried | none |
 | [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | none |
 | Liars' forks can cost each validator 190 MB and 6 s once a day | not tried | none |
 | The first wave after a start is slow | not tried | none |
 | 400,000 votes a second are too many | not tried | none |
-| After a server restarts, `tidemark agreed` can time out if the hash is weeks old | not tried | none |
-| A slow liar can delay a reader for minutes, and `rescue sign` for 30 s | not tried | none |
-| [A fleet with a full store downloads 4 GB a day](bugs/clients/store-grows-if-servers-prune.md) | not tried | none |
+| [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
+| [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
+| [A fleet with a full store downloads 4 GB a day, however few keys it has](bugs/clients/full-fleet-downloads-every-batch.md) | not tried | `a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch` |
+| [Passing read errors make a validator with `keep_epochs` store some old results twice](bugs/disks/passing-read-errors-double-the-disk.md) | partial | none |
 
 Receipts can also [resume late after many faults at once](bugs/stalls/receipts-resume-just-too-late.md), for the same reason as after a rescue.
+One gap is in the tests alone: [the simulated anchor log never lies](bugs/rescues/simulator-excuses-too-much.md).
 
 ## Fixed bugs
 

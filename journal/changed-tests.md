@@ -45,20 +45,23 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | The outside checks *not_refused*, *kept_waiting*, *turned_away*, *slow_recovery*, and those of stale answers | 2 s for 3; 0.9 s, or 2.4 for a receipt, for 3; five epochs for six. They cover requests that state no wait, and servers that were not harmed. | They allowed [more than the documents](contradictions.md). | Stricter. |
 | The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. **Weaker** in that a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. |
 | The benchmark, and the tests that run it | After a start that outlasts the open epochs, the load waits for the first batch. | On slow links it measured a mesh that was still starting. | **Weaker:** it no longer meets [an open bug](bugs/load/epoch-opens-too-late.md). An expected failure now shows that. |
-| `nor_can_links_that_all_slow_down_at_once`, `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue`, `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` | No longer expected to fail. | They are fixed. | Stricter. |
+| `nor_can_links_that_all_slow_down_at_once`, `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue` | No longer expected to fail. | They are fixed. | Stricter. |
 | `patient_keys_that_fill_the_room_leave_half_the_window_to_clients_that_state_no_wait`, and its fixture | 278 are packed, not 298. The scripted peers' silence does not count as a slow link. | The window [widens less](bugs/load/queue-lengthens-the-flight.md). | As exact, and still half. |
 | `a_rival_history_that_follows_a_damaged_last_batch_is_recorded_and_mends_nothing` | The rival's next batch must be refused. | It demanded [the bug](bugs/rescues/log-anchors-another-history.md). | Stricter. |
-| `without_the_anchor_log_no_command_claims_what_only_it_could_show` | Its revocation moved to `a_change_succeeds_only_once_it_is_anchored_but_takes_effect_without_the_log`. | It demanded [success with only a warning](bugs/registry/applied-before-anchored.md). | Stricter. |
-| `signing_a_rescue_anchors_the_amendments_that_the_mesh_needs_to_go_on`, `signing_a_rescue_also_anchors_the_amendments_that_only_a_running_server…`, `a_rescue_that_replaces_a_handover_finds_the_old_shares…`, and the outside scenes' commands | A change with the log down exits with 3. | The same. | As exact, and only the set-up. |
 | `a_rescue_waits_until_more_than_f_others_have_copied_the_branch_of_a_forked_lane`, `a_collector_cannot_skip_the_check_of_copies_by_posting_the_rescue_itself` | The first also posts the rescue to the log, as the second does. | [The log now judges that too](bugs/rescues/collector-skips-the-rest.md). | Stricter, and the same. |
 | `a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split…`, `so_does_a_validator_to_the_others_and_to_an_observer` | The log loses the entries that a signer left with it. | [That copy](bugs/rescues/late-signer-lets-votes-be-listed-twice.md) prevents the loss that they need. | The same assertions. |
-| The simulator's rescues | One in a storm is no longer excused its signers' receipts. Signers copy each other's deposits then, and in half of the calm runs. | The excuse was wider than the documents'. | Stricter in a storm. In the calm, half as many seeds rely on one disk. |
+| The simulator's rescues | One in a storm is no longer excused its signers' receipts. Signers copy each other's deposits then, and in half of the calm runs. The watch sees those copies. | The excuse was wider than the documents'. | Stricter in a storm. In the calm, half as many seeds rely on one disk. |
 | The simulator's watch, the audit, and `a_validator_may_deny_a_batch_that_it_reported_only_if_it_lost_its_disk` | A lost disk excuses a denial only until it is refilled, and a rollback only if no peer showed it. | The same. | Stricter. |
 | `a_vote_that_expired_while_the_fleet_was_down_is_reported_once`, `a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window` | The first one's servers prove the vote absent. They share a fixture. | It relied on [the bug](bugs/clients/fate-unproved-is-too-late.md). | The same assertions. `fates.rs` has the unproved case. |
 | `a_new_disk_is_ready_only_once_it_has_the_attestations_of_a_retired_key`, `the_status_does_not_pass_while_one_absent_disk_has_the_only_entries`, and the test of the alerts | They demand `recovering` where `voting` did, and the alert's new words. | `voting` [hid the last copy](bugs/history/voting-with-no-holder.md). | Stricter. |
-| `no_entries_are_given_up_for_as_long_as_offers_are_crowded_out` | Deleted. `an_upload_that_is_dropped_to_make_room_counts_as_turned_away` became `the_oldest_upload_is_dropped_to_make_room`, and `an_offer_waits_until_the_one_before_it_has_been_checked` expects no news of a refusal. | Their rule let [a stranger hold validators at `voting`](bugs/history/one-stranger-holds-validators-at-voting.md). | **Weaker:** the rule was also a promise, and nothing takes its place. |
 | `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's test of a rate limit | A shared function, or one more argument. | New tests use them. | The same assertions. |
+| `two_who_are_away_are_waited_for_then_named_and_get_their_shares_later` | The two need their enrolments' secrets. | It demanded [the bug](bugs/secrets/absentees-share-is-rebuilt.md). | As strict: they must still get their shares. |
+| `and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member`, `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | More cases, and a nearer epoch. | Each missed a flaw of a first fix. | Stricter. |
+| `rescued_disks_are_recovering_until_they_have_copied_the_only_entries` | The machines start with the rescue known. | They had no way to hear of it. | Only the set-up. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
+
+Two fixes were taken back, and their tests restored word for word. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
+`no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`. The other had [changed an exit status](bugs/registry/applied-before-anchored.md).
 
 ## The testers' scripts
 
@@ -75,14 +78,17 @@ They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over 
 | `relay-tips-its-whole-cap` | Replaced by a test in `contracts/test/relay.test.js`. | It is fixed. | Stricter: CI runs it, and allows 13 gwei for 40. |
 | `unreadable-sector-stops-the-start` | Replaced by `disks/sectors.rs`. | Its cases are fixed. | Stricter. What is left has an expected failure. |
 | `authority-file-is-misread` | One more case. | [A new bug](bugs/operating/empty-cert-file-hides-dir.md). | Stricter. |
-| `orphan-is-lost-with-its-bundle`, and `rigs/fleets.py` | `registry apply` may exit with 3. | The log is down. | Only the set-up. |
+| `new-disk-settles-alone` | Replaced by `one_whose_disk_is_replaced_during_an_upgrade_can_still_go_back_with_the_rest`. | It is fixed. | Stricter: CI runs it. |
+| `absentees-share-is-rebuilt` | Replaced by `the_key_of_a_founder_who_was_away_does_not_give_its_share`. | That case is fixed. | The same demand, of the library and no longer of the command. |
+| The four `relay-…` scripts in JavaScript, and the rigs in Python | They share their set-up and their verdict. | Each had a copy. | The same waits and limits. |
 
 Two scripts could no longer reach their verdicts, and were rerun from adapted copies. `rescue-with-old-key-folders-is-silent` now demands the refusal, and then
 consents, which is stricter. `join-says-expired-then-applied` changes a limit, since validators now hold its handover back. It judges the same answer, but a member's, and no longer a newcomer's.
 
 ## The promises
 
-The same review found nothing dropped or narrowed in [promises.md](../docs/promises.md). These statements in the guides gave way to a fix:
+The same review found no promise dropped or narrowed in [promises.md](../docs/promises.md). One of its limits, beyond f faults, is now stated more widely:
+[restored machines](bugs/disks/restored-quorum-signs-again.md) can make second batches in any era. That stays an open bug. These statements in the guides gave way to a fix:
 
 | what the guides said | now |
 |---|---|
@@ -92,6 +98,5 @@ The same review found nothing dropped or narrowed in [promises.md](../docs/promi
 | `--allow-benching` goes on regardless. | The validators [wait for a quorum](bugs/handovers/stranger-submits-held-back-handover.md) of the next committee. |
 | A new disk says `recovering` while a silent peer may hold a scarce batch. | [For 15 s](bugs/history/new-disk-unready-while-a-peer-is-down.md), and again if that peer returns with one. |
 | The first batch with a new program completes an upgrade. | [Three batches with every validator](reversible-upgrades.md#cost) do. Until then, a repair can take an epoch longer. |
-| No entries are given up while offers crowd each other out. | **Dropped.** They [are taken back](bugs/history/one-stranger-holds-validators-at-voting.md) if they come later. The README lists what that leaves. |
 | After a rescue, those who lost their disks are `voting` at once. | They vote at once, but [say `recovering`](bugs/rescues/readyz-hides-the-last-copy.md) while the history is scarce. |
 | A TypeScript read tries for 30 s. | [Up to five times that](bugs/clients/ts-hedging-floods-slow-link.md) while a long reply keeps arriving. |

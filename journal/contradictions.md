@@ -5,6 +5,8 @@ The stronger promise stands, unless the sentence itself was mistaken.
 
 | subject | the two claims | outcome |
 |---|---|---|
+| anchored batches in a rescue | A rescue keeps them all, yet the contract's guide spoke of one that gives them up. | The promise stands: it keeps all that the log holds. The guide now says that the log must first have lost them. [The contract's part](bugs/rescues/contract-keeps-a-given-up-batch.md) is an open bug. |
+| over f lost disks | The mesh stops safely, but for a revived era. An alert tells of rivals in any era. | It stops safely if the disks are lost. If they are restored with their key folders, and the log is out of reach, [rivals can follow in any era](bugs/disks/restored-quorum-signs-again.md). That is an open bug. |
 | `status` and `barred` | Its help counts barred validators toward the quorum. The reference wanted a quorum that "can give receipts". | The reference was mistaken. A barred validator signs receipts and batches, and only its own lane is shut. At most f are barred, so clients get receipts from the rest. |
 | a full server | It "never turns a new one away", yet closes connections that have queued for 5 s. | The promise stands, and falling short of it is an open bug, although the limits excuse it under a flood. |
 | a request's wait | It is never overstayed; it is by 400 ms; the outside checker allowed 3 s, and skipped requests that state no wait. | The promise stands, and those 400 ms in the queue are an open bug. The checker now allows only them and the transit, for every request. |
@@ -19,5 +21,7 @@ The stronger promise stands, unless the sentence itself was mistaken.
 | a retired share | It is erased once its epochs are attested, or after a day. The sample settings lacked the `directory` that this needs. | The promise stands. [The day is gone](keeping.md), both guides have leavers run until the erasure, and the sample has `directory`. |
 | `recovering` | Such a validator does not vote, yet a new disk does. | [It counts among the f](bugs/history/voting-with-no-holder.md), everywhere. `history.scarce` says that it votes. |
 | an unconfirmed validator | It serves batches by number, or says `recovering`. | It serves them unless it may have missed a rescue. The first sentence lacked that exception. |
+| whom `verify` trusts | No server, yet the log about rescues. | The help was mistaken, and now names that exception, as the fault model always did. [What a lying log can do](bugs/rescues/log-hides-a-rescue.md) is an open bug. |
 | the uplink | 100 Mbit/s, or 200. | 200, on which the wave was measured. It is now stated once. |
 | `too_slow` | 10 s, or 10 s for each MiB. | For each MiB, as the code has it. |
+| `--trust-folder` | It has the log take batches, or rescues too. | Both, and rescues only on its own folder. The help now says so. |

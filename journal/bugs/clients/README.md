@@ -42,6 +42,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet sent again, all at once, every vote that an outage had failed](old-store-resends-an-outage.md) | a tester on real processes |
 | [One validator that was down kept a fleet from ever deleting a vote](one-absentee-stops-tidying.md) | a tester on real processes |
 | [One fate that could not be proved hid all those beside it](one-fate-fails-its-group.md) | a tester, by reading |
+| [One key decides an open project if nobody else votes (not a bug)](one-key-decides-a-quiet-epoch.md) | a review |
 | [Commands that read exited with 1 when every server was down](outage-exits-with-1.md) | a tester, by reading |
 | [The Rust client stopped waiting for a fate when every validator was `recovering` for a moment](outcomes-gives-up-at-once.md) | a test on a busy machine |
 | [One liar could freeze a fleet with a padded parcel](padded-parcel-stalls-a-fleet.md) | a tester on real processes |
@@ -78,6 +79,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client signed a second hash for a vote that its fleet had resumed](resumed-vote-gets-a-second-hash.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](rust-keeps-a-replaced-number.md) | a review |
 | [Silent name servers stopped a fleet from saving votes](silent-dns-stops-saving.md) | a tester on real processes |
+| [A silent validator made a vote late that was sent 5 s early](silent-validators-make-a-vote-late.md) | the model of failover |
 | [A fleet that restarted with its clock behind deleted its saved votes](slow-clock-drops-saved-votes.md) | a tester on real processes |
 | [A slow anchor log moved a hash into the next epoch](slow-log-moves-a-hash.md) | a review |
 | [On a slow uplink a client gave up sound connections](slow-uplink-loses-its-connections.md) | a tester on real processes |
@@ -85,6 +87,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
 | [A counted vote failed if the store was tidied before its report](tidying-fails-an-unreported-vote.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
+| [Hundreds of TypeScript votes at once were late](ts-burst-is-late.md) | [a benchmark](../../building-on-it.md) |
+| [A liar's reply could still cost a TypeScript client 450 MB, or seconds](ts-flat-lie.md) | a review |
 | [TypeScript's `follow` hung at a batch that it could never get](ts-follow-hangs-on-large-batch.md) | a tester on real processes |
 | [One reply could freeze a TypeScript client for over a minute](ts-frozen-by-one-reply.md) | a tester on real processes |
 | [A TypeScript submitter on a slow link could never vote](ts-hedging-floods-slow-link.md) | a tester on real processes |

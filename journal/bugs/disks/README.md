@@ -29,6 +29,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [445 lost bytes made an honest validator fork](lost-log-end-forks-a-lane.md) | a tester on real processes |
 | [Settings that worked were refused once the disk was new](new-disk-refuses-settings.md) | a tester on real processes |
 | [A key folder from an old backup revived an era that was over](old-key-folder-revives-an-era.md) | a review |
+| [Read errors that passed in seconds made a validator store its history twice](passing-read-errors-double-the-disk.md) | a tester on real processes |
 | [Read errors that pass made a validator overwrite a retired key's attestations](passing-read-errors-erase-attestations.md) | a tester on real processes |
 | [Read errors that lasted a few seconds made a server erase its archive](passing-read-errors-erase-the-archive.md) | a tester on real processes |
 | [A quorum that went back to its backups signed second batches for anchored epochs](quorum-from-backups.md) | the outside check |

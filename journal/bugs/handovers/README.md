@@ -18,6 +18,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`join` handed over to validators that could not talk to each other](handover-to-another-release.md) | a tester on real processes |
 | [`amend submit` handed over to validators that had lost their disks](handover-to-lost-disks.md) | a tester on real processes |
 | [`amend submit` handed over to validators that had gone down since they signed](handover-to-signers-that-are-down.md) | a review |
+| [A change of committee that was held back kept out any other](held-back-amendment-blocks.md) | a review of an earlier fix |
 | [`join` halted a mesh by counting a cut-off validator as ready](join-counts-a-cut-off-validator.md) | a tester on real processes |
 | [A change of committee was called expired, and then took effect](join-says-expired-then-applied.md) | a tester on real processes |
 | [Whoever has the URLs of validators that have just left is believed for 20 s](leavers-are-believed-for-twenty-seconds.md) | a review |
@@ -48,6 +49,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A retired committee's keys can answer an empty anchor log's roll call before any validator does](retired-keys-answer-the-roll-call.md) | a review |
 | [A retired committee's keys could fill an emptied anchor log with forged old batches](retired-keys-fill-the-log.md) | a review |
 | [A retired committee's keys could plant a batch in an archive](retired-keys-plant-a-batch.md) | a review |
+| [A retired validator on a new disk cannot be added again (not a bug)](retired-on-a-new-disk.md) | a tester on real processes |
 | [The Rust follower waited for ever on validators that had left](rust-follower-waits-on-leavers.md) | a tester on real processes |
 | [A newcomer on a very slow link could not sign its handover](slow-newcomer-cannot-sign.md) | a tester's script, on real processes |
 | [An anchor log that was put back to the middle of a handover took forged last batches of the old committee](snapshot-of-the-log-takes-forged-last-batches.md) | a review |

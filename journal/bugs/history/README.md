@@ -25,9 +25,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Validators never took back entries that they gave up while the observer that had them was away](observer-returns-too-late.md) | a tester on real processes |
 | [A validator could go on lacking an old batch that a peer had](old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
 | [One hollow batch at an honest peer let a liar have the entries of others given up](one-hollow-batch-excuses-others.md) | a review |
-| [One stranger could keep rescued validators `voting`](one-stranger-holds-validators-at-voting.md) | a tester on real processes |
 | [On a narrow link, a new disk never got its outlines](outlines-never-arrive.md) | a tester on real processes |
 | [Validators that had been paused gave up entries that an observer was offering](pause-counts-as-the-wait-for-entries.md) | a tester on real processes |
+| [A read that met its batch's deletion was told that the disk had failed](pruned-batch-is-called-unreadable.md) | a tester on real processes |
 | [Batches were deleted before they were signed](pruned-before-signed.md) | a tester on real processes |
 | [A new disk could not get a retired committee's batches from one peer while the anchor log was down](retired-history-waits-for-log.md) | a tester on real processes |
 | [Validators deleted the last sound copies of a batch that had rotted in the log](rot-in-the-log-outlasts-the-copies.md) | a review, and then a tester on real processes |

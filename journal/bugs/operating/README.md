@@ -32,6 +32,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A misspelt log level turned all logging off](misspelt-log-level.md) | a tester on real processes |
 | [A new private authority stopped anchoring at the log's next restart](new-authority-needs-a-restart.md) | a tester on real processes |
 | [A disk that was replaced before an upgrade started the next release at once](new-disk-runs-the-next-release.md) | a tester on real processes |
+| [A validator with a new disk completed an upgrade alone, and was stranded](new-disk-settles-alone.md) | a tester on real processes |
 | [After the move to the Debian package, the anchor log could not start](package-locks-the-log-out.md) | a tester on real processes |
 | [A paused validator completed an upgrade that had made no batch](pause-adopts-a-failed-upgrade.md) | a tester on real processes |
 | [A validator that was paused at the switch called off an upgrade that had succeeded](pause-calls-off-an-upgrade.md) | a tester on real processes |
@@ -41,6 +42,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator that was down at the switch called off an upgrade that the others had completed](restart-calls-off-a-finished-upgrade.md) | a tester on real processes |
 | [A process that is starting afresh after a rescue could die of a broken pipe](restart-dies-of-a-broken-pipe.md) | a review |
 | [A validator that was restored after an upgrade ran the old release](restore-brings-back-the-old-release.md) | a tester on real processes |
+| [A validator that was restored from before an upgrade, and started while cut off, stayed on the old release](restored-while-cut-off.md) | a review of an earlier fix |
 | [A setting at the end of the file was ignored](setting-below-peers.md) | a tester on real processes |
 | [Settings that could never work were taken, and ordinary ones were not](settings-that-never-work.md) | a tester on real processes |
 | [SIGHUP killed a validator that was replacing its program](sighup-during-a-switch.md) | a tester on real processes |

@@ -10,6 +10,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A disk that was away for two rescues dropped its submissions, although it came back within their window](absent-disk-misses-two-rescues.md) | a review |
 | [A backup copied over the data folder still brought replaced batches back](backup-hides-replaced-batches.md) | a tester on real processes |
 | [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
+| [A rescue from an empty log replaced the whole history unasked](blank-key-folders-vouch-for-an-empty-log.md) | a tester, by reading |
 | [A rescue that was called off could be given to an anchor log that was being refilled](called-off-rescue.md) | a review |
 | [Whoever collected a rescue could skip the check of copies](collector-skips-the-check-of-copies.md) | a review, and then a tester on real processes |
 | [Whoever collected a rescue could skip its other checks](collector-skips-the-rest.md) | a review |
@@ -49,10 +50,12 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescue that must give up a change of committee can be refused for ever](rescue-cannot-give-up-a-handover.md) | a tester on real processes |
 | [A rescue's signers began its era a second time when their data was put back to just after they signed](rescue-era-begun-twice.md) | the outside check |
 | [A rescued mesh was stuck for want of an amendment](rescue-lacks-amendment.md) | a review |
+| [A rescue could happen a second time, although a server in reach proved the first](rescue-repeated-beside-its-proof.md) | a review |
 | [A rescue replaced final batches in silence, though a copy was left](rescue-replaces-final-batches.md) | a review |
 | [Operators could sign a rescue again after it had happened, if the log was put back to before it](rescue-signed-twice-on-old-log.md) | a review |
 | [A rescue replaced final batches unasked, and an observer erased the last copy](rescue-with-old-key-folders-is-silent.md) | a review, and then a tester on real processes |
 | [The log anchored a batch before it had the amendment](rescue-without-the-amendment-halts.md) | a review, and then a tester on real processes |
+| [Rescued validators said `ready` while an absent disk had the only attestations](rescued-are-ready-without-attestations.md) | a tester on real processes |
 | [A submission that was sent again after a rescue was listed twice](resent-after-a-rescue.md) | the outside check |
 | [Just after a rescue, each restart waited an epoch for an anchor log that was down](restart-waits-for-the-logs-parcels.md) | a tester on real processes |
 | [A liar could break its own receipt in a rescue, if the one disk that kept it signed but did not start](rival-parcel-at-the-log.md) | a review |
@@ -61,9 +64,11 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An operator who had signed a rescue with an older release was told to refill a sound log](signed-before-the-upgrade.md) | a tester on real processes |
 | [`rescue sign` succeeded although it could not copy the earlier signers' submissions](signer-copies-nothing.md) | a tester on real processes |
 | [After signing a rescue twice, a validator no longer recorded its final batches in its key folder](signing-twice-turns-off-final-before.md) | a tester on real processes |
+| [The simulator excused more after a rescue than the documents do](simulator-excuses-too-much.md) | a review |
 | [The first receipt after a rescue took over two epochs](slow-receipts-after-a-rescue.md) | the simulator |
 | [An anchor log that was put back to before a rescue could take the batches that the rescue replaced](snapshot-of-the-log-misses-a-rescue.md) | a review |
 | [Validators that had only fetched a stale peer's batches passed for witnesses of a rescue](started-disks-witness-a-rescue.md) | a tester on real processes |
+| [`tidemark status` counted validators that had pruned a batch as its holders](status-counts-pruned-as-holders.md) | a tester on real processes |
 | [A copy that survived a rescue in a parcel was listed a second time](survivor-listed-twice.md) | a review |
 | [After a quick rescue, a submission was called too late an epoch early](too-late-too-early.md) | the outside check |
 | [After a rescue, every check passed while one disk had the only entries](voting-hides-the-last-copy.md) | a review, and then a tester on real processes |
