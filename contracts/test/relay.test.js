@@ -259,12 +259,18 @@ test("it waits out a rate limit that never lets a whole round through", async (c
   await untilPosted(contract, (await soFar()).slice(0, 3));
 });
 
-test("it offers its whole limit only if a lower bid is the reason why a transaction waits", async (context) => {
+test("it offers its whole limit only if a lower bid is the reason why a transaction waits", (context) =>
+  getsPastLosses(context));
+
+test("that holds with an endpoint that has no history of fees", (context) => getsPastLosses(context, "eth_feeHistory"));
+
+async function getsPastLosses(context, unknownMethod) {
   const { url, client, contract, relay, mineAt } = await setUp(context);
   await client.setAutomine(false);
   await mineAt("10");
   let swallowed = 0;
   const proxy = await startProxy(url, ({ id, method, params }, response) => {
+    if (method === unknownMethod) return response.writeHead(404).end();
     // The third raise would be the last.
     const swallows = method === "eth_sendRawTransaction" && parseTransaction(params[0]).nonce === 0 && ++swallowed < 6;
     return swallows && response.end(JSON.stringify({ jsonrpc: "2.0", id, result: keccak256(params[0]) }));
@@ -275,7 +281,7 @@ test("it offers its whole limit only if a lower bid is the reason why a transact
     const { effectiveGasPrice } = await client.getTransactionReceipt({ hash });
     assert.ok(effectiveGasPrice < parseGwei("13"), `it paid ${effectiveGasPrice}`);
   }
-});
+}
 
 test("it refuses other code that gives the right answers, unless it is told that code's hash", async (context) => {
   const { url, client, contract, relay } = await setUp(context);

@@ -35,8 +35,9 @@ impl Backlog {
         self.statements.values().skip(too_old)
     }
 
-    /// Reads on in the new batches, and then in older ones, until it has `size`.
-    pub async fn update(&mut self, client: &Client, size: usize) -> Result<()> {
+    /// Reads on in the new batches, and then in older ones, until it has `size`. The older ones
+    /// can wait while the relay `is_busy` with those that it has.
+    pub async fn update(&mut self, client: &Client, size: usize, is_busy: bool) -> Result<()> {
         let rescue = client.eras().last_restart().map(|it| it.era);
         // A rescue may have replaced some of them.
         if self.read.is_empty() || self.rescue != rescue || self.unread >= size {
@@ -57,7 +58,7 @@ impl Backlog {
             Ok(Reading::Done) => 0,
             _ => (recent_epoch(client).await? + 1).saturating_sub(self.read.end) as usize,
         };
-        if self.statements.len() < size {
+        if self.statements.len() < size && !is_busy {
             let older = (0..self.read.start).rev();
             read(client, older, |statement| {
                 self.read.start -= 1;

@@ -94,7 +94,10 @@ pub async fn run(
     info!(account = %relay.wallet.address(), contract = %address, "relaying");
     let (mut of_mesh, mut of_chain) = (Trouble::default(), Trouble::default());
     loop {
-        let read = relay.backlog.update(client, choice.catch_up).await;
+        let read = relay
+            .backlog
+            .update(client, choice.catch_up, relay.wallet.is_full())
+            .await;
         of_mesh.note(read.context("cannot read the network's batches"));
         of_chain.note(relay.post().await);
         sleep(round(client)).await;

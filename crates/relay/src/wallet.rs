@@ -102,9 +102,13 @@ impl<'a> Wallet<'a> {
         self.nonce
     }
 
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= IN_FLIGHT
+    }
+
     /// Whether another transaction may be sent, and none for this epoch is waiting.
     pub fn has_room_for(&self, epoch: Epoch) -> bool {
-        self.waiting.len() < IN_FLIGHT && self.waiting.iter().all(|it| it.call.epoch != Some(epoch))
+        !self.is_full() && self.waiting.iter().all(|it| it.call.epoch != Some(epoch))
     }
 
     /// Forgets the transactions whose nonces are used in this block, and presses the rest.
@@ -219,13 +223,17 @@ impl<'a> Wallet<'a> {
 
     /// The suggested tip, or a higher one if it was paid for most of the gas in each of the last blocks.
     async fn going_tip(&self, block: &Block) -> Result<u128> {
-        #[derive(Debug, serde::Deserialize)]
+        #[derive(Debug, Default, serde::Deserialize)]
         struct History {
-            #[serde(default)]
             reward: Vec<Vec<U64>>,
         }
         let asked = (U64::from(STUCK_BLOCKS), block.number, [CHEAP_PERCENTILE]);
-        let History { reward } = self.endpoint.call("eth_feeHistory", asked).await?;
+        // Without it the suggestion must do, or the transaction would never be sent again.
+        let History { reward } = self
+            .endpoint
+            .call("eth_feeHistory", asked)
+            .await
+            .unwrap_or_default();
         let paid = reward.into_iter().flatten().min().unwrap_or_default();
         Ok(self.suggested_tip().await?.max(paid.to()))
     }

@@ -508,3 +508,21 @@ async fn the_operators_word_is_not_taken_again_if_it_was_left_in_a_services_file
     let (log, _running) = network.start_trusting_the_folder().await;
     assert_eq!(log.offer(&chain).await, Ok(3));
 }
+
+// An open bug: journal/bugs/rescues/log-anchors-another-history.md
+#[tokio::test]
+#[should_panic(expected = "it took the word again")]
+async fn nor_on_a_snapshot_from_before_it_was_given() {
+    let network = Network::new(4);
+    network.start().await.1.stop().await;
+    let stamps = network.config.data_dir.join("stamps.records");
+    let snapshot = std::fs::read(&stamps).unwrap();
+    let (_, running) = network.start_trusting_the_folder().await;
+    network.client().await;
+    running.stop().await;
+
+    std::fs::write(stamps, snapshot).unwrap();
+    let (log, _running) = network.start_trusting_the_folder().await;
+    let taken = log.offer(&network.chain(3, 1)).await;
+    taken.expect_err("it took the word again");
+}

@@ -1,0 +1,11 @@
+# A relay stalled if its endpoint had no `eth_feeHistory`
+
+**Status:** fixed.  **Found by:** a tester on real processes.
+
+**How it showed.** Such an endpoint lost transactions for 70 blocks, and the relay never posted again.
+
+**Cause.** [Our check before the last bid](relay-tips-its-whole-cap.md), which was never released, ended the round if that call failed, before the transaction was sent again.
+
+**Fix.** The relay then goes by the suggested tip alone.
+
+**Test.** "that holds with an endpoint that has no history of fees", in `contracts/test/relay.test.js`.
