@@ -12,7 +12,7 @@ So those runs measured a mesh that was still starting. Any outage of about two e
 
 A refused client comes back half way to the cutoff. In the simulator that saves 99.99% of the votes if the epoch opens 2 s before its cutoff, and 75% at 1 s.
 
-**What changed.** If a start has outlasted the open epochs, the benchmark waits for the first batch.
+**What changed.** If a start has outlasted the open epochs, the benchmark waits for their batches.
 
 **What was tried.** `1ef85987` keeps a timely vote at the desk until its epoch opens. But its client meanwhile joins other validators' queues too.
 All those copies are then packed at once, and use up leads that the epoch's later votes need. These are single runs of ten simulated validators.

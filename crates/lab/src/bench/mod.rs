@@ -205,10 +205,10 @@ async fn start(
         newcomers,
     };
     let mesh = Mesh::start(network, setup).await?;
-    // On slow links the start can outlast the open epochs, and no other opens before the first batch.
-    let window = mesh.network.genesis.limits().window;
-    if mesh.next_whole_epoch_after(notice) >= Epoch(0).plus(window) {
-        mesh.until_first_batch().await?;
+    // On slow links the start can outlast the open epochs, and no other opens before their batches.
+    let unopened = Epoch(0).plus(mesh.network.genesis.limits().window);
+    if mesh.next_whole_epoch_after(notice) >= unopened {
+        mesh.until_final_before(unopened).await?;
     }
     Ok(mesh)
 }

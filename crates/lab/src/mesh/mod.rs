@@ -338,15 +338,15 @@ impl Mesh {
         Ok(())
     }
 
-    /// Waits until a mesh that has just started has made its first batch.
-    pub async fn until_first_batch(&self) -> Result<()> {
+    /// Waits until a mesh that has just started has made the batches before this epoch.
+    pub async fn until_final_before(&self, end: Epoch) -> Result<()> {
         let deadline = Instant::now() + LONGEST_START;
         loop {
             let status = self.get(Node::Validator(0), "/v1/status").await?;
-            if serde_json::from_str::<Status>(&status)?.next > Epoch(0) {
+            if serde_json::from_str::<Status>(&status)?.next >= end {
                 return Ok(());
             }
-            ensure!(Instant::now() < deadline, "the mesh makes no batch");
+            ensure!(Instant::now() < deadline, "the mesh makes too few batches");
             sleep(POLL).await;
         }
     }
