@@ -47,7 +47,7 @@ impl Model {
             hidden_ms: 0,
             per_second,
             wait_ms: DEFAULT_WAIT_MS,
-            has_clock: false,
+            has_clock: true,
             in_room: 0,
             in_flight: 0,
             parcels: VecDeque::new(),
@@ -85,16 +85,6 @@ impl Model {
             );
         }
         (taken / seconds, longest_ms)
-    }
-
-    /// Offers a load while the epochs go by. Returns how many were admitted each second.
-    fn offer_by_the_clock(&mut self, per_second: u64, seconds: u64) -> u64 {
-        let each_second = (0..seconds).map(|_| {
-            let (taken, _) = self.offer(per_second, 1);
-            self.cx.unix_ms += 1000;
-            taken
-        });
-        each_second.sum::<u64>() / seconds
     }
 
     /// Lands a parcel while so many submissions, forged or not, want a place. Returns whether a client
@@ -149,7 +139,7 @@ fn too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
 #[test]
 fn a_little_too_much_costs_no_more_than_twice_the_slack() {
     let mut model = Model::new(200, 2000);
-    (model.wait_ms, model.has_clock) = (0, true);
+    model.wait_ms = 0;
     model.offer(500, 2);
     model.offer(2700, 10);
     model.longest_wait_ms = 0;
@@ -163,7 +153,6 @@ fn a_little_too_much_costs_no_more_than_twice_the_slack() {
 #[test]
 fn nor_does_it_cost_the_parcels_more_if_the_clients_will_queue() {
     let mut model = Model::new(200, 2000);
-    model.has_clock = true;
     model.offer(500, 2);
     model.offer(2700, 10);
     let (taken, longest_ms) = model.offer(2700, 60);
@@ -177,7 +166,7 @@ fn nor_does_it_cost_the_parcels_more_if_the_clients_will_queue() {
 fn five_times_too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
     for capacity in [1000, 4000, 40_000] {
         let mut model = Model::new(200, capacity);
-        (model.wait_ms, model.has_clock) = (0, true);
+        model.wait_ms = 0;
         model.offer(5 * capacity, 15);
         model.longest_wait_ms = 0;
         let (taken, longest_ms) = (model.offer(5 * capacity, 30).0, model.longest_wait_ms);
@@ -313,7 +302,21 @@ fn a_delay_that_refusing_does_not_cure_leaves_room_for_a_share_of_the_rated_load
 
 #[test]
 fn that_room_is_soon_made_if_the_delay_begins_later_and_is_gone_once_it_ends() {
+    assert!(longest_flight_after_a_passing_delay(false) < 1000);
+}
+
+// Open bug: journal/bugs/load/overload-queues-at-the-cutoff.md
+#[test]
+#[should_panic(expected = "too slow")]
+fn it_is_gone_although_cutoffs_pass_meanwhile() {
+    let longest_ms = longest_flight_after_a_passing_delay(true);
+    assert!(longest_ms < 18_000, "the bug has grown: {longest_ms} ms");
+    assert!(longest_ms < 1000, "too slow");
+}
+
+fn longest_flight_after_a_passing_delay(has_clock: bool) -> u64 {
     let mut model = Model::new(200, 1000);
+    model.has_clock = has_clock;
     model.offer(400, 5);
     model.hidden_ms = 1800;
     model.offer(400, 12);
@@ -321,7 +324,7 @@ fn that_room_is_soon_made_if_the_delay_begins_later_and_is_gone_once_it_ends() {
     model.hidden_ms = 0;
     model.offer(400, 3);
     model.offer(5000, 15);
-    assert!(model.offer(5000, 30).1 < 1000);
+    model.offer(5000, 30).1
 }
 
 #[test]
@@ -346,12 +349,12 @@ fn a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end(
     let mut model = Model::new(200, 4000);
     model.cx.unix_ms = model.cx.genesis.start_ms(Epoch(1));
     for _ in 0..3 {
-        model.offer_by_the_clock(100, 8);
-        assert_eq!(model.offer_by_the_clock(10_000, 3), 10_000);
-        model.offer_by_the_clock(0, 1);
+        model.offer(100, 8);
+        assert_eq!(model.offer(10_000, 3).0, 10_000);
+        model.offer(0, 1);
     }
-    model.offer_by_the_clock(10_000, 8);
-    assert!(model.offer_by_the_clock(10_000, 4) < 5000);
+    model.offer(10_000, 8);
+    assert!(model.offer(10_000, 4).0 < 5000);
 }
 
 /// So close to the cutoff, there is no time to queue.
@@ -359,11 +362,11 @@ fn a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end(
 fn a_rush_at_every_cutoff_is_taken_whole_even_after_an_overload() {
     let mut model = Model::new(200, 6000);
     model.cx.unix_ms = model.cx.genesis.start_ms(Epoch(1));
-    model.offer_by_the_clock(30_000, 12);
+    model.offer(30_000, 12);
     model.wait_ms = 0;
     for _ in 0..5 {
-        model.offer_by_the_clock(1000, 11);
-        assert_eq!(model.offer_by_the_clock(15_000, 1), 15_000);
+        model.offer(1000, 11);
+        assert_eq!(model.offer(15_000, 1).0, 15_000);
     }
 }
 
@@ -389,5 +392,62 @@ fn forgeries_cannot_make_one_slow_receipt_a_lasting_queue() {
         let flight_ms = if beat == 20 { 1500 } else { 200 };
         let has_no_queue = model.has_no_queue_after(80, flight_ms, 2 * NARROWEST);
         assert!(has_no_queue || (20..32).contains(&beat), "at beat {beat}");
+    }
+}
+
+// Open bug: journal/bugs/load/overload-queues-at-the-cutoff.md
+#[test]
+#[should_panic(expected = "too many may fly")]
+fn in_an_overload_little_is_left_queueing_at_the_cutoff() {
+    let mut model = Model::new(200, 4000);
+    model.wait_ms = 0;
+    model.offer(500, 2);
+    model.offer(20_000, 30);
+    let Model { cx, window, .. } = &mut model;
+    let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
+    // 800 are on their way at any time, and the rest are queueing.
+    cx.unix_ms = cutoff_ms - 1000;
+    assert!(window.width(cx) > 1300);
+    cx.unix_ms = cutoff_ms - 1;
+    let width = window.width(cx);
+    assert!((801..2000).contains(&width), "the bug has grown: {width}");
+    assert!(width <= 1300, "too many may fly: {width}");
+}
+
+#[test]
+fn slow_receipts_keep_the_window_narrow_although_nobody_is_admitted() {
+    let mut model = Model::new(200, 4000);
+    model.offer(20_000, 15);
+    model.per_second = 500;
+    model.offer(1000, 10);
+    model.offer(0, 2);
+    assert!(model.window.width(&model.cx) <= 5000);
+}
+
+#[test]
+fn links_that_slow_down_at_once_turn_nobody_away_although_the_round_trip_lags() {
+    let mut model = Model::new(4, 100_000);
+    model.offer(400, 5);
+    for known_ms in [4, 4, 4, 400, 800, 1100, 1250, 1400, 1450, 1500] {
+        (model.distance_ms, model.hidden_ms) = (known_ms, 1560 - known_ms);
+        assert_eq!(model.offer(400, 1).0, 400);
+    }
+}
+
+#[test]
+fn a_lasting_overload_is_a_queue_in_every_second_on_short_links_and_long() {
+    for (distance_ms, capacity) in [
+        (2, 1000),
+        (200, 1000),
+        (200, 4000),
+        (200, 20_000),
+        (1500, 4000),
+    ] {
+        let mut model = Model::new(distance_ms, capacity);
+        model.offer(3 * capacity, 8);
+        for second in 0..60 {
+            let (taken, _) = model.offer(3 * capacity, 1);
+            assert!(taken < 3 * capacity, "{capacity}, at {second} s");
+        }
     }
 }
