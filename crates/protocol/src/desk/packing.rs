@@ -6,11 +6,11 @@
 //! cutoff everything is held to a [pace]. Otherwise a wave is packed at once, as far as the lead allows.
 
 use foldhash::{HashMap, HashSet};
-use tidemark_types::{BusyReason, RefusalCode, Signature, Submission, SubmitterId};
+use tidemark_types::{BusyReason, RefusalCode, Signature, Submission, SubmitterId, ValidatorSet};
 
 use super::{Desk, ParcelWaiters, Placement, Waiter};
 use crate::context::Context;
-use crate::epoch::{OpenEpoch, is_near_cutoff, largest_parcel, pace};
+use crate::epoch::{OpenEpoch, closing_tail, is_near_cutoff, largest_parcel, pace};
 use crate::lane::{Lane, bundle_bytes};
 
 /// A submitter's submissions beyond this many in an epoch go behind everyone else's. Otherwise a few
@@ -36,13 +36,16 @@ impl Desk {
         &mut self,
         cx: &mut Context,
         open: &mut OpenEpoch,
-        waiters: Vec<Waiter>,
+        (mut going, mut greedy): (Vec<Waiter>, Vec<Waiter>),
         (allowance, beat_ms): (u64, u64),
         closes: bool,
     ) {
-        let (mut going, mut greedy) = self.set_aside_the_greedy(cx, open, waiters);
         // Until the lane closes, half of its allowance is kept for the votes that may come later.
-        let spare = open.spare_room(cx, if closes { allowance } else { allowance / 2 });
+        let limit = match closes {
+            true => closing_tail(cx, allowance),
+            false => allowance / 2,
+        };
+        let spare = open.spare_room(cx, limit);
         let spare = spare.saturating_sub(going.iter().map(bytes).sum());
         self.queue.extend(take_turns(cx, &mut greedy, spare));
         if !closes {
@@ -75,10 +78,14 @@ impl Desk {
 
     /// Splits the waiters into those within their submitters' [first few](FIRST_FEW), and the rest.
     /// Those beyond a submitter's quota are refused, which bounds how many can wait.
-    fn set_aside_the_greedy(
+    ///
+    /// Half a quota is enough for a submitter's timely votes. So late ones do not get that half, if none
+    /// of the `living` peers' lanes has it left. Those that may have receipts already are exempt.
+    pub(super) fn set_aside_the_greedy(
         &mut self,
         cx: &mut Context,
         open: &OpenEpoch,
+        living: ValidatorSet,
         waiters: Vec<Waiter>,
     ) -> (Vec<Waiter>, Vec<Waiter>) {
         let lane = &open.lanes[cx.me];
@@ -89,10 +96,20 @@ impl Desk {
             let packed = || lane.usage(submitter);
             let used = usage.entry(submitter).or_insert_with(packed);
             let with_it = *used + waiter.size();
+            let is_late = waiter.bundle.epoch() < open.epoch && waiter.waits_until.is_some();
+            let takes_the_last_half = || {
+                let half = lane.quota(submitter).div_ceil(2);
+                with_it > half
+                    && living
+                        .iter()
+                        .all(|it| open.lanes[it].usage(submitter) > half)
+            };
             // A bundle that several requests have brought is packed once, and so counts once.
             if seen.contains(&signature) {
                 greedy.push(waiter);
-            } else if with_it > FIRST_FEW && with_it > lane.quota(submitter) {
+            } else if with_it > FIRST_FEW && with_it > lane.quota(submitter)
+                || is_late && takes_the_last_half()
+            {
                 let refusal = RefusalCode::OverQuota.retry_after(until_cutoff_ms(cx, open));
                 self.requests.refuse(cx, waiter.slots(), refusal);
             } else {

@@ -6,6 +6,7 @@ use tidemark_types::{Claim, Submission};
 use super::*;
 use crate::Reply;
 use crate::fixtures::submitter_key;
+use crate::lane::Lane;
 
 impl Scene {
     /// The requests that have been refused for waiting too long.
@@ -50,13 +51,22 @@ impl Scene {
     /// while the liar denies having stored it. Returns how many parcels are left without a certificate.
     fn unacked_after_a_while(&mut self) -> u32 {
         let (me, mut acked) = (self.cx.me, 0);
+        let mut theirs = Lane::new(self.cx.limits(), false, self.cx.genesis.registry().clone());
         for _ in 0..6 {
-            let (lane, mut delivery) = (&self.epochs[&Epoch(0)].lanes[me], LaneDelivery::default());
+            while let Some(parcel) = self.open().lanes[me].at(theirs.next_height()) {
+                theirs.add(parcel.clone(), true).unwrap();
+            }
+            for (_, message) in self.sent(Some) {
+                if let Message::Quorum(_, height, _) = message {
+                    theirs.release(height);
+                }
+            }
+            let mut delivery = LaneDelivery::default();
             for holder in [me, HONEST] {
-                delivery.on_report(holder, vec![lane.next_height(); 4]);
+                delivery.on_report(holder, vec![theirs.next_height(); 4]);
             }
             let reachable = [me, HONEST, LIAR].into_iter().collect();
-            let accepted = delivery.confirmed(&self.cx, reachable, (Epoch(0), me), lane);
+            let accepted = delivery.confirmed(&self.cx, reachable, (Epoch(0), me), &theirs);
             while acked < accepted.0 {
                 self.land(acked);
                 acked += 1;
@@ -64,6 +74,28 @@ impl Scene {
             self.pass(80);
         }
         self.open().lanes[me].next_height().0 - acked
+    }
+
+    /// It is 1.9 s before the cutoff, in a mesh with so many keys and the default limits.
+    fn near_the_cutoff(size: u8, keys: u32) -> Self {
+        let mut network = Network::of(size);
+        let charter = Charter {
+            limits: Limits::for_submitters(20),
+            epoch_ms: 12_000,
+            submitters: (0..keys).map(|it| submitter_key(it).public()).collect(),
+            ..network.genesis.charter().clone()
+        };
+        network.genesis = Genesis::new(charter).unwrap();
+        let mut scene = Scene::of(network);
+        scene.cx.unix_ms = 10_100;
+        scene
+    }
+
+    /// As many votes of each of these submitters as its quota allows.
+    fn whole_quotas(&self, submitters: std::ops::Range<u32>) -> Vec<Submission> {
+        let quota = self.cx.limits().submitter_quota as usize;
+        let votes = submitters.flat_map(|it| self.votes(it, quota, None).submissions);
+        votes.collect()
     }
 }
 
@@ -122,18 +154,70 @@ fn a_lane_that_falls_quiet_near_the_cutoff_still_shows_the_certificates_that_its
 }
 
 #[test]
+fn so_does_one_whose_submitters_have_all_used_their_quotas() {
+    let mut scene = Scene::near_the_cutoff(4, 81);
+    for submitters in [0..40, 40..80] {
+        let wave = scene.whole_quotas(submitters);
+        (scene.epochs.get_mut(&Epoch(0)).unwrap()).pack(&mut scene.cx, wave, false);
+    }
+    scene.offer(80, 1, None);
+    scene.pass(40);
+    assert_eq!(scene.unacked_after_a_while(), 0);
+}
+
+#[test]
+fn a_tail_that_we_hold_back_is_acked_once_a_genuine_certificate_comes_by_itself() {
+    let mut scene = Scene::near_the_cutoff(4, 15);
+    let mut parcels = Vec::new();
+    for submitters in [0..5, 5..10, 10..15] {
+        let votes = scene.whole_quotas(submitters);
+        parcels.push(scene.network.parcel_of(parcels.last(), votes));
+        scene.push(parcels.last().unwrap(), true);
+    }
+    assert_eq!(scene.acks(), [(0, true)]);
+    for (signed, acked) in [(1, vec![]), (0, vec![(1, true)]), (0, vec![])] {
+        let (genesis, keys) = (&scene.network.genesis, &scene.network.validators);
+        let ack = |key| Ack::sign(genesis, key, parcels[signed].hash(), true);
+        let acks = genesis.committee().members().zip(keys.iter().map(ack));
+        let acks = Acks::gather(genesis, &acks.collect()).unwrap();
+        scene.hear(LANE, Message::Quorum(Epoch(0), Height(0), acks));
+        scene.run(200);
+        assert_eq!(scene.acks(), acked);
+    }
+}
+
+#[test]
+fn a_small_mesh_packs_a_late_burst_of_large_bundles_by_the_cutoff_although_no_certificate_comes() {
+    assert_packs_a_late_burst(4);
+}
+
+// Open bug: journal/bugs/load/slow-syncs-refuse-a-burst.md
+#[test]
+#[should_panic(expected = "some were not packed")]
+fn so_does_a_mesh_of_twenty_five() {
+    assert_packs_a_late_burst(25);
+}
+
+fn assert_packs_a_late_burst(size: u8) {
+    let mut scene = Scene::near_the_cutoff(size, 160);
+    scene.cx.unix_ms = 11_100;
+    for submitter in 0..160 {
+        let claims = Vec::from_iter((0..16).map(|hash| claim(submitter, 0, hash)));
+        let request = Request {
+            submissions: scene.network.bundle(&claims),
+            ..scene.votes(submitter, 0, None)
+        };
+        assert_eq!(scene.offer_request(request), None);
+    }
+    (0..25).for_each(|_| scene.pass(40));
+    let packed = scene.cx.out.packed.iter().map(|(_, count)| count);
+    assert_eq!(packed.sum::<usize>(), 2560, "some were not packed");
+}
+
+#[test]
 fn no_parcel_near_the_cutoff_is_more_than_peers_accept_while_a_liar_denies_having_it() {
     const KEYS: u32 = 760;
-    let mut network = Network::of(4);
-    let charter = Charter {
-        limits: Limits::for_submitters(20),
-        epoch_ms: 12_000,
-        submitters: (0..KEYS).map(|it| submitter_key(it).public()).collect(),
-        ..network.genesis.charter().clone()
-    };
-    network.genesis = Genesis::new(charter).unwrap();
-    let mut scene = Scene::of(network);
-    scene.cx.unix_ms = 10_100;
+    let mut scene = Scene::near_the_cutoff(4, KEYS);
     (0..KEYS).for_each(|submitter| assert_eq!(scene.offer(submitter, 5, None), None));
     scene.pass(40);
     assert_eq!(scene.cx.out.packed.len(), 5 * KEYS as usize);

@@ -237,3 +237,13 @@ fn a_late_vote_passes_a_queue_neither_in_the_other_line_nor_beside_a_timely_one(
     scene.offer_request(mixed);
     assert_eq!(scene.desk.waiting(), before + 1);
 }
+
+// Open bug: journal/bugs/load/wait-is-overrun.md
+#[test]
+#[should_panic(expected = "it is still queueing")]
+fn a_request_leaves_the_room_at_the_first_beat_after_its_wait() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, 1, Some(1_000)), None);
+    scene.pass(1_200);
+    assert_eq!(scene.overdue(), [Ticket(2)], "it is still queueing");
+}

@@ -1,0 +1,16 @@
+# With larger limits or slower links, liars' full lanes make resuming slow
+
+**Status:** partly fixed.  **Found by:** a review of [an earlier fix](full-lanes-slow-resuming.md).
+
+**How it showed.** With `lead_parcels` over 256, a validator that had been cut off fetched full lanes by ordinary pulls. The mesh then missed the promise to resume in two epochs.
+
+**Cause.** A haul's answer proves that a certificate covers it, with up to one header for each parcel of a lead. It could have only 256, so longer leads got no hauls.
+
+**Fix.** The proof may have as many headers as a lead has parcels.
+
+**Cost.** In such a network, the largest answer grows by 128 bytes for each further parcel of the lead. An older program takes a proof of over 256 headers for a fault.
+
+**What is left.** A validator must fetch all that has a certificate, so the time grows with `lane_submissions`, and on a slower link. We have not tried to change that.
+
+**Tests,** in `crates/protocol/tests/stalls/full_lanes.rs`. `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have` passes.
+`epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` is an expected failure.
