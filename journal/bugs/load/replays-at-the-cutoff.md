@@ -11,3 +11,4 @@ But a validator cannot tell them from the votes of clients that have just given 
 We would rather have a slower batch than a vote that is not counted.
 
 **Test.** `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace`, in `crates/sim/tests/sim/intake.rs`. It now passes, at 781 ms. That is within the range above, so the cause stands.
+`that_liar_cannot_have_every_lane_pack_its_replays`, in the same file, shows the cause itself, and is an expected failure: 41.8 deliveries a submission, where the target is 30.

@@ -78,3 +78,11 @@ fn nor_can_links_that_all_slow_down_at_once() {
     let busy = busy(struck_by(slower_by(750)), 1, 0);
     assert!(busy.len() < QUORUM, "{busy:?} were busy");
 }
+
+// Open bug: journal/bugs/load/sudden-stretch-uses-up-the-lead.md
+#[test]
+#[should_panic(expected = "were busy")]
+fn not_even_if_they_slow_down_by_seconds() {
+    let busy = busy(struck_by(slower_by(2_900)), 1, 0);
+    assert!(busy.len() < QUORUM, "{busy:?} were busy");
+}

@@ -5,7 +5,7 @@ use tidemark_sim::Scenario;
 use tidemark_sim::scenario::{Blow, Choke, Harm};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
-use crate::fleet::{EPOCH_MS, play, play_bundles};
+use crate::fleet::{EPOCH_MS, Figures, play, play_bundles};
 use crate::intake::{mesh, rows};
 
 /// Every link is 2.9 s slower, each way, so that an agreement takes 15 s.
@@ -72,16 +72,19 @@ fn and_only_one_of_the_others_packs_the_votes_that_it_leaves() {
     assert!(epoch.sent > 0 && epoch.deliveries <= 10.0, "{epoch}");
 }
 
-/// The busiest of these seven takes as much as the busiest of 25 would, and outruns its lead. In the
-/// first epoch every client also asks f + 1 of them, which is more than these slow ones can read.
-#[test]
-fn once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted() {
-    let mut scenario = slow_mesh(3);
+/// The busiest of these seven takes as much as the busiest of 25 would, and outruns its lead.
+fn seven_with_a_busy_lane(epochs: u64, slowness: u64) -> Vec<Figures> {
+    let mut scenario = slow_mesh(epochs + 1);
     scenario.roles.truncate(7);
     scenario.blows[0].span.start = EPOCH_MS / 2;
-    let mut rows = rows(Workload::Quarry, 27_000, &[1.0; 2]);
+    let mut rows = rows(Workload::Quarry, 27_000, &vec![1.0; epochs as usize]);
     rows.iter_mut().for_each(|it| it.validator %= 7);
-    let epoch = play_bundles(&scenario, 16, rows).remove(1);
+    play_bundles(&scenario, slowness, rows)
+}
+
+#[test]
+fn once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted() {
+    let epoch = seven_with_a_busy_lane(2, 16).remove(1);
     assert_eq!((epoch.unreceipted, epoch.uncounted), (0, 0), "{epoch}");
 }
 
@@ -103,5 +106,14 @@ fn votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted() {
     rows.iter_mut().for_each(|it| it.validator %= 10);
     let epoch = play_bundles(&scenario, 10, rows).remove(2);
     assert!(epoch.on_time() >= 0.6, "the bug has grown: {epoch}");
+    assert_eq!(epoch.uncounted, 0, "votes were not counted");
+}
+
+// Open bug: journal/bugs/load/first-slow-epoch-loses-votes.md
+#[test]
+#[should_panic(expected = "votes were not counted")]
+fn every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow() {
+    let epoch = seven_with_a_busy_lane(1, 4).remove(0);
+    assert!(epoch.on_time() >= 0.99, "the bug has grown: {epoch}");
     assert_eq!(epoch.uncounted, 0, "votes were not counted");
 }
