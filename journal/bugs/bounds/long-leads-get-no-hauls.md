@@ -10,7 +10,8 @@
 
 **Cost.** In such a network, the largest answer grows by 128 bytes for each further parcel of the lead. An older program takes a proof of over 256 headers for a fault.
 
-**What is left.** A validator must fetch all that has a certificate, so the time grows with `lane_submissions`, and on a slower link. We have not tried to change that.
+**What is left.** A validator must fetch all that has a certificate, so the time grows with `lane_submissions`, and on a slower link.
+On links of 40 Mbit/s, a fifth of what operators are told to provide, the scripted mesh made no batch in ten minutes.
 
 **Tests,** in `crates/protocol/tests/stalls/full_lanes.rs`. `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have` passes.
 `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` is an expected failure.
