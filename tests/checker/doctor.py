@@ -450,11 +450,16 @@ def final_busy(facts: Facts) -> Doctored:
     yield "no retry time", swap(facts, sent, status=503, body=busy)
 
 
+@against(pace.rooms_fill_only_in_an_overload)
+def idle_queue(facts: Facts) -> Doctored:
+    page = b'tidemark_busy_total{reason="too_many_waiting"} 1\n'
+    yield "a full room", swap(facts, first(facts.replies("metrics")), body=page.hex())
+
+
 @against(pace.a_quorum_is_busy_only_in_an_overload)
 def needless_busy(facts: Facts) -> Doctored:
     sent, busy = first(facts.receipts).exchange, {"code": "busy", "status": 503}
     refused = [sent._replace(server=v, status=503, body=busy) for v in range(facts.genesis.quorum)]
-    refused += [each._replace(asked=each.asked + 2, answered=each.answered + 2) for each in refused]
     yield "a busy quorum", replace(facts.record, exchanges=facts.record.exchanges + refused)
 
 
