@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 use tidemark_client::Server;
 use tidemark_protocol::HistorySetup;
 use tidemark_types::{Committee, Epoch};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use self::filling::{AT_A_VALIDATOR, AT_THE_LOG, Filling, Trails};
@@ -22,6 +23,9 @@ use crate::urls::validator_urls;
 
 /// How long one validator is asked before the log is tried again, since it may be slow on purpose.
 const TURN: Duration = Duration::from_secs(30);
+
+/// How long a disk that fails reads far apart is given to come back, before each round.
+const DISK_PAUSE: Duration = Duration::from_secs(10);
 
 /// Keeps fetching the outlines that are missing. It never returns.
 pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
@@ -40,6 +44,12 @@ pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
         };
         let ends = Vec::from_iter(holes().iter().map(|it| it.end));
         trails.retain(|end, _| ends.contains(end));
+        // Mending an outline reads its neighbours, and would condemn them too while the disk is away.
+        let (shared, after) = (history.clone(), ends.first().copied());
+        let is_away = spawn_blocking(move || after.is_some_and(|it| shared.seems_away(it)));
+        if is_away.await.unwrap_or(false) {
+            sleep(DISK_PAUSE).await;
+        }
         for hole in holes() {
             let mut filling = Filling::new(hole);
             while filling

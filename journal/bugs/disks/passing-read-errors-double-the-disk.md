@@ -9,6 +9,6 @@
 **Fix.** While the disk fails reads far apart, the read-back takes one batch a second. It does not stop, since the damage may be real.
 
 **Cost.** An outage still costs one batch's room for each second, and a long unreadable stretch is mended at that pace.
-Outlines cost more: some fifty in those 4 s. By our reading, that is because mending one reads its neighbours.
+Our first try still stored some fifty outlines again, since mending one reads its neighbours. So that now waits 10 s for such a disk.
 
 **Test.** `tests/known/passing-read-errors-double-the-disk.py`.
