@@ -8,7 +8,11 @@
 
 **Why it stays open.** If no copy is left, [nothing shows that there was an amendment](../../what-cannot-be-known.md#a-rescue-is-a-choice).
 
-**What was tried.** We [made the registrar's command fail until its change is anchored](../registry/applied-before-anchored.md), in `e947f7d5`, and took that back.
+**What was tried.** On the branch `attempt/amendments-outlast-a-rescue` (`cd1a59a7`), a rescued validator ignores the expiry of an amendment that it holds, or that a peer announces.
+The revocation then came back. But it was applied after an anchored header had proved it expired, which every client takes as final. And without the batch, a signer cannot tell
+an amendment that was applied from one that lapsed or was overtaken, so a liar could revive those too. Our first version excused only a validator's own amendments, and the others refused them.
+
+We also [made the registrar's command fail until its change is anchored](../registry/applied-before-anchored.md), in `e947f7d5`, and took that back.
 
 **What to do.** After a rescue, the registrar applies its recent orders again.
 
