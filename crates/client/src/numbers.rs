@@ -13,7 +13,7 @@ use tidemark_types::api::RegistryReply;
 use tidemark_types::{Membership, PublicKey, Registry};
 use tokio::time::timeout;
 
-use crate::timers::QUICK_LOOK;
+use crate::timers::{CONFIRMATION, QUICK_LOOK};
 use crate::{Client, Error, Server, unix_ms};
 
 /// After this many look-ups, each of which asks every validator, a client reads the whole registry.
@@ -114,8 +114,12 @@ impl Client {
         &self,
         subjects: &[Subject<'_>],
     ) -> Result<(Vec<Option<u32>>, bool), Error> {
-        self.confirm_remembered(subjects).await?;
-        let known = Vec::from_iter(subjects.iter().map(|it| self.known_number(*it)));
+        // A key's number is used even if no news comes, since a signature with the wrong one is only refused.
+        _ = timeout(CONFIRMATION, self.confirm_remembered(subjects)).await;
+        let known = Vec::from_iter(subjects.iter().map(|&it| match self.known_number(it) {
+            None if matches!(it, Subject::Key(_)) => self.numbers_since_rescue().get(it),
+            number => number,
+        }));
         if !known.contains(&None) {
             return Ok((known, true));
         }
@@ -219,5 +223,31 @@ impl Client {
         }
         self.numbers.lock().in_touch_ms = now_ms;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+    use crate::Directory;
+
+    #[tokio::test]
+    async fn without_news_of_rescues_a_keys_old_number_is_used_but_a_projects_is_not() {
+        let dead = TcpSocket::new_v4().unwrap();
+        dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", dead.local_addr().unwrap());
+        let directory = Directory {
+            genesis: "tests/many_keys/fleet-1/genesis.json".into(),
+            validators: vec![url.clone(); 4],
+            anchor: url,
+        };
+        let client = Client::open(&directory).unwrap();
+        let (key, project) = (Subject::Key(&PublicKey([7; 32])), Subject::Project("later"));
+        client.numbers.lock().by_route = [key, project].map(|it| (it.route(), 9)).into();
+        assert_eq!(client.known_number(key), None);
+        assert_eq!(client.look_up_all(&[key]).await.unwrap().0, [Some(9)]);
+        client.look_up_all(&[project]).await.unwrap_err();
     }
 }
