@@ -12,6 +12,9 @@
 //! submission *excuses* as many bytes as an honest submitter sends for one, so submitters are charged
 //! little, even while they wait for their first receipts.
 //!
+//! Between requests, only cached headers keep anything alive. So a connection that caches no more of
+//! them is charged no more, however many requests it makes.
+//!
 //! HTTP/2's *signals*, such as pings and acknowledgements, leave nothing behind. But they can pad the
 //! buffer that the next header keeps alive. So the last of them are charged once something else follows.
 
@@ -69,6 +72,8 @@ pub(crate) struct Footprint {
     unsorted: usize,
     /// The bytes of the signals since anything else was read, which are not charged yet.
     padding: usize,
+    /// How many of its frames may have put a header in the cache.
+    caching_frames: i64,
     /// Whether it has asked for a stream in HTTP/1, which compresses no headers.
     follows_in_http1: bool,
     /// Whether its last request was for a stream, and there was no place for that.
@@ -90,6 +95,7 @@ impl Footprint {
             bodies: 0,
             unsorted: 0,
             padding: 0,
+            caching_frames: 0,
             follows_in_http1: false,
             found_no_place: false,
             open_requests: 0,
@@ -130,6 +136,10 @@ impl Footprint {
         self.unsorted = 0;
     }
 
+    pub fn may_have_cached(&mut self) {
+        self.caching_frames += 1;
+    }
+
     /// Records that the first message of a TLS handshake has been read. The HTTP library never sees
     /// it, so it is excused. Otherwise it would use up what a submitter's first receipts excuse.
     pub fn said_hello(&mut self) {
@@ -160,6 +170,13 @@ impl Footprint {
     pub fn request_ended(&mut self) {
         // Requests may outlive their connection, whose footprint is then reset.
         self.open_requests = self.open_requests.saturating_sub(1);
+        // Each such frame may keep a buffer alive, and one more is being read into.
+        let most_kept =
+            (self.caching_frames + 1) * MOST_PADDING_BYTES as i64 + self.unsorted as i64;
+        if self.open_requests == 0 && self.unexcused > most_kept {
+            self.unexcused = most_kept;
+            self.bodies = self.bodies.min(most_kept as usize);
+        }
     }
 
     /// Records that a request or a mebibyte of its body arrived, or that the client took part of a response.

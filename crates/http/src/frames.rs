@@ -1,5 +1,5 @@
 //! Counts the work that a client's HTTP/2 frames cause, apart from its requests, and tells its
-//! [footprint](crate::footprint) which of them are only signals.
+//! [footprint](crate::footprint) which of them are only signals, and which may cache a header.
 //!
 //! The library handles most frames without telling us, and some are costly. So their heads are read
 //! here as they pass.
@@ -13,16 +13,20 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 
 use crate::clients::OpenConnection;
+use crate::footprint::Footprint;
+use crate::header_cache::caches_nothing;
 use crate::timers::SETTINGS_GAP;
 use crate::turns::Backlog;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEAD_BYTES: usize = 9;
 const DATA: u8 = 0;
+const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
 const GOAWAY: u8 = 7;
 const WINDOW_UPDATE: u8 = 8;
+const CONTINUATION: u8 = 9;
 /// The longest payload of a signal: a ping, an acknowledgement of data, or one setting.
 const SIGNAL_BYTES: usize = 8;
 /// `SETTINGS` and `GOAWAY` make the library visit every request on the connection. A client may send
@@ -81,9 +85,15 @@ impl<R> CountedFrames<R> {
                     let here = left.min(bytes.len());
                     (Expected::Payload(left - here), &bytes[here..])
                 }
-                Expected::Head([a, b, c, kind, ..], filled) if filled + 1 == HEAD_BYTES => {
+                Expected::Head([a, b, c, kind, flags, ..], filled) if filled + 1 == HEAD_BYTES => {
                     let length = u32::from_be_bytes([0, a, b, c]) as usize;
                     self.count(kind, length)?;
+                    let is_plain = |payload| caches_nothing(flags, payload);
+                    if kind == CONTINUATION
+                        || kind == HEADERS && !rest.get(..length).is_some_and(is_plain)
+                    {
+                        self.client.update_footprint(Footprint::may_have_cached);
+                    }
                     are_signals &= self.is_signal;
                     (Expected::Payload(length), rest)
                 }

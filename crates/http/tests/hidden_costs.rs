@@ -194,3 +194,28 @@ async fn pings_and_acknowledgements_are_charged_only_if_a_header_could_keep_them
     assert_eq!(rounds_of_signals(false).await, 200);
     assert!(rounds_of_signals(true).await < 50);
 }
+
+#[tokio::test]
+async fn but_padded_requests_add_up_if_each_caches_a_header() {
+    let padding = frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 1]).repeat(300);
+    for (field, is_evicted) in [(0x01, false), (0x41, true)] {
+        let (mut socket, mut rounds) = (speak_http2(start(256 << 10)).await, 0);
+        let request = |round: u32| {
+            frame(
+                HEADERS,
+                5,
+                2 * round + 1,
+                &[0x82, 0x86, 0x84, field, 1, b'v'],
+            )
+        };
+        let padded = |round| [&*padding, &request(round)].concat();
+        while rounds < 100
+            && exchange(&mut socket, &padded(rounds), HEADERS)
+                .await
+                .is_some()
+        {
+            rounds += 1;
+        }
+        assert_eq!(rounds < 100, is_evicted);
+    }
+}

@@ -110,3 +110,34 @@ async fn the_silence_of_a_connection_that_was_opened_ahead_of_time_is_no_backlog
     socket.write_all(request.as_bytes()).await.unwrap();
     assert!(told.recv().await.unwrap().is_none_or(|since| since >= sent));
 }
+
+async fn poll_for_long(keeps_one_open: bool) {
+    let limits = ServerLimits {
+        held_bytes: 256 << 10,
+        ..ServerLimits::default()
+    };
+    let route = post(async |_: Bytes| ()).get(std::future::pending::<()>);
+    let sender = connect(start(Router::new().route("/", route), limits)).await;
+    let head = Request::get("http://validator/").body(()).unwrap();
+    let _open = keeps_one_open.then(|| sender.clone().send_request(head, true).unwrap());
+    for _ in 0..1000 {
+        let head = Request::post("http://validator/").body(()).unwrap();
+        let poll = async {
+            let (reply, mut body) = sender.clone().send_request(head, false)?;
+            body.send_data(vec![0; 565].into(), true)?;
+            reply.await
+        };
+        poll.await.expect("it was closed");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_keeps_making_requests_does_not_outgrow_the_budget() {
+    poll_for_long(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was closed")]
+async fn nor_does_one_that_always_has_a_request_open() {
+    poll_for_long(true).await;
+}

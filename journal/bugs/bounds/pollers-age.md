@@ -1,0 +1,14 @@
+# Connections that kept making requests were charged more and more memory
+
+**Status:** partly fixed.  **Found by:** a review of an earlier fix.
+
+**How it showed.** Each request of a reader added to its connection's charge, up to 2 MiB. So 70 that had polled for long enough filled the budget, and the server closed connections.
+
+**Cause.** A cached header keeps alive the buffer that it came in. The library does not say which headers it caches, so every byte was taken to be kept.
+
+**Fix.** The server steps over the fields of each `HEADERS` frame, and counts the frames that may cache one. Whenever a connection has no request open, what it keeps is put at no more than 32 KiB for each of those, and 32 KiB besides.
+
+**What is left.** A poller still grows to about 160 KiB. So a full budget holds some 900. A connection that always has a request or a stream open ages as before, as does a client that caches each new path. Such a client reconnects when it is closed.
+
+**Tests.** `a_connection_that_keeps_making_requests_does_not_outgrow_the_budget`, in `crates/http/tests/honest_clients.rs`, where `nor_does_one_that_always_has_a_request_open` is expected to fail.
+`but_padded_requests_add_up_if_each_caches_a_header` is in `hidden_costs.rs`.
