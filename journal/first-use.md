@@ -16,7 +16,7 @@ one person who could act did not know.
 
 The report is not proof, since a faulty peer can send it, so `tidemark status` and the alert say who reported.
 Our first version also sent it from the side that calls. That would have accused any validator with two DNS records.
-A thief with the key of the last validator in the genesis is not noticed, because that validator calls nobody. It also
+A thief with the key of the last validator in the genesis [was not noticed](bugs/secrets/last-validators-key-raises-no-alert.md), because that validator calls nobody. It also
 hears nothing, unless it can take over the real one's address.
 
 ## Compression

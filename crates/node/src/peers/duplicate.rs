@@ -4,7 +4,11 @@
 //! connection from another address replace the old one, and reports that in the reason with which
 //! it closes the old one. If the validator has merely moved, nothing is left at the old address to
 //! receive the report. So if a process does receive it, two processes hold the key.
+//!
+//! Where the duplicate only [knocks](super::dial), it replaces no connection. So a peer also echoes,
+//! on its link, where each knock came from. A validator knows whether it has had cause to knock.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 
 use parking_lot::Mutex;
@@ -13,6 +17,7 @@ use quinn::{Connection, ConnectionError, VarInt};
 use tokio::time::Instant;
 use tracing::warn;
 
+use super::dial::Knocks;
 use crate::metrics::{Metrics, labelled};
 use crate::timers::BETWEEN_WARNINGS;
 
@@ -25,6 +30,16 @@ pub fn close_replaced(old: &Connection, fresh: &Connection) {
     let address = fresh.remote_address();
     if address != old.remote_address() {
         old.close(REPLACED_FROM_ELSEWHERE, address.to_string().as_bytes());
+    }
+}
+
+/// Echoes the knocks that come from now on.
+pub async fn echo(knocks: &Knocks, connection: &Connection) -> Infallible {
+    let mut knocks = knocks.subscribe();
+    loop {
+        knocks.changed().await.expect("we hold the sender");
+        let address = knocks.borrow_and_update().expect("it has knocked");
+        let _may_be_lost = connection.send_datagram(address.to_string().into());
     }
 }
 
@@ -53,8 +68,13 @@ impl DuplicateReports {
         if close.error_code != REPLACED_FROM_ELSEWHERE {
             return;
         }
+        self.note(&close.reason);
+    }
+
+    /// Counts and logs a report, if it is one and not a keep-alive.
+    pub fn note(&self, report: &[u8]) {
         // Only a valid address is logged, so a lying peer cannot write what it likes in the log.
-        let Ok(address) = String::from_utf8_lossy(&close.reason).parse::<SocketAddr>() else {
+        let Ok(address) = String::from_utf8_lossy(report).parse::<SocketAddr>() else {
             return;
         };
         self.count.inc();

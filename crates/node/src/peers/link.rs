@@ -10,10 +10,11 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
-use std::io;
 use std::sync::Arc;
+use std::{io, iter};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use quinn::Connection;
 use tidemark_types::ValidatorId;
 use tokio::sync::{mpsc, watch};
@@ -27,6 +28,11 @@ use super::pipe::{Pipe, PipeError};
 use super::quic::Session;
 use super::{congestion, duplicate};
 use crate::timers::{HEAD_START, LINK_CHECK, REDIAL};
+
+/// Once a link has been live for this many checks, an [echo](duplicate) is of no knock of ours.
+const BEATS_AFTER_A_KNOCK: u32 = 25;
+/// An honest peer sends a keep-alive, and rarely an echo.
+const DATAGRAMS_A_BEAT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LinkState {
@@ -62,6 +68,8 @@ impl Link {
         deliver: Deliver,
         origin: Instant,
     ) {
+        let (ConnectionSource::Dial(dialer) | ConnectionSource::Accept(_, dialer)) = &source;
+        let knocks = dialer.knocks.clone();
         let (mut session, _) = self.next(&mut source).await;
         loop {
             // A peer that reconnects is sent our votes again, so we limit how often it may do so.
@@ -72,7 +80,11 @@ impl Link {
 
             let connection = session.connection.clone();
             let carry = async {
-                let Err(error) = self.carry(session, &deliver, origin).await;
+                let Err(error) = tokio::select! {
+                    biased;
+                    failed = self.carry(session, &deliver, origin) => failed,
+                    never = duplicate::echo(&knocks, &connection) => match never {},
+                };
                 debug!(peer = %self.peer, %error, "lost a connection");
                 self.duplicates.read(&connection);
                 connection.close(0u8.into(), b"");
@@ -152,8 +164,15 @@ impl Link {
         let mut beats = interval_at(origin, LINK_CHECK);
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let (mut health, mut frames_sent) = (Health::new(&self.gauges), 0);
+        let mut live_beats = 0_u32;
         loop {
             beats.tick().await;
+            let datagrams = iter::from_fn(|| connection.read_datagram().now_or_never()?.ok());
+            for datagram in datagrams.take(DATAGRAMS_A_BEAT) {
+                if live_beats > BEATS_AFTER_A_KNOCK {
+                    self.duplicates.note(&datagram);
+                }
+            }
             if self.pipes.iter().any(|pipe| pipe.queue.has_overflowed()) {
                 self.gauges.overflows.inc();
                 return Err(io::Error::other("too much was waiting for it"));
@@ -174,8 +193,10 @@ impl Link {
                 .sum();
             health.observe(stats, congestion::delivered(connection), written, queued);
             let state = if health.is_silent() {
+                live_beats = 0;
                 LinkState::Silent
             } else {
+                live_beats = live_beats.saturating_add(1);
                 LinkState::Live
             };
             self.state

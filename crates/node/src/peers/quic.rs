@@ -274,10 +274,9 @@ fn transport(streams: u8) -> Arc<TransportConfig> {
         .stream_receive_window(STREAM_WINDOW.into())
         // The two channels share this window, so it must be larger than parcels alone can fill.
         .send_window(3 * u64::from(STREAM_WINDOW))
-        // The only datagrams are keep-alives. It matters only that they arrive, so they are never
-        // read.
-        .datagram_receive_buffer_size(Some(64))
-        .datagram_send_buffer_size(64);
+        // The only datagrams are keep-alives, and echoes of knocks.
+        .datagram_receive_buffer_size(Some(256))
+        .datagram_send_buffer_size(256);
     Arc::new(config)
 }
 
