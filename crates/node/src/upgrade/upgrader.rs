@@ -36,6 +36,8 @@ pub struct Upgrader {
     unlinked: Contact,
     /// When the next program last failed its check at a switch.
     failed_check: Mutex<Option<Instant>>,
+    /// Which program last passed a slow one, and when.
+    slow_check: Mutex<Option<(Program, Instant)>>,
     /// Whether the operator has been told that there is no copy to go back to.
     warned: Once,
 }
@@ -50,6 +52,7 @@ impl Upgrader {
             shelf,
             keeps_program: config.keep_program,
             failed_check: Mutex::default(),
+            slow_check: Mutex::default(),
             warned: Once::new(),
         };
         let (shelf, me) = (&this.shelf, this_release());
@@ -258,13 +261,21 @@ impl Upgrader {
 
     /// The first check may be months old, and the settings may have broken since. A failure may pass,
     /// so it ends no plan.
+    ///
+    /// The reason to switch may have passed during a slow check. So that counts only at a later step.
     fn passes_check(&self, next: &Program) -> bool {
         let failed = *self.failed_check.lock();
         if failed.is_some_and(|it| it.elapsed() < FILE_POLL) {
             return false;
         }
-        let Err(why) = self.shelf.copy_of(next).and_then(run_check) else {
+        let (passed, start) = (self.slow_check.lock().take(), Instant::now());
+        if passed.is_some_and(|(it, at)| it == *next && at.elapsed() < LONGEST_UPGRADE_CHECK) {
             return true;
+        }
+        let Err(why) = self.shelf.copy_of(next).and_then(run_check) else {
+            let is_slow = start.elapsed() > FILE_POLL;
+            *self.slow_check.lock() = is_slow.then(|| (next.clone(), Instant::now()));
+            return !is_slow;
         };
         if self.failed_check.lock().replace(Instant::now()).is_none() {
             warn!(program = %next.release, "cannot switch to the next program: {why:#}");
@@ -322,7 +333,8 @@ fn run_check(program: PathBuf) -> Result<()> {
     let output = output
         .recv_timeout(LONGEST_UPGRADE_CHECK)
         .context("its check hangs")?;
-    let output = output.context("its copy in the data folder cannot be run")?;
+    let output =
+        output.context("its copy in the data folder cannot be run (is that mounted noexec?)")?;
     let said = printable(String::from_utf8_lossy(&output.stderr).trim());
     ensure!(output.status.success(), "{said} ({})", output.status);
     Ok(())
@@ -330,6 +342,8 @@ fn run_check(program: PathBuf) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_types::{Epoch, Hash};
+
     use super::*;
 
     /// That is how an operator has the installed program run at the next start.
@@ -348,5 +362,50 @@ mod tests {
             .step(upgrader.shelf.read().unwrap(), Contact::default(), false)
             .unwrap();
         assert_eq!(upgrader.shelf.read().unwrap().current, None);
+    }
+
+    #[test]
+    fn it_decides_again_after_a_slow_check_and_does_not_repeat_that() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config {
+            key: folder.path().join("validator.key"),
+            data_dir: folder.path().into(),
+            ..Config::default()
+        };
+        std::fs::write(&config.key, "").unwrap();
+        let upgrader = Upgrader::start(&config, false).unwrap();
+        let script = "#!/bin/sh\nsleep 1.1; mkdir $0.once";
+        let (mut release, hash) = (this_release(), Hash::of(script.as_bytes()));
+        let current = Program {
+            release: release.clone(),
+            hash,
+        };
+        release.version = "next".into();
+        // A file that this process had written could be busy, if another test forked meanwhile.
+        let copy = format!("programs/tidemark-{}", &hash.to_string()[..16]);
+        std::fs::write(folder.path().join("script"), script).unwrap();
+        let mut install = Command::new("install");
+        install.args(["-D", "script", &copy]).current_dir(&folder);
+        assert!(install.status().unwrap().success());
+
+        let mut plan = Plan::new(
+            Program { release, hash },
+            Epoch(1),
+            unix_ms() - 200_000,
+            1_000_000,
+        );
+        plan.stage = Stage::Ready;
+        let programs = Programs {
+            current: Some(current),
+            next: Some(plan),
+            ..Programs::default()
+        };
+        let stays = || {
+            upgrader
+                .step(programs.clone(), Contact::default(), false)
+                .unwrap()
+                .is_some()
+        };
+        assert_eq!([stays(), stays()], [true, false]);
     }
 }

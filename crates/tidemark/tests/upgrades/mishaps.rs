@@ -11,7 +11,7 @@ use tidemark_types::Hash;
 use tidemark_types::api::{State, UpgradeStage};
 
 use crate::stage::{NEXT_FORMAT, Stage};
-use crate::{is, votes_with_old};
+use crate::{is, refuses, votes_with_old};
 
 const FIRST: Node = Node::Validator(0);
 
@@ -109,6 +109,25 @@ async fn the_next_program_does_not_run_early_on_a_disk_that_was_copied_or_replac
     assert!(!stage.data(0).exists());
     stage.install("old");
     stage.crash(0);
+    stage.until(0..1, votes_with_old).await;
+    stage.clear_away();
+}
+
+#[tokio::test]
+async fn an_upgrade_is_refused_if_the_plan_cannot_be_read_or_the_copy_cannot_be_run() {
+    let stage = scheduled("unreadable").await;
+    stage.until(0..1, is(UpgradeStage::Ready)).await;
+    let (file, junk) = (record(&stage), "neither a plan nor a program");
+    let text = fs::read_to_string(&file).unwrap();
+    let (hash, sound) = copy(&stage, "next/program");
+    fs::write(&file, junk).unwrap();
+    refuses(&stage, 0, "--now", "is damaged");
+
+    let other = Hash::of(junk.as_bytes()).to_string();
+    fs::write(sound.with_file_name(format!("tidemark-{other:.16}")), junk).unwrap();
+    fs::write(&file, text.replace(&hash, &other).replace("ready", "asked")).unwrap();
+    stage.until(0..1, is(UpgradeStage::Refused)).await;
+    assert!(fs::read_to_string(&file).unwrap().contains("noexec"));
     stage.until(0..1, votes_with_old).await;
     stage.clear_away();
 }
