@@ -76,7 +76,7 @@ Later we ran each once more, two at a time, with the other work mostly at idle p
 | 16 | 73% | 2.1 s | yes |
 | 9, lured by 8 liars | 75% | 1.9 s | yes |
 
-The second stays out although it passed, since one slow restart of 17 would still fail it. The last two are the cases in which neither format has a quorum, and the pause makes votes late.
+The second then stayed out although it passed, since one slow restart of 17 would fail it. It has since joined the suite as `so_do_17_while_8_liars_stay_behind`, with epochs of 12 s in place of 6. The last two are the cases in which neither format has a quorum, and the pause makes votes late.
 
 ## What is left
 

@@ -135,3 +135,21 @@ fn a_leaver_that_restarts_during_the_handover_catches_up_without_any_server() {
     world.start(&[2]);
     world.assert_resumes(&next);
 }
+
+#[test]
+#[should_panic(expected = "the mesh has stopped")]
+fn the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office() {
+    let (mut world, lost) = (World::new(), [4, 5]);
+    world.start(&lost);
+    world.run_for(2);
+    world.amend(&[0, 1, 4, 5]);
+    world.run_until(|it| it.log.genesis.eras().len() == 2);
+    world.wipe(&lost);
+    for host in lost {
+        world.hosts[host].secrets.shares.clear();
+    }
+    world.start(&lost);
+    world.run_for(20);
+    let first_epoch = world.log.genesis.newest().first_epoch;
+    assert!(world.agreements(0) > first_epoch.0, "the mesh has stopped");
+}

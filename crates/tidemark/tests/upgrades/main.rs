@@ -60,6 +60,29 @@ async fn all_25_switch_under_load_with_no_vote_lost_and_no_batch_an_epoch_late()
     stage.clear_away();
 }
 
+/// The liars say that they are ready, and back out. Each of the 17 must then restart before the cutoff,
+/// so the epochs have their real length.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_do_17_while_8_liars_stay_behind() {
+    let stage = Stage::start("seventeen", 25, 12_000).await;
+    stage.share_copies();
+    let epoch = stage.schedule(0..25).await;
+    stage.upgrade(17..25, "--cancel");
+    assert_no_vote_lost_and_no_batch_an_epoch_late(&stage.load(epoch, 2).await);
+    stage.until_switched(0..17).await;
+    stage.clear_away();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "timely votes did not count")]
+async fn every_timely_vote_counts_in_an_upgrade_that_goes_back() {
+    let stage = Stage::start("pause", 4, EPOCH_MS).await;
+    let epoch = stage.schedule(0..2).await;
+    let share = stage.load(epoch, 2).await.worst_on_time_share;
+    stage.clear_away();
+    assert_eq!(share.unwrap(), 1.0, "timely votes did not count");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn if_only_16_are_ready_they_go_back_and_every_receipt_is_honoured() {
     let stage = twenty_five("sixteen").await;

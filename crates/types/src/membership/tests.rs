@@ -479,3 +479,15 @@ fn neither_a_genesis_nor_an_amendment_may_name_a_malformed_registrar() {
         assert_eq!(error(&start, &naming).to_string(), founding);
     }
 }
+
+/// A validator keeps them for ever too, so a registrar of many keys can fill four times its room.
+#[test]
+#[should_panic(expected = "more than it weighs")]
+fn an_amendments_weight_covers_its_signatures() {
+    let small = signed(&genesis(0), adding(0..1, 20), &Vec::from_iter(100..132));
+    let (bytes, weight) = (crate::encode(&small).len() as u64, small.amendment.weight());
+    assert!(
+        bytes <= weight,
+        "it takes {bytes} bytes, more than it weighs"
+    );
+}

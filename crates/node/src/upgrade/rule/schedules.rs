@@ -314,3 +314,42 @@ fn beside_the_earlier_rule_they_regain_it_too_unless_that_gives_up_after_an_adop
     }
     assert!(united > SEEDS * 9 / 10, "{united}");
 }
+
+#[test]
+#[should_panic(expected = "split for good")]
+fn the_earlier_rule_never_gives_up_after_an_adoption() {
+    for seed in 0..SEEDS {
+        let mut mesh = Mesh::new(seed, false, true, 1.0);
+        mesh.suffer();
+        mesh.unites_within(9);
+        assert!(!mesh.is_split_for_good(), "seed {seed} is split for good");
+    }
+}
+
+/// The liars have linked with one validator alone, which has adopted. After a power cut, they vote with
+/// the others in the old format.
+#[test]
+#[should_panic(expected = "it waits in the new format")]
+fn one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back() {
+    let mut mesh = Mesh::new(0, true, true, 0.0);
+    let victim = &mut mesh.honest[0];
+    victim.start(SWITCH);
+    for ms in (SWITCH..SWITCH + 100 * EPOCH).step_by(TICK as usize) {
+        let reach = if ms < SWITCH + 4 * EPOCH {
+            Reach::All
+        } else {
+            Reach::Few
+        };
+        let epoch = Epoch(ms / EPOCH);
+        victim.act(Look {
+            ms,
+            reach,
+            epoch,
+            next: epoch,
+        });
+        if !victim.is_new {
+            return;
+        }
+    }
+    panic!("it waits in the new format");
+}
