@@ -8,7 +8,7 @@
 
 **Fix.** If it has been told of queues, and they take 1.4 s or more, its first copy leaves in time to pass one. None of the 600 is then late.
 
-**What failed.** `27e30aba` has these. In a spell of slow links, a vote may be packed 1.02 times on average.
+**What failed.** `27e30aba` (`attempt/failover-timing`) has these. In a spell of slow links, a vote may be packed 1.02 times on average.
 
 | in time for the cutoff, ask | late, of 600 | packed on slow links |
 |---|---|---|

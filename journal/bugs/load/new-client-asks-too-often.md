@@ -13,7 +13,7 @@ never more than 10, and one ask for each later request.
 **What was considered.** A request with a comeback ahead of it could make no paid retry. But its second chance would then come half way to the cutoff, and not after 700 ms.
 That would slow the receipts of every wave that fills the queues for a moment, to save a client a few asks once. We did not build it.
 
-**What was tried.** `27e30aba` keeps the first retry, and lengthens the later pauses in a busy mesh. With pauses that grow fourfold the mean is 5.43, and with eightfold the expected failure ends.
+**What was tried.** `27e30aba` (`attempt/failover-timing`) keeps the first retry, and lengthens the later pauses in a busy mesh. With pauses that grow fourfold the mean is 5.43, and with eightfold the expected failure ends.
 But in a passing overload a request then takes 1.21 to 1.22 asks, where 1.2 are allowed, probably because credit is left over for later requests. So the limit would only move to another test.
 
 **Test.** `in_a_lasting_overload_a_new_client_comes_back_no_more_often`, in `crates/client/src/failover/tests/liars.rs`.
