@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use tidemark_client::Error;
 use tidemark_types::Invalid;
+use tidemark_types::api::RequestCode;
 
 use crate::output::NotYet;
 
@@ -24,6 +25,8 @@ fn may_pass(error: &Error) -> bool {
         Url(_) | AmbiguousUrl(_) | OtherNetwork(_) | NotTheLog(_) => false,
         // If most servers' replies do not verify, they are another network's.
         Error::Invalid(why) => *why == Invalid::Replaced,
+        // The URL has a wrong path, or is not a validator's.
+        Error::Problem(it) if it.is(RequestCode::NotFound) => false,
         Error::TimedOut(Some(why)) | Error::Unread(_, why) => may_pass(why),
         error => !error.is_for_good(),
     }

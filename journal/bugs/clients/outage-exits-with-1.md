@@ -6,7 +6,7 @@
 
 **Cause.** Only `agreed` told the servers' trouble from a mistake.
 
-**Fix.** All five share that rule, and exit with 3. At first they also did so with another network's genesis, which no waiting mends.
+**Fix.** All five share that rule, and exit with 3. At first they also did so with a wrong URL or another network's genesis, which no waiting mends.
 
 **Cost.** A script that looked for exactly 1 in an outage must look for 3.
 

@@ -1,5 +1,8 @@
 //! What the commands that read say when no server of their network answers.
 
+use serde_json::Value;
+use tidemark_types::files::read_genesis;
+
 use crate::desk::{error_of, eventually};
 use crate::network::Network;
 
@@ -27,10 +30,18 @@ fn a_read_that_no_server_answers_exits_with_3_and_a_mistake_with_1() {
 }
 
 #[test]
-fn a_read_with_another_networks_genesis_exits_with_1() {
+fn a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1() {
     let (other, network) = (Network::founded(), Network::founded());
     let (_running, desk) = (network.start(), &network.outsider);
     eventually("a batch", || desk.attempt("batch 0").status.success());
+    let hash = read_genesis(&desk.folder.join("genesis.json"))
+        .unwrap()
+        .hash();
+    let mesh: Value = serde_json::from_str(&desk.read("mesh.json")).unwrap();
+    for path in ["", "/wrong"] {
+        let log = mesh["anchor"].as_str().unwrap();
+        error_of(&mut desk.command(&format!("batch --network {hash} --mesh {log}{path}")));
+    }
     desk.write("genesis.json", other.outsider.read("genesis.json"));
     for line in ["batch 0", "registry show", "agreed 0"] {
         error_of(&mut desk.command(line));
