@@ -45,8 +45,13 @@ test("one server's unfinished replies share a budget, which those that end give 
     path === "ends" ? response.end(`${padding}1`) : response.write(padding),
   );
   const [stop, errors] = [new AbortController(), []];
-  const reads = Array.from({ length: 20 }, () => getJson(url, "fate", stop.signal).catch((it) => errors.push(it.code)));
-  await expect.poll(() => errors.filter((it) => it === "busy").length, { timeout: 10_000 }).toBeGreaterThanOrEqual(12);
+  const reads = [];
+  // The test's own time limit ends a wait for failures that never come.
+  await new Promise((enough) => {
+    const note = (error) => errors.push(error.code) === 12 && enough();
+    for (let count = 0; count < 20; count++) reads.push(getJson(url, "fate", stop.signal).catch(note));
+  });
+  expect(errors.slice(0, 12)).toEqual(Array(12).fill("busy"));
   stop.abort();
   await Promise.all(reads);
   expect(await getJson(url, "ends", new AbortController().signal)).toBe(1);
