@@ -1,17 +1,15 @@
-# One absent newcomer could keep retired shares from being erased
+# One absent or lying member keeps retired shares from being erased
 
-**Status:** partly fixed: a liar can still do it.  **Found by:** a tester, by reading.
+**Status:** open.  **Found by:** a tester, by reading.
 
-**How it showed.** If the rest of a new committee kept less than the leavers, the leavers waited for every member. One that never came kept their shares alive, and them running.
+**How it shows.** A leaver keeps every entry, and most of the new committee keep fewer. One member is down, or says for ever that it is still fetching.
+The leaver never erases its share, and so is never told that it may go.
 
-**Cause.** [Leavers wait for the entries to be copied](leavers-take-the-entries.md), and a silent member might have been the one who wants them.
+**Cause.** That member may be the one that is to keep the old entries. The erasure is the leaver's signal to stop, so it waits.
 
-**Fix.** A member that has given no status for five minutes is not awaited, unless the quorum needs it. The leaver then warns that its data folder must be kept.
+**What was tried.** `af723cb6` stopped waiting for a member that had been silent for five minutes. A tester on real processes then stopped a new keeper for that long.
+The leaver erased its share and was stopped, and none of 63 old batches' entries arrived. So we undid it: a share that is kept does harm only if over f of them leak.
 
-**What was left.** A member that answers, and says that it is still fetching, is awaited even if it lies. So are over f that want batches which nobody has, until they set `keep_epochs`.
-Both only keep a share, and the log says why.
+**Until then,** bring that member back, or remove it from the committee.
 
-**Cost.** A newcomer that returns later gets those entries only if a leaver is started again.
-
-**Test.** `a_member_that_stays_away_is_awaited_only_if_the_quorum_needs_it`, in `crates/node/src/attesting/rules.rs`.
-`a_member_that_pretends_to_be_fetching_keeps_no_share_alive`, there, is expected to fail.
+**Test.** `a_member_that_pretends_to_be_fetching_keeps_no_share_alive`, in `crates/node/src/attesting/rules.rs`, is expected to fail.

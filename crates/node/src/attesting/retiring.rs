@@ -100,8 +100,7 @@ async fn is_taken_over(handle: &Handle, us: PublicKey, urls: &[String], legacy: 
         let own = (is_member && ours.complete).then_some(ours.kept_from);
         let holders = Vec::from_iter(answers.into_iter().flatten().chain(own));
         let first = history.first_kept().filter(|it| *it < legacy.end);
-        let absent = others.iter().filter(|it| it.is_long_absent()).count();
-        match succession(newest.committee(), &holders, first, absent) {
+        match succession(newest.committee(), &holders, first) {
             Succession::Unsafe => sleep(RETIREMENT_POLL).await,
             Succession::EntriesUnwanted if !is_member => {
                 warn!(

@@ -14,25 +14,19 @@ pub enum Succession {
     Unsafe,
     /// Enough of them hold it.
     Safe,
-    /// Every member that runs has all that it wants, but too few want our oldest entries.
+    /// Every member has all that it wants, but too few want our oldest entries.
     EntriesUnwanted,
 }
 
 /// `holders` has the first epoch that is kept whole by each member that serves our attestations and has
-/// a complete history. `ours` is the first that we keep whole, if that is before the newest key. So many
-/// other members have long been `absent`.
-pub fn succession(
-    committee: Committee,
-    holders: &[Epoch],
-    ours: Option<Epoch>,
-    absent: usize,
-) -> Succession {
+/// a complete history. `ours` is the first that we keep whole, if that is before the newest key.
+pub fn succession(committee: Committee, holders: &[Epoch], ours: Option<Epoch>) -> Succession {
     let keeps_ours = |from: &&Epoch| ours.is_none_or(|ours| **from <= ours);
     if holders.len() < committee.quorum() {
         Succession::Unsafe
     } else if holders.iter().filter(keeps_ours).count() > committee.faults() {
         Succession::Safe
-    } else if holders.len() + absent >= committee.size() {
+    } else if holders.len() == committee.size() {
         Succession::EntriesUnwanted
     } else {
         // Those who keep the most take the longest to fetch it.
@@ -77,7 +71,7 @@ mod tests {
                     holds[honest] = true;
                     let holders = heard.iter().filter(|it| **it < faults || holds[**it]);
                     let holders = Vec::from_iter(holders.map(|_| Epoch(0)));
-                    have_left = succession(all, &holders, Some(Epoch(0)), 0) != Succession::Unsafe;
+                    have_left = succession(all, &holders, Some(Epoch(0))) != Succession::Unsafe;
                 } else if let Some(us) = refilling {
                     let answers = heard.iter().filter(|it| **it != us).count();
                     holds[us] = heard.iter().any(|it| holds[*it]);
@@ -95,25 +89,11 @@ mod tests {
         assert!(replacements > 2000);
     }
 
-    #[test]
-    fn a_member_that_stays_away_is_awaited_only_if_the_quorum_needs_it() {
-        let judge = |holders, absent| {
-            succession(
-                committee(4),
-                &vec![Epoch(9); holders],
-                Some(Epoch(0)),
-                absent,
-            )
-        };
-        assert_eq!(judge(3, 1), Succession::EntriesUnwanted);
-        assert_eq!(judge(2, 2), Succession::Unsafe);
-    }
-
     /// An open bug: see journal/bugs/handovers/absentee-blocks-the-erasure.md.
     #[test]
     #[should_panic(expected = "the share is kept")]
     fn a_member_that_pretends_to_be_fetching_keeps_no_share_alive() {
-        let verdict = succession(committee(4), &[Epoch(9); 3], Some(Epoch(0)), 0);
+        let verdict = succession(committee(4), &[Epoch(9); 3], Some(Epoch(0)));
         assert_ne!(verdict, Succession::Unsafe, "the share is kept");
     }
 
@@ -121,7 +101,7 @@ mod tests {
     fn a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching() {
         let judge = |holders: &[u64], ours: Option<u64>| {
             let holders = Vec::from_iter(holders.iter().copied().map(Epoch));
-            succession(committee(4), &holders, ours.map(Epoch), 0)
+            succession(committee(4), &holders, ours.map(Epoch))
         };
         assert_eq!(judge(&[0, 9, 9], Some(0)), Succession::Unsafe);
         assert_eq!(judge(&[0, 0, 9], Some(0)), Succession::Safe);

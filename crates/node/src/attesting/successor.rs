@@ -7,19 +7,17 @@ use tidemark_client::Server;
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{Epoch, PublicKey};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::PAGE;
 use crate::history::History;
-use crate::timers::{SUCCESSOR_TURN, USUAL_RETIREMENT};
+use crate::timers::SUCCESSOR_TURN;
 
 pub struct Successor {
     key: PublicKey,
     server: Server,
     /// It has served each of our attestations before this epoch.
     served_before: u64,
-    /// When it last gave its status, or we began to ask.
-    heard_at: Instant,
 }
 
 impl Successor {
@@ -28,12 +26,7 @@ impl Successor {
             key,
             server,
             served_before: 0,
-            heard_at: Instant::now(),
         }
-    }
-
-    pub fn is_long_absent(&self) -> bool {
-        self.heard_at.elapsed() > USUAL_RETIREMENT
     }
 
     /// The first epoch that it keeps whole, if it has all that it wants from before `end`, and has served
@@ -63,7 +56,6 @@ impl Successor {
     /// The first epoch that it keeps whole, if its history is complete.
     async fn kept_from(&mut self, history: &History, end: Epoch) -> Option<Epoch> {
         let status = self.server.brief_status().await.ok()?;
-        self.heard_at = Instant::now();
         // Several URLs may lead to one server.
         let is_member = status.key == Some(self.key) && status.genesis == history.genesis().hash();
         if is_member && status.history.complete && status.next >= end {
