@@ -9,8 +9,8 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
-    Deposit, NumbersReply, NumbersRequest, Offer, Piece, RollCallAnswer, Status, WAIT_HEADER,
-    Wanted,
+    Deposit, NumbersReply, NumbersRequest, Offer, Piece, RequestCode, RollCallAnswer, Status,
+    WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
@@ -127,6 +127,12 @@ impl Server {
     /// Offers the anchor log a rescue, and returns the epoch that it needs next.
     pub async fn offer_rescue(&self, signed: &SignedRescue) -> Result<Epoch, Error> {
         Ok(parse::<AnchorReply>(&self.post("rescues", encode(signed)).await?)?.next)
+    }
+
+    /// Whether the anchor log says that it has no route for testimonies.
+    pub async fn is_too_old_for_testimonies(&self) -> bool {
+        let reply = self.post("testimonies", Vec::new()).await;
+        matches!(reply, Err(Error::Problem(it)) if it.is(RequestCode::NotFound))
     }
 
     /// Gives the anchor log the testimony of a rescue's signer.
