@@ -1,6 +1,6 @@
 # A fleet that was cut off or asleep failed a counted vote
 
-**Status:** fixed.  **Found by:** a tester on real processes.
+**Status:** partly fixed.  **Found by:** a tester on real processes.
 
 **How it showed.** Its link went down between a vote and the receipt, and returned after the late window. The vote ended in an error, and no later run mentioned it.
 
@@ -11,4 +11,4 @@
 **Cost.** In a long outage each vote is tried once more. If the link is still down then, its error says that it may have been counted, and giving it again finds out.
 It is not left to the next run, which an hour's outage would burden with millions.
 
-**Test.** `tests/known/cut-off-fleet-fails-a-counted-vote.py`.
+**Test.** `tests/known/cut-off-fleet-fails-a-counted-vote.py`. With a longer cut, `tests/known/longer-cut-still-fails-a-counted-vote.py` is expected to fail.
