@@ -1,6 +1,6 @@
 // A mesh of real processes on loopback, and small HTTP clients. A server is a validator's number, 'anchor' or an observer's name.
 "use strict";
-const { execFileSync, fork, spawn } = require("node:child_process");
+const { execFileSync, spawn } = require("node:child_process");
 const { once } = require("node:events");
 const fs = require("node:fs"),
   os = require("node:os"),
@@ -63,7 +63,6 @@ class Cluster {
   flags = {};
   env = {};
   liars = {};
-  relays = [];
   lines = new Map();
   gids = false;
   onDeath = () => {};
@@ -75,7 +74,6 @@ class Cluster {
     seed = 1,
     scale = 0.001,
     limits = {},
-    links = false,
     leadMs = 3000,
     dir,
   }) {
@@ -112,18 +110,6 @@ class Cluster {
     genesis.start_ms = Date.now() + leadMs;
     fs.writeFileSync(this.file("genesis.json"), JSON.stringify(genesis));
     this.net = new F.Network(genesis);
-    if (links) {
-      const count = Math.ceil(n / 7),
-        ports = [...this.all, "twin"].map((i) => this.port(i) - 1),
-        fronts = this.all.map((callee) => ({ callee, port: this.port(callee) }));
-      this.relays = range(count).map((k) =>
-        adopt(
-          fork(path.join(__dirname, "links.js"), [
-            JSON.stringify({ ports, fronts: fronts.filter((_, i) => i % count === k) }),
-          ]),
-        ),
-      );
-    }
     for (const i of this.all) {
       fs.writeFileSync(
         path.join(this.folder(i), "validator.toml"),
@@ -135,9 +121,7 @@ class Cluster {
           `anchor = "http://127.0.0.1:${PORT}"`,
           "threads = 2",
           "[peers]",
-          ...this.all
-            .filter((j) => j !== i)
-            .map((j) => `validator-${j} = "127.0.0.1:${this.port(j) - (links ? 0 : 1)}"`),
+          ...this.all.filter((j) => j !== i).map((j) => `validator-${j} = "127.0.0.1:${this.port(j) - 1}"`),
         ].join("\n"),
       );
       this.run(["init"], this.folder(i));
@@ -154,13 +138,6 @@ class Cluster {
   say = (text) => console.log(`epoch ${this.now().toFixed(2)}: ${text}`);
   at = (epoch) => until(this.net.time(epoch));
   get = (s, route, more) => request(this.port(s), route, more);
-  setLinks = (rules) =>
-    Promise.all(
-      this.relays.map((relay) => {
-        relay.send(rules);
-        return once(relay, "message");
-      }),
-    );
   spawn(name, bin, args, options) {
     const log = fs.openSync(path.join(this.dir, `${name}.log`), "a");
     const child = adopt(spawn(bin, args.map(String), { stdio: ["ignore", log, log], ...options }));
