@@ -154,6 +154,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | none is possible | `restored_machines_make_no_rival_although_the_log_is_down` |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | none is possible | `nor_does_it_together_with_an_old_data_folder` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
+| [A log on an old snapshot can anchor a replaced history, if `--trust-folder` was left on](bugs/rescues/log-anchors-another-history.md) | none is possible | `nor_on_a_snapshot_from_before_it_was_given` |
 | [A quorum of retired keys can forge its own era](bugs/handovers/retired-keys-forge-their-era.md) | none is possible | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
 | [A retired committee's keys can fill an emptied log with forgeries](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` |
 | [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible | "retired shares cannot name another successor before their handover is posted" |
@@ -162,69 +163,68 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 
 | bug | a fix | expected failure |
 |---|---|---|
-| Liars can leave a few validators in the new format after an upgrade has gone back | not tried | none |
-| One fault can strand them too, if you go straight from `30db6329` to a release with another format between peers | not tried | none |
-| A next program that cannot read the plan, or a `noexec` data folder, defeats an upgrade | not tried | none |
-| SIGHUP at the instant of a switch from or to `30db6329` kills a validator | not tried | none |
-| An upgrade that goes back loses about a quarter of an epoch's votes, and older clients lose votes in one that not all have joined | not tried | none |
-| Two validators never connect if each has a wrong address for the other under `[peers]` | not tried | none |
+| [Liars can leave a few validators in the new format after an upgrade has gone back](bugs/operating/liars-strand-a-few-upgraders.md) | not tried | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` |
+| [`30db6329` can give an upgrade up just after another validator has completed it](bugs/operating/old-rule-gives-up.md) | none is possible | `the_earlier_rule_never_gives_up_after_an_adoption` |
+| [SIGHUP at the instant of a switch from or to `30db6329` kills a validator](bugs/operating/old-rule-gives-up.md) | none is possible | none |
+| [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
 | [One unreadable sector in an index, an amendment or a handover keeps a server from starting](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_in_the_index_stops_no_start` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
 | [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
-| Resuming may take over two epochs on slow links too, if liars have filled their lanes | not tried | none |
+| [On slow links, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | partial | `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
-| [The mesh stops for good if too many newcomers lose their disks as they take office](bugs/handovers/stranger-submits-held-back-handover.md) | not tried | none |
-| A server with 3,500 to 5,000 followers refuses more, or ends some streams to make room | not tried | none |
-| Connections that keep making requests are charged more and more memory, so a full server closes them | not tried | none |
+| [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
+| [A connection that always has a request open is charged more and more memory, so a full server closes it](bugs/bounds/pollers-age.md) | partial | `nor_does_one_that_always_has_a_request_open` |
 
 ### Timely votes that do not count
 
 | bug | a fix | expected failure |
 |---|---|---|
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
-| An idle mesh can leave a burst unanswered until the cutoff, if its earlier submitters have all used their quotas | not tried | none |
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if queues are long or links slow](bugs/clients/silent-validators-make-a-vote-late.md) | tried | `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` |
-| A request can queue for 400 ms longer than it said that it would wait | not tried | none |
+| [A request can queue 400 ms past its wait](bugs/load/wait-is-overrun.md) | not tried | `a_request_leaves_the_room_at_the_first_beat_after_its_wait` |
+| [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
 | [Votes for the epochs that a rescue reopens are late](bugs/rescues/votes-for-reopened-epochs-are-late.md) | not tried | `a_vote_for_an_epoch_that_a_rescue_has_reopened_is_on_time` |
-| After several times the load that the processors can carry, many votes go uncounted for two epochs or more | not tried | none |
+| [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
+| [An overload leaves more in flight at the cutoff than the gate did](bugs/load/overload-queues-at-the-cutoff.md) | not tried | `in_an_overload_little_is_left_queueing_at_the_cutoff`, `it_is_gone_although_cutoffs_pass_meanwhile` |
 | [After an outage or a start, a slow mesh opens an epoch too late for its votes](bugs/load/epoch-opens-too-late.md) | tried | `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted` |
-| Liars, or thousands of keys, can crowd honest votes out | not tried | none |
-| At ten times the rated load, liars can push the lag to 3.8 s, and cost votes | not tried | none |
-| After an outage, a key's timely vote is refused if its late ones have used its allowance at every live validator | not tried | none |
+| [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | tried | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
+| [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |
+| [Thousands of registered keys can crowd honest votes out](bugs/load/many-keys-crowd-out-votes.md) | not tried | `nor_does_a_stranger_with_twenty_thousand_keys` |
+| [At ten times the size, liars with long tails delay a batch by seconds](bugs/load/gluts-outgrow-the-uplink.md) | not tried | `liars_that_have_earned_long_tails_keep_the_lag_under_three_seconds_on_half_the_uplink` |
+| [After an outage, a key's timely vote is refused if its late ones use its allowance at every live validator at once](bugs/load/late-votes-fill-every-lane.md) | partial | `so_do_those_that_go_to_them_all_at_once` |
+| [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | none |
 | [A client's first vote can be late on a slow link](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
 
 ### The rest
 
 | bug | a fix | expected failure |
 |---|---|---|
-| A flood of the peer port drops peers' packets, and blocks new links | not tried | none |
+| [A flood of the peer port drops peers' packets](bugs/bounds/flood-of-the-peer-port.md) | not tried | `strangers_packets_leave_room_for_a_peers` |
 | [A flood from many addresses can delay a newcomer's introduction](bugs/bounds/newcomers-wait-behind-strangers.md) | not tried | `nor_does_a_newcomer_wait_behind_strangers` |
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
-| Registered keys' connections can take 550 MB beyond the budget | not tried | none |
-| A dishonest registrar can take 1 to 4 GiB of each validator's memory | not tried | none |
+| [Submitters' connections take memory outside the budget](bugs/bounds/submitters-pass-the-budget.md) | not tried | `submitters_connections_count_in_the_budget` |
+| [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
 | [The erased share of a sitting validator that missed a ceremony can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | partial | `nor_does_that_of_a_sitting_validator` |
 | [A lying newcomer can keep retired shares from being erased, if the rest keep less history than the leavers](bugs/handovers/absentee-blocks-the-erasure.md) | partial | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | none |
-| The theft of the last validator's key may raise no alert | not tried | none |
 | [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | tried | "it refuses the right code from a constructor that has stored a second key" |
-| `pip install tidemark` fetches a stranger's package | not tried | none |
+| [`pip install tidemark` fetches a stranger's package](bugs/clients/python-name-is-a-strangers.md) | not tried | none |
 | [A later name cannot be looked up while every server is down](bugs/clients/no-names-without-servers.md) | none is possible | `a_new_client_finds_a_later_name_while_every_server_refuses` |
-| A newcomer or a restarted validator knows of no submitter's debt | not tried | none |
+| [A restarted validator, or a newcomer, knows of no submitter's debt](bugs/bounds/restart-forgives-debts.md) | not tried | `nor_does_a_restart` |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
 | [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | tried | `in_a_lasting_overload_a_new_client_comes_back_no_more_often` |
 | A lying proposer can make single epochs take over 3 s | not tried | none |
-| [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | none |
+| [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | `that_liar_cannot_have_every_lane_pack_its_replays` |
 | Liars' forks can cost each validator 190 MB and 6 s once a day | not tried | none |
 | The first wave after a start is slow | not tried | none |
 | 400,000 votes a second are too many | not tried | none |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
 | [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
 | [A fleet with a full store downloads 4 GB a day, however few keys it has](bugs/clients/full-fleet-downloads-every-batch.md) | not tried | `a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch` |
-| [Passing read errors make a validator with `keep_epochs` store some old results twice](bugs/disks/passing-read-errors-double-the-disk.md) | partial | none |
 
 Receipts can also [resume late after many faults at once](bugs/stalls/receipts-resume-just-too-late.md), for the same reason as after a rescue.
 One gap is in the tests alone: [the simulated anchor log never lies](bugs/rescues/simulator-excuses-too-much.md).

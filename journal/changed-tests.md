@@ -44,7 +44,7 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `nor_may_it_replace_a_key_with_a_new_one_and_revoke_that` | Now `nor_may_it_replace_a_key_with_a_new_one_and_take_that_away`. | [Replacing it again](bugs/registry/replaced-key-registers-again.md) did the same harm. | Stricter: its old case, and three more. |
 | The outside checks *not_refused*, *kept_waiting*, *turned_away*, *slow_recovery*, and those of stale answers | 2 s for 3; 0.9 s, or 2.4 for a receipt, for 3; five epochs for six. They cover requests that state no wait, and servers that were not harmed. | They allowed [more than the documents](contradictions.md). | Stricter. |
 | The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. **Weaker** in that a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. |
-| The benchmark, and the tests that run it | After a start that outlasts the open epochs, the load waits for the first batch. | On slow links it measured a mesh that was still starting. | **Weaker:** it no longer meets [an open bug](bugs/load/epoch-opens-too-late.md). An expected failure now shows that. |
+| The benchmark, and the tests that run it | After a start that outlasts the open epochs, the load waits for their batches. | On slow links it measured a mesh that was still starting. | **Weaker:** it no longer meets [an open bug](bugs/load/epoch-opens-too-late.md). An expected failure now shows that. |
 | `nor_can_links_that_all_slow_down_at_once`, `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue` | No longer expected to fail. | They are fixed. | Stricter. |
 | `patient_keys_that_fill_the_room_leave_half_the_window_to_clients_that_state_no_wait`, and its fixture | 278 are packed, not 298. The scripted peers' silence does not count as a slow link. | The window [widens less](bugs/load/queue-lengthens-the-flight.md). | As exact, and still half. |
 | `a_rival_history_that_follows_a_damaged_last_batch_is_recorded_and_mends_nothing` | The rival's next batch must be refused. | It demanded [the bug](bugs/rescues/log-anchors-another-history.md). | Stricter. |
@@ -54,10 +54,16 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | The simulator's watch, the audit, and `a_validator_may_deny_a_batch_that_it_reported_only_if_it_lost_its_disk` | A lost disk excuses a denial only until it is refilled, and a rollback only if no peer showed it. | The same. | Stricter. |
 | `a_vote_that_expired_while_the_fleet_was_down_is_reported_once`, `a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window` | The first one's servers prove the vote absent. They share a fixture. | It relied on [the bug](bugs/clients/fate-unproved-is-too-late.md). | The same assertions. `fates.rs` has the unproved case. |
 | `a_new_disk_is_ready_only_once_it_has_the_attestations_of_a_retired_key`, `the_status_does_not_pass_while_one_absent_disk_has_the_only_entries`, and the test of the alerts | They demand `recovering` where `voting` did, and the alert's new words. | `voting` [hid the last copy](bugs/history/voting-with-no-holder.md). | Stricter. |
-| `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's test of a rate limit | A shared function, or one more argument. | New tests use them. | The same assertions. |
+| `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's tests of a rate limit and of its last bid | A shared function, or one more argument. | New tests use them. | The same assertions. |
 | `two_who_are_away_are_waited_for_then_named_and_get_their_shares_later` | The two need their enrolments' secrets. | It demanded [the bug](bugs/secrets/absentees-share-is-rebuilt.md). | As strict: they must still get their shares. |
 | `and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member`, `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | More cases, and a nearer epoch. | Each missed a flaw of a first fix. | Stricter. |
 | `rescued_disks_are_recovering_until_they_have_copied_the_only_entries` | The machines start with the rescue known. | They had no way to hear of it. | Only the set-up. |
+| The checker's `a_quorum_is_busy_only_in_an_overload` and `rooms_fill_only_in_an_overload` | One busy second fails the first again, not two. The second is back. | Both had been eased with the waiting room. | Stricter. |
+| The window's tests, such as `a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end` and `a_rush_at_every_cutoff_is_taken_whole_even_after_an_overload` | Their clock moves, but for `that_room_is_soon_made_if_the_delay_begins_later_and_is_gone_once_it_ends`. | The gate's did. | Stricter. That one has a twin with a clock, which shows [an open bug](bugs/load/overload-queues-at-the-cutoff.md). |
+| `a_lane_that_falls_quiet_near_the_cutoff_still_shows_the_certificates…`, `no_parcel_near_the_cutoff_is_more_than_peers_accept_while_a_liar_denies_having_it` | The scripted peer has its own copy of the lane, and hears lone certificates. | [Real ones do](bugs/load/quiet-lane-without-quota.md). | The same assertions. |
+| `twenty_five_resume_in_time_although_each_liars_digest_listed_new_forks` | No longer ignored. | It passes. | Stricter. |
+| `twenty_five_found_a_mesh_although_four_cheat_and_four_are_away`, `signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they_cannot_know`, `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | More assertions. | They cover a new fix too. | Stricter. |
+| Python's `test_a_liars_words_cannot_steer_a_terminal_or_fill_a_log`, and TypeScript's "one server's unfinished replies share a budget…" | The first asks again, for 4 s and 16 s, if it read no reply in 1 s. The second has 120 s for 10. | Both ran out of time in a whole run. Nobody reproduced that. | **Longer limits,** on a time that is not promised. As strict about the replies: every error is checked, and the first 12 must be `busy`. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
 
 Two fixes were taken back, and their tests restored word for word. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
@@ -79,7 +85,7 @@ They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over 
 | `unreadable-sector-stops-the-start` | Replaced by `disks/sectors.rs`. | Its cases are fixed. | Stricter. What is left has an expected failure. |
 | `authority-file-is-misread` | One more case. | [A new bug](bugs/operating/empty-cert-file-hides-dir.md). | Stricter. |
 | `new-disk-settles-alone` | Replaced by `one_whose_disk_is_replaced_during_an_upgrade_can_still_go_back_with_the_rest`. | It is fixed. | Stricter: CI runs it. |
-| `absentees-share-is-rebuilt` | Replaced by `the_key_of_a_founder_who_was_away_does_not_give_its_share`. | That case is fixed. | The same demand, of the library and no longer of the command. |
+| `absentees-share-is-rebuilt` | Replaced by `the_key_of_a_founder_who_was_away_does_not_give_its_share`. | That case is fixed. | The same demand, of the library. The test of a founding sees the command erase the secret. |
 | The four `relay-…` scripts in JavaScript, and the rigs in Python | They share their set-up and their verdict. | Each had a copy. | The same waits and limits. |
 
 Two scripts could no longer reach their verdicts, and were rerun from adapted copies. `rescue-with-old-key-folders-is-silent` now demands the refusal, and then

@@ -6,6 +6,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
+| [A server with 3,500 to 5,000 followers refuses more, or ends some streams (not a bug)](a-full-server-refuses-followers.md) | a review |
 | [A few hundred followers who were catching up evicted each other without end](catching-up-followers-evict.md) | a tester on real processes |
 | [A stranger who kept asking for a damaged batch filled the anchor log's standard error](damaged-batch-fills-the-log.md) | a review |
 | [One vote over the allowance cost every second epoch](debt-is-rounded-up.md) | a tester on real processes, and a review |
@@ -29,12 +30,14 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One liar could make a client take 4 MiB for each fate that it awaited](liar-fills-client-memory.md) | a tester on real processes |
 | [One liar could freeze the Python client for 50 s, or make it take gigabytes](liar-freezes-python.md) | a review |
 | [One liar could take 3 GB of a validator's memory by sending it 19 MB](liars-link-pins-gigabytes.md) | a tester on real processes, after a review had suspected it |
+| [With larger limits or slower links, liars' full lanes make resuming slow](long-leads-get-no-hauls.md) | a review of [an earlier fix](full-lanes-slow-resuming.md) |
 | [A stranger with many addresses could evict honest clients](many-addresses-evict-clients.md) | a review |
 | [A stranger with many addresses could keep a validator from introducing itself](many-addresses-evict-validators.md) | a review |
 | [A stranger's two offers grew the anchor log by 700 MB](offers-unfold.md) | a review |
 | [With a very large `lane_parcels`, the anchor log decoded lists of parcels of any length](parcel-list-check-ignores-the-cap.md) | a tester on real processes |
 | [Strangers' lists of parcels took the anchor log to 480 MB](parcels-bloat-the-log.md) | a tester on real processes |
 | [A caller with no key could exhaust a validator's memory through the peer port](peer-port-keeps-whole-datagrams.md) | a tester on real processes |
+| [Connections that kept making requests were charged more and more memory](pollers-age.md) | a review of an earlier fix |
 | [Requests that queued for the fund took a validator past 300 MB](queued-submissions-pass-the-budget.md) | a tester on real processes |
 | [Readers took the open files that the disk needs](readers-take-the-open-files.md) | a review |
 | [Each restart in an open epoch let liars fill memory and disk with more forks](restarts-add-forks.md) | a review |

@@ -68,6 +68,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After a pause, a relay paid to post batches far older than `--catch-up`](relay-posts-past-its-catch-up.md) | a tester on real processes |
 | [A relay never posted again what a reorganisation had taken](relay-skips-after-reorg.md) | a tester on real processes |
 | [A relay stopped for good after its endpoint had refused transactions](relay-stalls-after-refused-sends.md) | a tester on real processes |
+| [A relay stalled if its endpoint had no `eth_feeHistory`](relay-stalls-without-fee-history.md) | a tester on real processes |
 | [A relay that started during an outage posted no earlier batch](relay-started-in-an-outage.md) | a tester, by reading |
 | [A relay posted nothing under a provider's limit for each second](relay-starved-by-rate-limit.md) | a tester on real processes |
 | [A relay's tip froze far below its limit](relay-tip-frozen-at-cap.md) | a tester on real processes |

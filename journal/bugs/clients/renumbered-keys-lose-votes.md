@@ -1,6 +1,6 @@
 # After a rescue swapped two keys' numbers, a quiet fleet refused their votes
 
-**Status:** fixed.  **Found by:** a tester, by reading, and then shown on real processes.
+**Status:** partly fixed.  **Found by:** a tester, by reading, and then shown on real processes.
 
 **How it showed.** Both keys' next votes failed as second hashes.
 

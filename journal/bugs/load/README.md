@@ -14,6 +14,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet that fired through one validator was refused although the mesh could carry it](fleet-is-refused-at-one-validator.md) | a tester on real processes |
 | [The gate took a wave before the cutoff for an overload, and refused votes that the mesh could carry](gate-refuses-a-late-wave.md) | a tester on real processes |
 | [An idle validator said `busy` on a connection that was opened ahead of time](idle-server-says-busy.md) | a tester on real processes |
+| [A key's late votes left no room for its timely one](late-votes-fill-every-lane.md) | a review of [an earlier fix](../clients/late-backlog-displaces-timely-votes.md) |
 | [Late votes were taken while timely ones queued](late-votes-ride-along.md) | a tester on real processes |
 | [A few submissions from each of many keys made honest votes late](many-keys-make-votes-late.md) | the simulator |
 | [Reads of old batches delayed the newest batch on a stream of one project](old-reads-delay-a-projects-stream.md) | a tester on real processes |
@@ -21,10 +22,13 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A key that was assigned 2,000 projects could put only 64 claims in a lane](publisher-is-over-quota.md) | a trace with keys like a price publisher's |
 | [A full waiting room made parcels slower than the gate had allowed](queue-lengthens-the-flight.md) | a review of the tests |
 | [An idle mesh sat on a burst until the cutoff](quiet-lane-sits-on-votes.md) | a tester on real processes, and a review |
+| [An idle mesh sat on a burst whose submitters had used their quotas](quiet-lane-without-quota.md) | a review of [an earlier fix](quiet-lane-sits-on-votes.md) |
 | [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](refused-wave-is-given-up.md) | the simulator |
 | [A submitter's second vote waited until the whole room had drained](second-vote-starves.md) | the outside checker, and a tester on real processes |
 | [With agreements of 15 s, validators refused votes that they had room for](slow-agreements-lose-votes.md) | the benchmark, and the scenario of such agreements on a loaded machine |
+| [On slow disks, part of a late burst was refused](slow-syncs-refuse-a-burst.md) | a tester on real processes |
 | [When every link slowed down at once, every validator was busy for a moment](slower-links-look-like-a-queue.md) | the second outside checker, and then the simulator |
+| [A new connection's stated wait was forgotten](stated-wait-is-forgotten.md) | a tester on real processes |
 | [One short pause made a crowd's votes go round twice, for good](suspect-for-ever.md) | a tester on real processes |
 | [A client that asked nine validators without naming them had its first submissions sent round many times](unnamed-crowd-multiplies-copies.md) | the simulator |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](vote-does-not-come-back.md) | a review |

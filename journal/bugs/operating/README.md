@@ -36,6 +36,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After the move to the Debian package, the anchor log could not start](package-locks-the-log-out.md) | a tester on real processes |
 | [A paused validator completed an upgrade that had made no batch](pause-adopts-a-failed-upgrade.md) | a tester on real processes |
 | [A validator that was paused at the switch called off an upgrade that had succeeded](pause-calls-off-an-upgrade.md) | a tester on real processes |
+| [A next program that cannot read the plan, or a `noexec` data folder, allows no scheduled upgrade (not a bug)](plan-unreadable.md) | a review |
 | [After a restore, a validator was ready for an upgrade that it could not make](ready-without-its-copy.md) | a tester on real processes |
 | [A withdrawn release could take over at a restart, once another was scheduled](replaced-plan-is-forgotten.md) | a review |
 | [A process whose program file had been replaced exited when it learned of a rescue](replaced-program-cannot-start-afresh.md) | a tester on real processes |
@@ -49,6 +50,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A process that started afresh after a rescue could die of SIGPIPE](sigpipe-on-starting-afresh.md) | the independent checker, on a busy machine |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [A process that was starting afresh after a rescue ignored SIGTERM](sigterm-lost-in-a-restart.md) | a tester on real processes |
+| [After a slow check, a validator left a program that had begun to work again](slow-check-leaves-a-working-program.md) | a tester on real processes |
 | [A mailbox on a slow link never got a dealing](slow-mailbox-gets-no-dealings.md) | a tester on real processes |
 | [`tidemark status` counted validators that lack old batches as ready](status-counts-voting-as-ready.md) | a review |
 | [An anchor log that could never go on drew no warning](stuck-log-is-silent.md) | a tester on real processes |

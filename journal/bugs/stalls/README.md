@@ -19,3 +19,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A batch that was computed while its validator was not serving was never signed](reduction-is-dropped.md) | a review |
 | [Anchoring stopped if a batch took a few seconds to reach the log](slow-link-stops-anchoring.md) | a tester on real processes |
 | [A batch whose upload took over a minute was never anchored](slow-upload-is-cut-at-a-minute.md) | a tester on real processes |
+| [Two validators do not connect if each has a wrong line for the other under `[peers]` (not a bug)](wrong-peers-lines.md) | a review of an earlier fix |
