@@ -13,7 +13,7 @@
 **What is left.** A validator must fetch all that has a certificate, so the time grows with `lane_submissions`, and on a slower link.
 On links of 40 Mbit/s, a fifth of what operators are told to provide, the scripted mesh made no batch in ten minutes.
 
-**What was tried.** `d97dc0e1` doubles a haul's timeout whenever more than f holders are late. The hauls then ran at the link's speed for 30 s, but the mesh still halted.
+**What was tried.** `d97dc0e1`, on the branch `attempt/hauls-back-off`, doubles a haul's timeout whenever more than f holders are late. The hauls then ran at the link's speed for 30 s, but the mesh still halted.
 Once a haul has ended, ordinary pulls ask f + 1 holders for the lane's tail, and ask again at each timeout. Those copies soon queued for two minutes.
 Their timeout stops doubling early, so that a healed mesh resumes quickly, and we did not change it.
 

@@ -14,7 +14,7 @@ A refused client comes back half way to the cutoff. In the simulator that saves 
 
 **What changed.** If a start has outlasted the open epochs, the benchmark waits for their batches.
 
-**What was tried.** `1ef85987` keeps a timely vote at the desk until its epoch opens. But its client meanwhile joins other validators' queues too.
+**What was tried.** `1ef85987`, on the branch `attempt/votes-await-their-epoch`, keeps a timely vote at the desk until its epoch opens. But its client meanwhile joins other validators' queues too.
 All those copies are then packed at once, and use up leads that the epoch's later votes need. These are single runs of ten simulated validators.
 
 | the epoch opens before its cutoff by | refusing | keeping |

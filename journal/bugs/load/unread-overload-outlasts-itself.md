@@ -7,7 +7,7 @@ The simulator reads every request at its full cost, so it overstates this. Seven
 
 **Cause.** The excess waits in the sockets, in order, and refusing a request costs nearly as much as serving it. [An earlier page](../../unread-overload.md) has a dozen trials.
 
-**What was tried since.** `0eced1b8` closes a connection whose backlog has stood for 3 s, or for 6. At about four times the capacity, the unread bytes still reached 55 MB, against 54 without it, since clients send again on new connections.
+**What was tried since.** `0eced1b8`, on the branch `attempt/close-stale-connections`, closes a connection whose backlog has stood for 3 s, or for 6. At about four times the capacity, the unread bytes still reached 55 MB, against 54 without it, since clients send again on new connections.
 All three meshes counted nothing in the next three epochs. But their load ran many seconds late on a busy machine, so that trial settles little.
 
 **Test.** `so_it_is_after_an_overload_that_the_validators_cannot_read`, in `crates/sim/tests/sim/intake.rs`, is an expected failure.
