@@ -38,6 +38,7 @@ won, and our wrong guesses.
 | [backfill-pace.md](backfill-pace.md) | how fast an empty disk fetches the history |
 | [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
 | [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
+| [what-cannot-be-known.md](what-cannot-be-known.md) | which losses after more than f faults no program can prevent |
 | [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
 
 ## Waves and overload
@@ -135,6 +136,8 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | bug | a fix | expected failure |
 |---|---|---|
 | [Without its block's time, a slow run votes in the next epoch](bugs/clients/clock-moves-a-vote.md) | tried | `a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time` |
+| [A fleet that is cut off for over 90 s or so fails a counted vote, and says only that it "may have been counted"](bugs/clients/cut-off-fleet-fails-a-counted-vote.md) | partial | `tests/known/run longer-cut-still-fails-a-counted-vote` |
+| [`status` doubts a sound mesh, if a pruning validator restarts without the log](bugs/history/status-fails-after-a-restart-without-the-log.md) | not tried | `tests/known/run status-fails-after-a-restart-without-the-log` |
 
 ### Lost data and wrong answers, after more than 8 have failed
 
@@ -143,6 +146,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A rescue replaces final batches whose copies are merely out of reach](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | none is possible | `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach` |
 | [A rescue undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | tried | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left`, `a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch` |
 | [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | partial | `a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out` |
+| If the log is lost just after a rescue, validators with `keep_epochs` say `voting` while one disk has the only old headers | not tried | none |
 | [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bugs/rescues/absent-disk-returns-too-late.md) | tried | `and_also_if_that_disk_returns_after_its_window` |
 | [After a rescue, a receipted vote on an intact disk is lost with its bundle](bugs/rescues/orphan-is-lost-with-its-bundle.md) | tried | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
 | [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bugs/rescues/replaced-committee-gives-void-receipts.md) | tried | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
@@ -167,12 +171,14 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [`30db6329` can give an upgrade up just after another validator has completed it](bugs/operating/old-rule-gives-up.md) | none is possible | `the_earlier_rule_never_gives_up_after_an_adoption` |
 | [SIGHUP at the instant of a switch from or to `30db6329` kills a validator](bugs/operating/old-rule-gives-up.md) | none is possible | none |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
-| [One unreadable sector in an index, an amendment or a handover keeps a server from starting](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_in_the_index_stops_no_start` |
+| [One unreadable sector keeps a server from starting, unless it is among the batches or in the write-ahead log](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_in_the_index_stops_no_start` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
+| [One unreadable sector can keep a rescue from being signed](bugs/rescues/bad-sector-blocks-a-rescue.md) | not tried | `tests/known/run bad-sector-blocks-a-rescue` |
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
 | [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
+| [Once a rescue has lost attestations, a new disk needs every member](bugs/history/old-rescue-keeps-a-new-disk-voting.md) | not tried | `tests/known/run old-rescue-keeps-a-new-disk-voting` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
-| [On slow links, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | partial | `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
+| [On slow links, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
@@ -190,7 +196,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
 | [An overload leaves more in flight at the cutoff than the gate did](bugs/load/overload-queues-at-the-cutoff.md) | not tried | `in_an_overload_little_is_left_queueing_at_the_cutoff`, `it_is_gone_although_cutoffs_pass_meanwhile` |
 | [After an outage or a start, a slow mesh opens an epoch too late for its votes](bugs/load/epoch-opens-too-late.md) | tried | `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted` |
-| [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | tried | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
+| [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | partial | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
 | [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |
 | [Thousands of registered keys can crowd honest votes out](bugs/load/many-keys-crowd-out-votes.md) | not tried | `nor_does_a_stranger_with_twenty_thousand_keys` |
 | [At ten times the size, liars with long tails delay a batch by seconds](bugs/load/gluts-outgrow-the-uplink.md) | not tried | `liars_that_have_earned_long_tails_keep_the_lag_under_three_seconds_on_half_the_uplink` |
@@ -208,7 +214,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [Submitters' connections take memory outside the budget](bugs/bounds/submitters-pass-the-budget.md) | not tried | `submitters_connections_count_in_the_budget` |
 | [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
 | [The erased share of a sitting validator that missed a ceremony can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | partial | `nor_does_that_of_a_sitting_validator` |
-| [A lying newcomer can keep retired shares from being erased, if the rest keep less history than the leavers](bugs/handovers/absentee-blocks-the-erasure.md) | partial | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
+| [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | none |
 | [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | tried | "it refuses the right code from a constructor that has stored a second key" |
 | [`pip install tidemark` fetches a stranger's package](bugs/clients/python-name-is-a-strangers.md) | not tried | none |
@@ -217,11 +223,11 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
 | [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | tried | `in_a_lasting_overload_a_new_client_comes_back_no_more_often` |
-| A lying proposer can make single epochs take over 3 s | not tried | none |
+| [A lying proposer can make single epochs take over 3 s](bugs/load/lying-favourite-slows-an-epoch.md) | not tried | none |
 | [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | `that_liar_cannot_have_every_lane_pack_its_replays` |
-| Liars' forks can cost each validator 190 MB and 6 s once a day | not tried | none |
-| The first wave after a start is slow | not tried | none |
-| 400,000 votes a second are too many | not tried | none |
+| [Liars' forks can cost each validator 190 MB and 6 s once a day](bugs/load/forks-cost-memory-once-a-day.md) | not tried | none |
+| [The first wave after a start is slow](bugs/load/first-wave-is-slow.md) | not tried | none |
+| [400,000 votes a second are too many](bugs/load/forty-times-is-too-much.md) | not tried | none |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
 | [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
 | [A fleet with a full store downloads 4 GB a day, however few keys it has](bugs/clients/full-fleet-downloads-every-batch.md) | not tried | `a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch` |

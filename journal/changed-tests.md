@@ -54,7 +54,7 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | The simulator's watch, the audit, and `a_validator_may_deny_a_batch_that_it_reported_only_if_it_lost_its_disk` | A lost disk excuses a denial only until it is refilled, and a rollback only if no peer showed it. | The same. | Stricter. |
 | `a_vote_that_expired_while_the_fleet_was_down_is_reported_once`, `a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window` | The first one's servers prove the vote absent. They share a fixture. | It relied on [the bug](bugs/clients/fate-unproved-is-too-late.md). | The same assertions. `fates.rs` has the unproved case. |
 | `a_new_disk_is_ready_only_once_it_has_the_attestations_of_a_retired_key`, `the_status_does_not_pass_while_one_absent_disk_has_the_only_entries`, and the test of the alerts | They demand `recovering` where `voting` did, and the alert's new words. | `voting` [hid the last copy](bugs/history/voting-with-no-holder.md). | Stricter. |
-| `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_quorum_that_keeps_less_does_not_speak_for_those_who_are_still_fetching`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's tests of a rate limit and of its last bid | A shared function, or one more argument. | New tests use them. | The same assertions. |
+| `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's tests of a rate limit and of its last bid | A shared function, or one more argument. | New tests use them. | The same assertions. |
 | `two_who_are_away_are_waited_for_then_named_and_get_their_shares_later` | The two need their enrolments' secrets. | It demanded [the bug](bugs/secrets/absentees-share-is-rebuilt.md). | As strict: they must still get their shares. |
 | `and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member`, `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | More cases, and a nearer epoch. | Each missed a flaw of a first fix. | Stricter. |
 | `rescued_disks_are_recovering_until_they_have_copied_the_only_entries` | The machines start with the rescue known. | They had no way to hear of it. | Only the set-up. |
@@ -66,8 +66,9 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | Python's `test_a_liars_words_cannot_steer_a_terminal_or_fill_a_log`, and TypeScript's "one server's unfinished replies share a budget…" | The first asks again, for 4 s and 16 s, if it read no reply in 1 s. The second has 120 s for 10. | Both ran out of time in a whole run. Nobody reproduced that. | **Longer limits,** on a time that is not promised. As strict about the replies: every error is checked, and the first 12 must be `busy`. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
 
-Two fixes were taken back, and their tests restored word for word. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
-`no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`. The other had [changed an exit status](bugs/registry/applied-before-anchored.md).
+Three fixes were taken back, with their own tests, and the older tests restored. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
+`no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`. One had [changed an exit status](bugs/registry/applied-before-anchored.md), and one
+[lost old entries](bugs/handovers/absentee-blocks-the-erasure.md).
 
 ## The testers' scripts
 

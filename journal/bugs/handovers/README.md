@@ -6,7 +6,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
-| [One absent newcomer could keep retired shares from being erased](absentee-blocks-the-erasure.md) | a tester, by reading |
 | [A benched validator stopped following the chain](benched-falls-behind.md) | a tester on real processes |
 | [A client believed the URLs of validators that had just left](clients-believe-leavers-for-twenty-seconds.md) | a review |
 | [A proposed council could outgrow its limit once it had its coin](council-outgrows-its-limit.md) | a review |

@@ -6,7 +6,7 @@
 
 **Cause.** It [counts among the f](disks-replaced-in-turn.md) while a peer may have the last copy of something that it lacks.
 
-**A failed try.** `588fecef` stopped believing a claim once every source had failed to give the batch. That beat the liar, and lost entries in
+**A failed try.** `588fecef`, on the branch `attempt/liar-keeps-a-disk-recovering`, stopped believing a claim once every source had failed to give the batch. That beat the liar, and lost entries in
 `entries_survive_when_each_disk_is_replaced_once_the_one_before_it_no_longer_counts_as_faulty`.
 
 **Why it is open.** An honest last holder whose batches are slow to arrive sends just what that liar does. Any rule that stops waiting for the one stops waiting for the other, and its disk may be the next to go.

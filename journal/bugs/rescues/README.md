@@ -39,6 +39,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [In a rescue, a newcomer that had lost its disk was told that it had nothing to sign](newcomer-is-told-not-to-sign.md) | a tester on real processes |
 | [A rescue during a change of committee counted a copy that could never be listed](newcomers-copy-counts-in-a-rescue.md) | a tester on real processes |
 | [An emptied anchor log with handovers from before a rescue anchors replaced batches](old-handovers-let-in-replaced-batches.md) | a tester on real processes |
+| [With an older anchor log, `rescue sign` failed only after it had bound the validator](old-log-binds-a-signer.md) | a tester on real processes |
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](one-copy-is-not-enough-in-a-rescue.md) | a review |
 | [One stale server passed for f + 1 witnesses of a rescue](one-stale-server-witnesses-a-rescue.md) | a tester on real processes |
 | [After a rescue, a validator's own orphans made its first client wait a whole beat](orphans-take-the-first-beat.md) | a review |
