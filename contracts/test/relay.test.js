@@ -27,7 +27,9 @@ async function setUp(context) {
   for (const { address } of [ash, birch]) await chain.client.setBalance({ address, value: parseEther("100") });
   const address = await devnet.run(`relay --deploy --log error --rpc ${chain.url} --key ${birch.file}`);
   function relay(flags = "", account = ash, url = chain.url) {
-    const command = `relay --contract ${address} --key ${account.file} ${flags}`.trim();
+    // The tests wait for the mesh's first batches, however old it is by then.
+    const reach = flags.includes("--catch-up") ? "" : "--catch-up 100000 ";
+    const command = `relay --contract ${address} --key ${account.file} ${reach}${flags}`.trim();
     const running = devnet.start(command, { env: { TIDEMARK_RPC: url } });
     context.after(() => running.stop("SIGKILL"));
     return Object.assign(running, { says: (words) => eventually(words, () => running.output.includes(words)) });
@@ -182,23 +184,6 @@ test("it posts only the batches that it is told to", async (context) => {
   });
   const isChosen = (epoch) => epoch % 3 === 0 && epoch >= (before.at(-14) ?? 0) && epoch + 6 <= devnet.now();
   assert.ok(posted.every(isChosen), String(posted));
-});
-
-test("after a pause it posts nothing older than it is told to, however slowly it reads", async (context) => {
-  const { contract, relay } = await setUp(context);
-  const mesh = devnet.json("mesh.json");
-  const [anchor, ...validators] = await Promise.all([mesh.anchor, ...mesh.validators].map(slowLinkTo));
-  writeFileSync(devnet.inFolder("slow.json"), JSON.stringify({ ...mesh, anchor, validators }));
-  const posted = async () => (await contract.events("Posted")).map(({ args }) => Number(args.epoch));
-  const running = relay("--catch-up 2 --mesh slow.json");
-  await eventually("a posting", async () => (await posted()).length > 0);
-  running.signal("SIGSTOP");
-  const pausedIn = devnet.now();
-  const missed = (await devnet.agreedThrough(pausedIn + 30)).filter((epoch) => epoch > pausedIn);
-  running.signal("SIGCONT");
-  await eventually("a new posting", async () => (await posted()).some((epoch) => epoch >= missed.at(-1)));
-  const tooOld = (await posted()).filter((epoch) => missed.slice(0, -5).includes(epoch));
-  assert.deepEqual(tooOld, []);
 });
 
 test("an empty account is named, and works once it is funded", async (context) => {
@@ -356,4 +341,21 @@ test("it refuses a validator's key, and a contract that is not this network's", 
   }
   const old = await startChain("cancun");
   assert.match(await devnet.run(`relay --deploy --rpc ${old.url}`, { code: 1 }), /EIP-2537/);
+});
+
+test("after a pause it posts nothing older than it is told to, however slowly it reads", async (context) => {
+  const { contract, relay } = await setUp(context);
+  const mesh = devnet.json("mesh.json");
+  const [anchor, ...validators] = await Promise.all([mesh.anchor, ...mesh.validators].map(slowLinkTo));
+  writeFileSync(devnet.inFolder("slow.json"), JSON.stringify({ ...mesh, anchor, validators }));
+  const posted = async () => (await contract.events("Posted")).map(({ args }) => Number(args.epoch));
+  const running = relay("--catch-up 2 --mesh slow.json");
+  await eventually("a posting", async () => (await posted()).length > 0);
+  running.signal("SIGSTOP");
+  const pausedIn = devnet.now();
+  const missed = (await devnet.agreedThrough(pausedIn + 30)).filter((epoch) => epoch > pausedIn);
+  running.signal("SIGCONT");
+  await eventually("a new posting", async () => (await posted()).some((epoch) => epoch >= missed.at(-1)));
+  const tooOld = (await posted()).filter((epoch) => missed.slice(0, -5).includes(epoch));
+  assert.deepEqual(tooOld, []);
 });
