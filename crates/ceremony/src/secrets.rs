@@ -61,11 +61,6 @@ impl Secrets {
     }
 }
 
-/// The key that a proposal's card or an enrolment names, for others to encrypt to.
-pub(crate) fn card_key(CeremonySecret(secret): &CeremonySecret) -> SecretKey {
-    SecretKey::from_seed(Hash::tagged("tidemark/v1/card-secret", secret).0)
-}
-
 fn signer(key: &SecretKey) -> ed25519::PrivateKey {
     DecodeExt::decode(Copying(&key.seed())).expect("any 32 bytes are a seed")
 }

@@ -31,22 +31,13 @@ fn secret(operator: usize) -> CeremonySecret {
     CeremonySecret([100 + operator as u8; 32])
 }
 
-fn enrolled(operator: usize) -> CeremonySecret {
-    CeremonySecret([200 + operator as u8; 32])
-}
-
 fn enrolment(operator: usize) -> Enrolment {
     let (name, peer, api) = (
         format!("v{operator}"),
         "host:1".into(),
         "http://host".into(),
     );
-    Enrolment::new(
-        Contact { name, peer, api },
-        &key(operator),
-        &enrolled(operator),
-    )
-    .unwrap()
+    Enrolment::new(Contact { name, peer, api }, &key(operator)).unwrap()
 }
 
 fn founding() -> Proposal {
@@ -173,7 +164,7 @@ fn two_who_are_away_are_waited_for_then_named_and_get_their_shares_later() {
     assert_eq!(progress.missing, ["v5", "v6"]);
     assert!(progress.cheats.is_empty());
     (0..5).for_each(|it| assert_has_share(&board, it, Some(&secret(it))));
-    (5..7).for_each(|it| assert_has_share(&board, it, Some(&enrolled(it))));
+    (5..7).for_each(|it| assert_has_share(&board, it, None));
 
     let outcome = board.outcome().unwrap();
     let bounds = (NonZeroU32::new(7).unwrap(), ModeVersion::v0());
@@ -462,40 +453,5 @@ fn a_council_is_refused_just_when_its_coin_would_make_it_too_large() {
         let room = Council::MOST_BYTES - encode(next).len() - coin.len();
         next.contacts[1].api += &"a".repeat(room + excess);
         assert_eq!(Board::new(proposal).err(), error);
-    }
-}
-
-/// Whether the key alone gives the share of v6, who misses the ceremony.
-fn key_gives_absentees_share(proposal: Proposal) -> bool {
-    let mut board = with_cards(proposal, 1..6);
-    deal(&mut board, 1..6);
-    board.choose();
-    endorse(&mut board, 1..6);
-    board.outcome().unwrap().share(&key(6), None).is_ok()
-}
-
-#[test]
-fn the_key_of_a_founder_who_was_away_does_not_give_its_share() {
-    assert!(!key_gives_absentees_share(founding()));
-}
-
-#[test]
-#[should_panic(expected = "its key gives its share")]
-fn nor_does_that_of_a_sitting_validator() {
-    assert!(
-        !key_gives_absentees_share(replacement()),
-        "its key gives its share"
-    );
-}
-
-#[test]
-fn a_proposer_can_neither_strip_nor_replace_a_sealing_key() {
-    for sealing_key in [None, Some(key(7).public())] {
-        let mut proposal = founding();
-        proposal.enrolments[6].sealing_key = sealing_key;
-        assert_eq!(
-            Board::new(proposal).err(),
-            Some(Error::Enrolment("v6".into()))
-        );
     }
 }

@@ -9,21 +9,19 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_ceremony::proposed::{Board, Enrolment, Kind, Outcome, Transcript};
+use tidemark_ceremony::proposed::{Outcome, Transcript};
 use tidemark_ceremony::{Card, CeremonySecret, LetterBody, Operator, Roster};
 use tidemark_client::printable;
 use tidemark_types::files::{
     FileError, erase_secret, folder_of, is_written, make_durable, make_folder, read_json_text,
     read_key, read_secret, write_secret, write_whole,
 };
-use tidemark_types::{Contact, Hash, Member, SecretKey, decode, encode};
+use tidemark_types::{Hash, Member, SecretKey, decode, encode};
 
 use crate::output::read;
 
 pub const PROPOSAL: &str = "proposal.json";
 const SECRET: &str = "secret";
-const ENROLLED: &str = "enrolled";
-const UNFINISHED: &str = "unfinished";
 const ENDORSED: &str = "endorsed";
 const TRANSCRIPT: &str = "transcript";
 
@@ -140,23 +138,6 @@ impl<'a> PrivateFiles<'a> {
         &self.key
     }
 
-    /// A new enrolment, whose secret is then beside the key.
-    pub fn enrol(&self, contact: Contact) -> Result<Enrolment> {
-        let secret = CeremonySecret(rand::random());
-        let enrolment = Enrolment::new(contact, &self.key, &secret)?;
-        let file = self
-            .secret_file_of(&enrolment)
-            .expect("it is ours, and new");
-        self.write(&file, &secret.0)?;
-        Ok(enrolment)
-    }
-
-    /// The file with an enrolment's secret, if it is this operator's and has one.
-    pub fn secret_file_of(&self, enrolment: &Enrolment) -> Option<PathBuf> {
-        let file = self.file(enrolment.sealing_key?, ENROLLED);
-        (enrolment.key == self.key.public()).then_some(file)
-    }
-
     /// This operator's secret for a proposal's ceremony, which is made if there is none.
     pub fn secret_for(&self, proposal: Hash) -> Result<CeremonySecret> {
         let file = self.file_for(proposal, SECRET);
@@ -185,30 +166,19 @@ impl<'a> PrivateFiles<'a> {
         self.write(&self.file_for(proposal, TRANSCRIPT), &encode(transcript))
     }
 
-    /// Writes this operator's share of a proposal's coin to `file`, in place of its secrets.
-    pub fn keep_share_of(&self, board: &Board, outcome: &Outcome, file: &Path) -> Result<()> {
-        let written = |file: &Path| {
+    /// Writes this operator's share of a proposal's coin to `file`, in place of its secret.
+    pub fn keep_share_of(&self, proposal: Hash, outcome: &Outcome, file: &Path) -> Result<()> {
+        let written = || {
             let share = read_secret(file).ok();
             share.filter(|it| outcome.is_share_of(&self.key.public(), it))
         };
-        let enrolments = board.proposal().enrolments.iter();
-        let mut secrets = Vec::from_iter(enrolments.filter_map(|it| self.secret_file_of(it)));
-        let cards = self.file_for(board.hash(), SECRET);
-        if cards.exists() || !board.lacks(&self.key.public(), Kind::Card) {
-            secrets.insert(0, cards);
-        }
-        self.exchange_for_share(&secrets, file, || {
-            let (kept, gone): (Vec<_>, Vec<_>) = secrets.iter().partition(|it| is_written(it));
-            let kept = kept.iter().map(|it| read_32_bytes(it).map(CeremonySecret));
-            let kept = kept.collect::<Result<Vec<_>>>()?;
-            let share = written(file).or_else(|| written(&file.with_extension(UNFINISHED)));
-            let share = share.map_or_else(|| outcome.share(&self.key, &kept), Ok);
-            share.map_err(|why| {
-                gone.first()
-                    .map_or(why.into(), |it| anyhow!(secret_is_gone(it)))
-            })
+        let secret_file = self.file_for(proposal, SECRET);
+        self.exchange_for_share(&secret_file, file, || {
+            let secret = self.read_if_written(proposal, SECRET)?.map(CeremonySecret);
+            let share = written().map_or_else(|| outcome.share(&self.key, secret.as_ref()), Ok);
+            share.ok().with_context(|| secret_is_gone(&secret_file))
         })?;
-        ensure!(written(file).is_some(), FileError::Taken(file.into()));
+        ensure!(written().is_some(), FileError::Taken(file.into()));
         Ok(())
     }
 
@@ -216,7 +186,7 @@ impl<'a> PrivateFiles<'a> {
     pub fn keep_share(&self, public: PublicFiles, file: &Path) -> Result<()> {
         let roster = public.roster()?;
         let (_, card) = roster.card_of(&self.key.public())?;
-        self.exchange_for_share(&[self.file(card.sealing_key, SECRET)], file, || {
+        self.exchange_for_share(&self.file(card.sealing_key, SECRET), file, || {
             let operator = self.operator(&roster)?;
             Ok(operator.finish(&public.letters(&roster)?, &public.letters(&roster)?)?)
         })
@@ -229,25 +199,22 @@ impl<'a> PrivateFiles<'a> {
     /// no secret is left from which to compute it again.
     fn exchange_for_share(
         &self,
-        secrets: &[PathBuf],
+        secret: &Path,
         file: &Path,
         compute: impl FnOnce() -> Result<Vec<u8>>,
     ) -> Result<()> {
-        let unfinished = file.with_extension(UNFINISHED);
-        if secrets.iter().any(|it| it.exists()) || !(is_written(&unfinished) || file.exists()) {
+        let unfinished = file.with_extension("unfinished");
+        if secret.exists() || !(is_written(&unfinished) || file.exists()) {
             let share = compute()?;
             if file.exists() && read_secret(file)? != share {
                 return Err(FileError::Taken(file.into()).into());
             }
-            // After a crash it may be the only copy, with some of the secrets gone.
-            if read_secret(&unfinished).ok().is_none_or(|it| it != share) {
-                erase_secret(&unfinished)?;
-            }
+            erase_secret(&unfinished)?;
             self.write(&unfinished, &share)?;
         }
         if unfinished.exists() {
             // Even if it is gone, since an earlier try may have failed to sync that.
-            secrets.iter().try_for_each(|it| erase_secret(it))?;
+            erase_secret(secret)?;
             fs::rename(&unfinished, file).map_err(|why| FileError::Write(file.into(), why))?;
         }
         make_durable(file)?;
@@ -297,13 +264,9 @@ fn read_32_bytes(file: &Path) -> Result<[u8; 32]> {
 }
 
 fn secret_is_gone(file: &Path) -> String {
-    let (whose, first) = match file.extension().is_some_and(|it| it == ENROLLED) {
-        true => ("enrolment", "enrol again and "),
-        false => ("card", ""),
-    };
     format!(
-        "your {whose}'s secret, {}, is gone, as it is once your share has been written: restore the \
-         share from your backup, or {first}hold a new ceremony in a new folder",
+        "your card's secret, {}, is gone, as it is once your share has been written: restore the \
+         share from your backup, or hold a new ceremony in a new folder",
         file.display()
     )
 }

@@ -1,17 +1,19 @@
 # A latecomer's erased share can be rebuilt from its key
 
-**Status:** partly fixed: it is still so for a sitting validator.  **Found by:** a review, and then a tester on real processes.
+**Status:** open.  **Found by:** a review, and then a tester on real processes.
 
-**How it showed.** One founder joined a ceremony after the others had finished. Its share was deleted. With only `validator.key` and the public files, `ceremony join` wrote it again.
+**How it showed.** One operator joined a ceremony after the others had finished. Its share was deleted. With only `validator.key` and the public files, `ceremony join` wrote it again.
 
-**Cause.** Dealings for an operator who sent no card were encrypted to its lasting key.
+**Cause.** Dealings for an operator who sent no card are encrypted to its lasting key.
 
-**Fix.** An enrolment now has a signed key of its own, to which they are encrypted. Its secret lies beside `validator.key`, and is erased before the share gets its name.
-An enrolment or a proposal by an earlier release still works, without that protection.
+**What was tried.** In `873307be` an enrolment had a signed key of its own for those dealings, whose secret was erased with the first share. That closed the leak for founders and newcomers, though not for sitting validators, who do not enrol.
+We undid it, since a tester on real processes then broke two plain uses:
 
-**Cost.** A founder or newcomer who lacks that secret gets no share if a dealer lacks its card, or leaves it out. It must then enrol again for a new ceremony. `30db6329` cannot read the new enrolments.
+- A proposer used the same enrolments in a second proposal. A founder who came late to that one could never get its share.
+- Operators on `30db6329` could not read a proposal with such an enrolment, so a half-upgraded mesh could add nobody.
 
-**What is left.** A sitting validator does not enrol, so the dealers know no erasable key of its own. To give it no share would bench every absentee until another ceremony. The other cures, which we have not built, are
-a key that each ceremony publishes for the next, or that a quorum comes back to help a latecomer. At most f shares are exposed, where the coin takes a quorum.
+The first lies in the design: a secret that is erased serves no second ceremony, and one that is kept rebuilds the first share. We have not built the other cure, in which a quorum comes back to help each latecomer.
 
-**Tests.** `the_key_of_a_founder_who_was_away_does_not_give_its_share`, in `crates/ceremony/tests/proposed.rs`. Beside it, `nor_does_that_of_a_sitting_validator` is expected to fail.
+**Cost.** Erasing such a share protects nothing from a later thief of the key. That is at most f shares, where the coin takes a quorum.
+
+**Test.** `tests/known/run absentees-share-is-rebuilt` is expected to fail.

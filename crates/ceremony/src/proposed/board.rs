@@ -18,7 +18,6 @@ use tidemark_types::{
 use super::letter::Cards;
 use super::pieces::{Pieces, Recipients};
 use super::{Body, Dealing, Kind, Letter, Proposal, Transcript};
-use crate::secrets::card_key;
 use crate::{CeremonySecret, Error, fingerprint, fingerprint_for};
 
 /// How many letters of one kind are kept from one sender. The second shows that it sent two.
@@ -315,7 +314,6 @@ impl Board {
             self.hash,
             dealer,
             self.proposal.members(),
-            &self.proposal.enrolments,
             self.committee.quorum(),
         )
     }
@@ -397,14 +395,14 @@ impl Outcome<'_> {
         fingerprint(share).is_some_and(|it| Some(it) == fingerprint_for(&council, key))
     }
 
-    /// A member's secret share. It needs the secrets of its card and of its enrolment, as far as the dealers used them.
-    pub fn share<'s>(
+    /// A member's secret share. It needs the secret of its card, if it sent one.
+    pub fn share(
         &self,
         key: &SecretKey,
-        secrets: impl IntoIterator<Item = &'s CeremonySecret>,
+        secret: Option<&CeremonySecret>,
     ) -> Result<Vec<u8>, Error> {
         let seat = self.board.seat_of(&key.public()).ok_or(Error::Stranger)?;
-        let keys = Vec::from_iter(secrets.into_iter().map(card_key).chain([key.clone()]));
+        let keys = Vec::from_iter(secret.map(card_key).into_iter().chain([key.clone()]));
         let mut sum = Scalar::zero();
         for GoodDealing {
             dealer, dealing, ..
@@ -419,4 +417,8 @@ impl Outcome<'_> {
         let share = Share::new(Participant::new(seat as u32), Private::new(sum));
         Ok(share.encode().to_vec())
     }
+}
+
+fn card_key(CeremonySecret(secret): &CeremonySecret) -> SecretKey {
+    SecretKey::from_seed(Hash::tagged("tidemark/v1/card-secret", secret).0)
 }

@@ -4,17 +4,16 @@ use tidemark_types::{Hash, Member, PublicKey};
 
 use super::letter::Cards;
 use super::pieces::Recipients;
-use super::{Body, Enrolment, Letter};
+use super::{Body, Letter};
 
 impl Cards {
-    /// The key for each member's piece: its card's, or its enrolment's, or else its validator's.
-    /// Returns `None` unless there is a quorum of cards, and all are genuine.
+    /// The key for each member's piece: its card's, or else its validator's. Returns `None` unless
+    /// there is a quorum of cards, and all are genuine.
     pub fn recipients(
         &self,
         proposal: Hash,
         dealer: PublicKey,
         members: &[Member],
-        enrolments: &[Enrolment],
         quorum: usize,
     ) -> Option<Recipients> {
         if self.0.len() != members.len() || self.0.iter().flatten().count() < quorum {
@@ -22,8 +21,7 @@ impl Cards {
         }
         let key = |(member, card): (&Member, &Option<_>)| {
             let Some((key, signature)) = *card else {
-                let enrolment = enrolments.iter().find(|it| it.key == member.key);
-                return enrolment.and_then(|it| it.sealing_key).or(Some(member.key));
+                return Some(member.key);
             };
             let card = Letter {
                 sender: member.key,
@@ -59,7 +57,7 @@ mod tests {
         };
         let [a, b, c, _] = keys.each_ref().map(|it| card(Hash::ZERO, it));
         let passes = |cards: &[_]| {
-            let recipients = Cards(cards.into()).recipients(Hash::ZERO, key, &members, &[], 3);
+            let recipients = Cards(cards.into()).recipients(Hash::ZERO, key, &members, 3);
             recipients.is_some()
         };
         assert!(passes(&[a, b, c, None]));

@@ -19,9 +19,8 @@
 //! - **Everyone has a share,** even one who was away, since the endorsers checked every proof.
 //! - **No f operators can stop it,** the proposer included, since no step needs more than a quorum.
 //!
-//! The pieces for an operator who has sent no card are encrypted to the key in its enrolment, whose
-//! secret it erases too. One that is in office has no enrolment, so its validator's key is used, and
-//! can compute its share again for ever. That is true of at most f keys.
+//! The pieces for an operator who has sent no card are encrypted to its validator's key. So that
+//! key can compute its share again for ever, which is true of at most f keys.
 
 mod board;
 mod cards;

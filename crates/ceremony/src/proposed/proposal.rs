@@ -1,7 +1,6 @@
 //! A proposal: everything about a new network or a new committee except its coin.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -11,7 +10,7 @@ use tidemark_types::{
 };
 
 use crate::card::check_name;
-use crate::{CeremonySecret, Error, secrets};
+use crate::{Error, secrets};
 
 const TAG: &str = "tidemark/v1/enrolment";
 
@@ -60,11 +59,7 @@ pub struct Enrolment {
     pub contact: Contact,
     /// Its key.
     pub key: PublicKey,
-    /// The key for its pieces if its card comes too late. An enrolment by an earlier release has none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[borsh(serialize_with = "write_if_any")]
-    pub sealing_key: Option<PublicKey>,
-    /// The validator's signature on the contact and the sealing key.
+    /// That key's signature on the contact.
     pub signature: Signature,
 }
 
@@ -129,7 +124,7 @@ impl Proposal {
         for member in members.iter().filter(is_new) {
             let is_theirs = |it: &Enrolment| {
                 it.member() == *member
-                    && it.is_signed()
+                    && secrets::is_signed_by(&it.key, TAG, &it.contact, &it.signature)
                     && succession.is_none_or(|s| s.next.contact(&member.name) == Some(&it.contact))
             };
             if !enrolments.next().is_some_and(is_theirs) {
@@ -160,26 +155,14 @@ impl Succession {
 }
 
 impl Enrolment {
-    /// Signs a validator's name and addresses, and the sealing key that comes from this secret.
-    pub fn new(contact: Contact, key: &SecretKey, secret: &CeremonySecret) -> Result<Self, Error> {
+    /// Signs a validator's name and addresses.
+    pub fn new(contact: Contact, key: &SecretKey) -> Result<Self, Error> {
         check_name(&contact.name)?;
-        let sealing_key = secrets::card_key(secret).public();
         Ok(Self {
             key: key.public(),
-            sealing_key: Some(sealing_key),
-            signature: secrets::sign(key, TAG, &(&contact, sealing_key)),
+            signature: secrets::sign(key, TAG, &contact),
             contact,
         })
-    }
-
-    fn is_signed(&self) -> bool {
-        let (key, signature) = (&self.key, &self.signature);
-        match self.sealing_key {
-            Some(it) => {
-                it.is_sound() && secrets::is_signed_by(key, TAG, &(&self.contact, it), signature)
-            }
-            None => secrets::is_signed_by(key, TAG, &self.contact, signature),
-        }
     }
 
     /// The validator, as a council lists it.
@@ -189,10 +172,4 @@ impl Enrolment {
             key: self.key,
         }
     }
-}
-
-/// Leaves no trace of a missing key, so that a proposal by an earlier release keeps its hash.
-fn write_if_any(key: &Option<PublicKey>, writer: &mut impl io::Write) -> io::Result<()> {
-    key.iter()
-        .try_for_each(|it| BorshSerialize::serialize(it, writer))
 }

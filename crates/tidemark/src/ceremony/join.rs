@@ -259,7 +259,7 @@ impl Part<'_> {
             })?;
             self.config.coin_share.clone()
         };
-        let kept = self.private.keep_share_of(board, &outcome, &file);
+        let kept = self.private.keep_share_of(board.hash(), &outcome, &file);
         kept.context("cannot write your share")?;
         Ok(Some(file))
     }

@@ -7,11 +7,12 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidemark_ceremony::proposed::{Board, Enrolment, Proposal, Succession};
 use tidemark_client::{printable, unix_ms};
+use tidemark_types::files::{make_durable, read_key};
 use tidemark_types::{Charter, Contact, Hash};
 
 use super::folder::Folder;
 use super::{address, report};
-use crate::ceremony_files::{PrivateFiles, read_json, write_json_whole};
+use crate::ceremony_files::{read_json, write_json_whole};
 use crate::found::CharterArgs;
 use crate::output::OutputArgs;
 use crate::succession::limits::LimitArgs;
@@ -79,16 +80,12 @@ impl Enrol {
     pub fn run(self) -> Result<()> {
         let file = PathBuf::from(format!("{}.enrolment", self.name));
         let (name, peer, api) = (self.name, self.peer, address::url(&self.api)?);
-        let private = PrivateFiles::beside(&self.key)?;
-        let enrolment = private.enrol(Contact { name, peer, api })?;
+        let enrolment = Enrolment::new(Contact { name, peer, api }, &read_key(&self.key)?)?;
+        make_durable(&self.key)?;
         write_json_whole(&file, &enrolment)?;
         let text = format!(
-            "Send {} to the proposer. It holds no secret.\nKeep the secret {} beside your key until you have your share.",
-            file.display(),
-            private
-                .secret_file_of(&enrolment)
-                .unwrap_or_default()
-                .display()
+            "Send {} to the proposer. It holds no secret.",
+            file.display()
         );
         self.output.show(&json!({ "file": file }), text)
     }

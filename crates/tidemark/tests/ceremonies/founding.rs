@@ -84,7 +84,6 @@ fn twenty_five_found_a_mesh_although_four_cheat_and_four_are_away() {
     )];
     for desk in away.iter().chain(&honest[..13]) {
         assert_eq!(desk.files_named(".secret"), [""; 0]);
-        assert_eq!(desk.files_named(".enrolled"), [""; 0]);
         desk.run("init");
         servers.push(company.spawn(desk, "validator"));
     }
