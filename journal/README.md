@@ -213,7 +213,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
 | [Submitters' connections take memory outside the budget](bugs/bounds/submitters-pass-the-budget.md) | not tried | `submitters_connections_count_in_the_budget` |
 | [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
-| [The erased share of a sitting validator that missed a ceremony can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | partial | `nor_does_that_of_a_sitting_validator` |
+| [The erased share of an operator who missed a ceremony can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `absentees-share-is-rebuilt` |
 | [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | none |
 | [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | tried | "it refuses the right code from a constructor that has stored a second key" |

@@ -55,7 +55,6 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `a_vote_that_expired_while_the_fleet_was_down_is_reported_once`, `a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window` | The first one's servers prove the vote absent. They share a fixture. | It relied on [the bug](bugs/clients/fate-unproved-is-too-late.md). | The same assertions. `fates.rs` has the unproved case. |
 | `a_new_disk_is_ready_only_once_it_has_the_attestations_of_a_retired_key`, `the_status_does_not_pass_while_one_absent_disk_has_the_only_entries`, and the test of the alerts | They demand `recovering` where `voting` did, and the alert's new words. | `voting` [hid the last copy](bugs/history/voting-with-no-holder.md). | Stricter. |
 | `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's tests of a rate limit and of its last bid | A shared function, or one more argument. | New tests use them. | The same assertions. |
-| `two_who_are_away_are_waited_for_then_named_and_get_their_shares_later` | The two need their enrolments' secrets. | It demanded [the bug](bugs/secrets/absentees-share-is-rebuilt.md). | As strict: they must still get their shares. |
 | `and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member`, `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | More cases, and a nearer epoch. | Each missed a flaw of a first fix. | Stricter. |
 | `rescued_disks_are_recovering_until_they_have_copied_the_only_entries` | The machines start with the rescue known. | They had no way to hear of it. | Only the set-up. |
 | The checker's `a_quorum_is_busy_only_in_an_overload` and `rooms_fill_only_in_an_overload` | One busy second fails the first again, not two. The second is back. | Both had been eased with the waiting room. | Stricter. |
@@ -86,7 +85,6 @@ They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over 
 | `unreadable-sector-stops-the-start` | Replaced by `disks/sectors.rs`. | Its cases are fixed. | Stricter. What is left has an expected failure. |
 | `authority-file-is-misread` | One more case. | [A new bug](bugs/operating/empty-cert-file-hides-dir.md). | Stricter. |
 | `new-disk-settles-alone` | Replaced by `one_whose_disk_is_replaced_during_an_upgrade_can_still_go_back_with_the_rest`. | It is fixed. | Stricter: CI runs it. |
-| `absentees-share-is-rebuilt` | Replaced by `the_key_of_a_founder_who_was_away_does_not_give_its_share`. | That case is fixed. | The same demand, of the library. The test of a founding sees the command erase the secret. |
 | The four `relay-…` scripts in JavaScript, and the rigs in Python | They share their set-up and their verdict. | Each had a copy. | The same waits and limits. |
 
 Two scripts could no longer reach their verdicts, and were rerun from adapted copies. `rescue-with-old-key-folders-is-silent` now demands the refusal, and then

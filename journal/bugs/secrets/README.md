@@ -6,7 +6,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
-| [A latecomer's erased share can be rebuilt from its key](absentees-share-is-rebuilt.md) | a review, and then a tester on real processes |
 | [Two keys, or two proposals, could share the files of one ceremony](ceremonies-share-a-secret.md) | a review, and a tester on real processes |
 | [A core dump held the key](core-dump-holds-the-key.md) | a review |
 | [An error printed the password of a URL that was in the wrong setting](error-quotes-a-password.md) | a review, and then a tester on real processes |
