@@ -1,14 +1,13 @@
 # With larger limits or slower links, liars' full lanes make resuming slow
 
-**Status:** partly fixed.  **Found by:** a review of [an earlier fix](full-lanes-slow-resuming.md).
+**Status:** open.  **Found by:** a review of [an earlier fix](full-lanes-slow-resuming.md).
 
 **How it showed.** With `lead_parcels` over 256, a validator that had been cut off fetched full lanes by ordinary pulls. The mesh then missed the promise to resume in two epochs.
 
 **Cause.** A haul's answer proves that a certificate covers it, with up to one header for each parcel of a lead. It could have only 256, so longer leads got no hauls.
 
-**Fix.** The proof may have as many headers as a lead has parcels.
-
-**Cost.** In such a network, the largest answer grows by 128 bytes for each further parcel of the lead. An older program takes a proof of over 256 headers for a fault.
+**What was tried.** In `1c272873` the proof could have as many headers as a lead has parcels, and the mesh resumed in time where it had taken 39 s. We undid it.
+`30db6329` takes such a proof for a fault, so in a rolling upgrade it would blame honest peers. The change must wait for the next format between peers.
 
 **What is left.** A validator must fetch all that has a certificate, so the time grows with `lane_submissions`, and on a slower link.
 On links of 40 Mbit/s, a fifth of what operators are told to provide, the scripted mesh made no batch in ten minutes.
@@ -17,5 +16,5 @@ On links of 40 Mbit/s, a fifth of what operators are told to provide, the script
 Once a haul has ended, ordinary pulls ask f + 1 holders for the lane's tail, and ask again at each timeout. Those copies soon queued for two minutes.
 Their timeout stops doubling early, so that a healed mesh resumes quickly, and we did not change it.
 
-**Tests,** in `crates/protocol/tests/stalls/full_lanes.rs`. `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have` passes.
+**Tests,** in `crates/protocol/tests/stalls/full_lanes.rs`. `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have` is an expected failure.
 `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` is an expected failure.

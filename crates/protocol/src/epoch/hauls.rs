@@ -194,9 +194,12 @@ impl Hauls {
                 haulers.serving(epoch, lane).is_some()
             }
             Some(_) => exceeds(size),
+            // With more parcels in a lead, the proof of a certificate might not fit in an answer.
             None => {
                 let lead = limits.lead_submissions * u32::from(self.ended.contains(lane));
-                !is_arriving && exceeds(size.saturating_add(lead.max(LEAST_GAP)))
+                !is_arriving
+                    && limits.lead_parcels as usize <= Pull::MOST_PARCELS
+                    && exceeds(size.saturating_add(lead.max(LEAST_GAP)))
             }
         };
         if !goes_on {
