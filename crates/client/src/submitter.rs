@@ -34,8 +34,8 @@ impl Client {
             return Ok(());
         }
         match Box::pin(self.recent_epoch()).await {
-            // Just after a cutoff, the epoch in progress is the second after the newest batch.
-            Ok(newest) if epoch <= newest.plus(2) => Ok(()),
+            // While agreements are slow, any open epoch may be the one in progress.
+            Ok(newest) if epoch <= newest.plus(self.genesis().limits().window.max(2)) => Ok(()),
             Ok(_) => Err(Failure::Refused(
                 RefusalCode::TooEarly.retry_after(early_ms),
             )),

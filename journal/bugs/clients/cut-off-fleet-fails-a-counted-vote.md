@@ -12,3 +12,4 @@
 It is not left to the next run, which an hour's outage would burden with millions.
 
 **Test.** `tests/known/cut-off-fleet-fails-a-counted-vote.py`. With a longer cut, `tests/known/longer-cut-still-fails-a-counted-vote.py` is expected to fail.
+So is `tests/known/counted-vote-fails-without-a-quorum.py`, in which the last try gets `no_quorum`. That error does not even say that the vote may have been counted.

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use tidemark_client::{Error, SignError};
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Hash, ProjectId, SubmitterId};
+use tidemark_types::{Epoch, Hash, ProjectId, SubmitterId};
 
 use crate::mesh::{Mesh, NOW, Network, Reply, submitter_key};
 
@@ -48,19 +48,30 @@ async fn a_blocks_time_gives_its_epoch_and_a_time_in_the_wrong_unit_is_refused()
     }
 }
 
+async fn is_too_early(epoch: Epoch, newest: Epoch) -> bool {
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], move |network, _| {
+        let mut header = network.chain(&[&[]])[0].header().clone();
+        header.epoch = newest;
+        Reply::json(&BatchReply::new(network.sign(header), None))
+    });
+    mesh.client.check_not_too_early(NOW).await.unwrap();
+    assert!(mesh.log().is_empty());
+    mesh.client.check_not_too_early(epoch).await.is_err()
+}
+
+// Open bug: journal/bugs/clients/early-vote-bars-its-epoch.md
+#[tokio::test]
+#[should_panic(expected = "it would be signed")]
+async fn a_vote_two_epochs_ahead_of_a_true_clock_is_too_early() {
+    let is_refused = is_too_early(NOW.plus(2), NOW.minus(1)).await;
+    assert!(is_refused, "it would be signed");
+}
+
 #[tokio::test]
 async fn an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock() {
-    for (newest, is_too_early) in [(NOW.minus(1), true), (NOW.next(), false)] {
-        let mesh = Mesh::start(Network::new(4, 300_000), &[], move |network, _| {
-            let mut header = network.chain(&[&[]])[0].header().clone();
-            header.epoch = newest;
-            Reply::json(&BatchReply::new(network.sign(header), None))
-        });
-        mesh.client.check_not_too_early(NOW).await.unwrap();
-        assert!(mesh.log().is_empty());
-        let verdict = mesh.client.check_not_too_early(NOW.plus(2)).await;
-        assert_eq!(verdict.is_err(), is_too_early);
-    }
+    assert!(is_too_early(NOW.plus(3), NOW.minus(1)).await);
+    assert!(!is_too_early(NOW.plus(2), NOW.next()).await);
+    assert!(!is_too_early(NOW.plus(3), NOW).await, "batches may lag");
     let down = Mesh::start(Network::new(4, 300_000), &[], |_, _| {
         Reply::Body(502, String::new())
     });
