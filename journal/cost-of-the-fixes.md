@@ -3,6 +3,9 @@
 We compared `30db6329`, before a round of fixes for correctness, with `5d77c36d`, after them. At the rated load and with no faults, we found no cost in receipts, lag or cores
 that is larger than the differences between runs. In a wave, the largest validator held about 2 MB more, which is 2%.
 
+[A second comparison](#a-second-comparison-with-8-validators-killed), with the later `dafede3a`, also killed 8 validators at a wave's crest. Every timely vote was counted in every run.
+It found no cost either, but the machine's host was busy, so it could have missed one of several percent.
+
 ## Method
 
 Each commit was built in its own checkout, on an otherwise idle 32-core machine, a virtual AMD EPYC. The two then took turns, the older first, and each ran both workloads three times. There was no warm-up, and no run was left out.
@@ -58,3 +61,58 @@ our processors waited 43 s in all for it, against 3 to 11 s in the other runs. T
 The older commit's cores under `quarry` ranged from 6.07 to 7.08, so a cost of several percent could hide there. In the first pair of runs, when the host was quietest, the newer commit took 11% more. In the other two it took 1% and 4% less.
 
 These runs measure all the fixes together, for a minute at a time. They say nothing of faults, overload, recovery, larger loads or later commits.
+
+## A second comparison, with 8 validators killed
+
+After more fixes, we compared `30db6329` with `dafede3a` by the same method, on the same kind of machine. Two things differed: `quarry` ran for three epochs to save time,
+and in `wave` validators 0 to 7 were killed at the second crest, and stayed down.
+
+```sh
+cargo build --release --locked -p tidemark -p tidemark-sim
+target/release/tidemark bench --epochs 3 --rtt data/world-rtt.csv --json --workload quarry
+target/release/tidemark bench --epochs 5 --rtt data/world-rtt.csv --json --workload wave --fleets 0.75 --spread \
+  --faulty 8:crashed --faulty-validators 0,1,2,3,4,5,6,7 --at-crest 1
+```
+
+Every run exited with 0 and broke no promise. Every submission got a receipt, except in the older commit's second `quarry`, where 18 of 361,156 were refused as `busy`.
+
+Receipt times are those of all clients. **Host wait** is how many seconds in all our processors waited for the shared host, over both workloads of a run.
+The two runs marked † set `load_too_late`, so their waits and shares can't be trusted. The medians include them.
+
+### `quarry`, for three epochs
+
+| commit | run | counted | receipt p50, p99, max | worst lag | cores | MB | load late p99, max | host wait |
+|---|---|---|---|---|---|---|---|---|
+| `30db6329` | 1 | all | 240, 317, 369 | 524 | 6.72 | 106.3 | 3.3, 32 | 148 |
+| | 2 † | all | 556, 4,428, 5,815 | 3,704 | 10.32 | 187.3 | 806.2, 1,359 | 573 |
+| | 3 | all | 256, 549, 749 | 1,071 | 7.78 | 110.4 | 12.9, 84 | 222 |
+| | median | all | 256, 549, 749 | 1,071 | 7.78 | 110.4 | 12.9, 84 | 222 |
+| `dafede3a` | 1 | all | 240, 319, 436 | 530 | 7.12 | 106.7 | 3.9, 41 | 70 |
+| | 2 | all | 240, 331, 434 | 539 | 7.17 | 107.4 | 4.5, 38 | 37 |
+| | 3 | all | 238, 314, 375 | 528 | 6.56 | 108.5 | 2.7, 31 | 3 |
+| | median | all | 240, 319, 434 | 530 | 7.12 | 107.4 | 3.9, 38 | 37 |
+
+Of the votes sent in an epoch's last 500 ms, 99.92, 54.61 and 95.90% were on time before, and 99.89, 99.92 and 99.93% after. Of those sent earlier, all were, except in the run marked †, where 99.25% were.
+
+### `wave`, with fleets and 8 killed at a crest
+
+| commit | run | counted | receipt p50, p99, max | worst lag | cores | MB | load late p99, max | host wait |
+|---|---|---|---|---|---|---|---|---|
+| `30db6329` | 1 † | all | 425, 3,189, 4,399 | 1,045 | 3.75 | 149.8 | 53.9, 199 | 148 |
+| | 2 | all | 390, 1,068, 2,027 | 1,039 | 3.56 | 135.3 | 19.2, 62 | 573 |
+| | 3 | all | 369, 925, 1,951 | 1,041 | 3.44 | 134.6 | 7.5, 38 | 222 |
+| | median | all | 390, 1,068, 2,027 | 1,041 | 3.56 | 135.3 | 19.2, 62 | 222 |
+| `dafede3a` | 1 | all | 365, 927, 2,017 | 1,043 | 3.64 | 136.1 | 6.7, 39 | 70 |
+| | 2 | all | 364, 1,095, 2,176 | 1,046 | 3.55 | 135.4 | 6.4, 39 | 37 |
+| | 3 | all | 359, 951, 2,074 | 1,045 | 3.54 | 135.3 | 5.2, 30 | 3 |
+| | median | all | 364, 951, 2,074 | 1,045 | 3.55 | 135.4 | 6.4, 39 | 37 |
+
+### What the second comparison shows
+
+No figure in these tables was worse in every run after the fixes than in any before. That is weak evidence, because the host was busier in each of the older commit's runs than in any of the newer one's.
+For the same reason we claim no gain from the lower medians. The older commit's `quarry` grew slower as the host wait rose, and it was not slow in the first comparison.
+
+Each commit missed `quarry`'s aim of 7 cores in two runs of three. Against the older commit's least disturbed run, which took 6.72, the newer took 6% more, 7% more and 2% less.
+In the wave it took 3 to 6% more than the older commit's best run. So a cost of several percent in cores is neither shown nor ruled out.
+
+These runs say nothing of validators that return, freeze or lie, nor of overload, rescues, larger loads or later commits.
