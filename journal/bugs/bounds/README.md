@@ -30,7 +30,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One liar could make a client take 4 MiB for each fate that it awaited](liar-fills-client-memory.md) | a tester on real processes |
 | [One liar could freeze the Python client for 50 s, or make it take gigabytes](liar-freezes-python.md) | a review |
 | [One liar could take 3 GB of a validator's memory by sending it 19 MB](liars-link-pins-gigabytes.md) | a tester on real processes, after a review had suspected it |
-| [With larger limits or slower links, liars' full lanes make resuming slow](long-leads-get-no-hauls.md) | a review of [an earlier fix](full-lanes-slow-resuming.md) |
 | [A stranger with many addresses could evict honest clients](many-addresses-evict-clients.md) | a review |
 | [A stranger with many addresses could keep a validator from introducing itself](many-addresses-evict-validators.md) | a review |
 | [A stranger's two offers grew the anchor log by 700 MB](offers-unfold.md) | a review |

@@ -264,6 +264,37 @@ class Mesh:
         self.start(*everyone)
         self.ready(*everyone)
 
+    def change_committee(self, old, new):
+        """Holds the ceremony by hand, and returns the first epoch of the new committee."""
+        fresh, everyone = [i for i in new if i not in old], sorted({*old, *new})
+        for i in fresh:
+            (self.dir / f"v{i}").mkdir()
+            for name in ("genesis.json", "mesh.json"):
+                shutil.copy(self.dir / name, self.dir / f"v{i}")
+            self.configure(i, [j for j in new if j < self.size], ["newcomer = true"])
+            self.run("keygen", "validator.key", at=f"v{i}")
+            self.run("init", at=f"v{i}")
+            self.start(i)
+        self.ceremony(new, "next")
+        for i in new:
+            self.run("amend", "share", "--ceremony", "next", at=f"v{i}")
+        addresses = [f"--address=v{i}={self.peer(i)},{self.url(i)}" for i in fresh]
+        self.run(
+            "amend", "draft", "../draft.json", "--ceremony", "next", *addresses, at=f"v{new[0]}"
+        )
+        time.sleep(3)
+        for i in everyone:
+            shutil.copy(self.dir / "draft.json", self.dir / f"v{i}/change.json")
+            self.run(
+                "amend",
+                "sign",
+                "change.json",
+                *(["--ceremony", "next"] if i in new else []),
+                at=f"v{i}",
+            )
+        said = self.run("amend", "submit", *(f"v{i}/change.json" for i in everyone)).stdout
+        return int(re.search(r"in force in epoch (\d+)", said)[1])
+
     def line(self, epoch, key, project, hash):
         return f"{self.time(epoch)} {key} {project} {hash}\n"
 
