@@ -137,6 +137,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 |---|---|---|
 | [Without its block's time, a slow run votes in the next epoch](bugs/clients/clock-moves-a-vote.md) | tried | `a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time` |
 | [A fleet that is cut off for over 90 s or so fails a counted vote, and says only that it "may have been counted"](bugs/clients/cut-off-fleet-fails-a-counted-vote.md) | partial | `tests/known/run longer-cut-still-fails-a-counted-vote` |
+| [A fleet fails a counted vote if the mesh has no quorum at its last try](bugs/clients/cut-off-fleet-fails-a-counted-vote.md) | not tried | `tests/known/run counted-vote-fails-without-a-quorum` |
 | [`status` doubts a sound mesh, if a pruning validator restarts without the log](bugs/history/status-fails-after-a-restart-without-the-log.md) | not tried | `tests/known/run status-fails-after-a-restart-without-the-log` |
 
 ### Lost data and wrong answers, after more than 8 have failed
@@ -170,19 +171,20 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [Liars can leave a few validators in the new format after an upgrade has gone back](bugs/operating/liars-strand-a-few-upgraders.md) | not tried | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` |
 | [`30db6329` can give an upgrade up just after another validator has completed it](bugs/operating/old-rule-gives-up.md) | none is possible | `the_earlier_rule_never_gives_up_after_an_adoption` |
 | [SIGHUP at the instant of a switch from or to `30db6329` kills a validator](bugs/operating/old-rule-gives-up.md) | none is possible | none |
+| [After a slow check, a validator left a program that had begun to work again](bugs/operating/slow-check-leaves-a-working-program.md) | tried | `it_decides_again_after_a_slow_check_and_does_not_repeat_that` |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
-| [One unreadable sector keeps a server from starting, unless it is among the batches or in the write-ahead log](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_in_the_index_stops_no_start` |
+| [One unreadable sector can keep a server from starting, unless it is among the batches or in the write-ahead log](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_in_the_index_stops_no_start` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 | [One unreadable sector can keep a rescue from being signed](bugs/rescues/bad-sector-blocks-a-rescue.md) | not tried | `tests/known/run bad-sector-blocks-a-rescue` |
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
 | [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
 | [Once a rescue has lost attestations, a new disk needs every member](bugs/history/old-rescue-keeps-a-new-disk-voting.md) | not tried | `tests/known/run old-rescue-keeps-a-new-disk-voting` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
-| [On slow links, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
+| [On slow links or with long leads, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
-| [A connection that always has a request open is charged more and more memory, so a full server closes it](bugs/bounds/pollers-age.md) | partial | `nor_does_one_that_always_has_a_request_open` |
+| [A connection that polls over HTTP/2, or always has a request open, is charged more and more memory, until the server closes it](bugs/bounds/pollers-age.md) | partial | `nor_does_one_that_always_has_a_request_open`, `tests/known/run pollers-still-age` |
 
 ### Timely votes that do not count
 
@@ -203,6 +205,8 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [After an outage, a key's timely vote is refused if its late ones use its allowance at every live validator at once](bugs/load/late-votes-fill-every-lane.md) | partial | `so_do_those_that_go_to_them_all_at_once` |
 | [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | none |
 | [A client's first vote can be late on a slow link](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
+| [A fleet that was quiet through a handover can still vote late](bugs/clients/quiet-fleet-is-still-late-by-name.md) | not tried | none |
+| [A vote that is signed by mistake for an epoch two ahead bars the true one](bugs/clients/early-vote-bars-its-epoch.md) | tried | `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early` |
 
 ### The rest
 
@@ -213,7 +217,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
 | [Submitters' connections take memory outside the budget](bugs/bounds/submitters-pass-the-budget.md) | not tried | `submitters_connections_count_in_the_budget` |
 | [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
-| [The erased share of an operator who missed a ceremony can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `absentees-share-is-rebuilt` |
+| [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
 | [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | none |
 | [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | tried | "it refuses the right code from a constructor that has stored a second key" |

@@ -55,17 +55,20 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `a_vote_that_expired_while_the_fleet_was_down_is_reported_once`, `a_vote_that_counted_unheard_gets_its_receipt_after_the_late_window` | The first one's servers prove the vote absent. They share a fixture. | It relied on [the bug](bugs/clients/fate-unproved-is-too-late.md). | The same assertions. `fates.rs` has the unproved case. |
 | `a_new_disk_is_ready_only_once_it_has_the_attestations_of_a_retired_key`, `the_status_does_not_pass_while_one_absent_disk_has_the_only_entries`, and the test of the alerts | They demand `recovering` where `voting` did, and the alert's new words. | `voting` [hid the last copy](bugs/history/voting-with-no-holder.md). | Stricter. |
 | `a_request_on_a_connection_that_a_firewall_has_forgotten_is_answered_on_a_new_one`, `the_file_of_authorities_counts_as_it_is_now_however_it_was_saved`, `a_read_that_fails_at_a_start_cuts_nothing_off`, `once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted`, `a_vote_at_a_silent_validator_joins_a_long_queue_elsewhere…`, and the relay's tests of a rate limit and of its last bid | A shared function, or one more argument. | New tests use them. | The same assertions. |
-| `and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member`, `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | More cases, and a nearer epoch. | Each missed a flaw of a first fix. | Stricter. |
+| `and_one_that_mends_a_release_whose_upgrade_waits_for_an_absent_member` | It also demands that the plan outlasts a patch. | [That ended the plan](bugs/operating/new-disk-settles-alone.md). | Stricter. |
 | `rescued_disks_are_recovering_until_they_have_copied_the_only_entries` | The machines start with the rescue known. | They had no way to hear of it. | Only the set-up. |
 | The checker's `a_quorum_is_busy_only_in_an_overload` and `rooms_fill_only_in_an_overload` | One busy second fails the first again, not two. The second is back. | Both had been eased with the waiting room. | Stricter. |
 | The window's tests, such as `a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end` and `a_rush_at_every_cutoff_is_taken_whole_even_after_an_overload` | Their clock moves, but for `that_room_is_soon_made_if_the_delay_begins_later_and_is_gone_once_it_ends`. | The gate's did. | Stricter. That one has a twin with a clock, which shows [an open bug](bugs/load/overload-queues-at-the-cutoff.md). |
 | `a_lane_that_falls_quiet_near_the_cutoff_still_shows_the_certificates…`, `no_parcel_near_the_cutoff_is_more_than_peers_accept_while_a_liar_denies_having_it` | The scripted peer has its own copy of the lane, and hears lone certificates. | [Real ones do](bugs/load/quiet-lane-without-quota.md). | The same assertions. |
 | `twenty_five_resume_in_time_although_each_liars_digest_listed_new_forks` | No longer ignored. | It passes. | Stricter. |
-| `twenty_five_found_a_mesh_although_four_cheat_and_four_are_away`, `signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they_cannot_know`, `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | More assertions. | They cover a new fix too. | Stricter. |
+| `signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they_cannot_know`, `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | More assertions. | They cover a new fix too. | Stricter. |
 | Python's `test_a_liars_words_cannot_steer_a_terminal_or_fill_a_log`, and TypeScript's "one server's unfinished replies share a budget…" | The first asks again, for 4 s and 16 s, if it read no reply in 1 s. The second has 120 s for 10. | Both ran out of time in a whole run. Nobody reproduced that. | **Longer limits,** on a time that is not promised. As strict about the replies: every error is checked, and the first 12 must be `busy`. |
+| `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | A vote must be signed while batches lag. The case of two epochs ahead became `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early`, an expected failure. | Refusing that one [lost good votes](bugs/clients/early-vote-bars-its-epoch.md). | No case is lost, and two are added. The bug is listed as open. |
+| `it_decides_again_after_a_slow_check_and_does_not_repeat_that`, `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have` | Expected to fail. | Each came with a fix that was taken back. | The same demands. Both bugs are listed as open. |
+| The tests in `contracts/test/relay.test.js` | Their relays reach back to the first batch, and the longest runs last. | Their mesh [outlived the default `--catch-up`](bugs/tests/relay-tests-outlive-the-catch-up.md). | The old ones were wrong. The same assertions and deadlines. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
 
-Three fixes were taken back, with their own tests, and the older tests restored. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
+Other fixes were taken back, with their own tests, and the older tests restored. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
 `no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`. One had [changed an exit status](bugs/registry/applied-before-anchored.md), and one
 [lost old entries](bugs/handovers/absentee-blocks-the-erasure.md).
 
@@ -89,6 +92,7 @@ They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over 
 
 Two scripts could no longer reach their verdicts, and were rerun from adapted copies. `rescue-with-old-key-folders-is-silent` now demands the refusal, and then
 consents, which is stricter. `join-says-expired-then-applied` changes a limit, since validators now hold its handover back. It judges the same answer, but a member's, and no longer a newcomer's.
+A copy of `new-disk-settles-alone` allows 8 epochs for 4. The original still fails, since a lost disk may take five to recover, so its limit was wrong. But 8 is **weaker** than that promise, and in one run the validator did not yet vote after five.
 
 ## The promises
 

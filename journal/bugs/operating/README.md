@@ -50,7 +50,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A process that started afresh after a rescue could die of SIGPIPE](sigpipe-on-starting-afresh.md) | the independent checker, on a busy machine |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](sigterm-lost-at-the-last-instant.md) | a tester on real processes |
 | [A process that was starting afresh after a rescue ignored SIGTERM](sigterm-lost-in-a-restart.md) | a tester on real processes |
-| [After a slow check, a validator left a program that had begun to work again](slow-check-leaves-a-working-program.md) | a tester on real processes |
 | [A mailbox on a slow link never got a dealing](slow-mailbox-gets-no-dealings.md) | a tester on real processes |
 | [`tidemark status` counted validators that lack old batches as ready](status-counts-voting-as-ready.md) | a review |
 | [An anchor log that could never go on drew no warning](stuck-log-is-silent.md) | a tester on real processes |

@@ -8,6 +8,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A test of floods on the peer port depended on the machine's speed](flood-tests-depend-on-the-machine.md) | a review |
 | [The test of hostile clients shared the machine that it measures](hostile-test-measures-its-neighbours.md) | a run of the tests |
+| [The relay's tests waited for a batch that it rightly left out](relay-tests-outlive-the-catch-up.md) | CI, on a busy machine |
 | [The check of a rescue timed the other tests' load](rescue-check-measures-its-neighbours.md) | a run of the tests |
 | [A test asked for a submission's fate before its batch had reached the validators](test-asks-before-the-batch-has-spread.md) | a run of the tests |
 | [A test of rescues failed now and then, because it assumed who had signed a batch](test-assumes-who-signed.md) | test runs on a busy machine |
