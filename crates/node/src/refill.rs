@@ -13,8 +13,10 @@ use tidemark_types::Epoch;
 #[derive(Clone, Default)]
 pub struct Refill {
     lacks_scarce_batch: bool,
-    /// Outlines from this epoch on are not scarce. After a rescue it is `None`, and remains do not count:
-    /// the anchor log has every outline, and the whole mesh would be unready until it had sent them.
+    /// Whether attestations count. After a rescue they do not: every member must answer for those, so one
+    /// that is absent would keep the whole mesh unready.
+    pub needs_attestations: bool,
+    /// Outlines from this epoch on are not scarce. While it is `None`, remains do not count.
     pub plentiful_from: Option<Epoch>,
     /// The runs of outlines that enough validators have said that they lack.
     pub lost_outlines: Vec<Range<u64>>,
@@ -25,6 +27,7 @@ pub struct Refill {
 impl Refill {
     pub fn update(&mut self, process: &ProcessStatus) {
         self.lacks_scarce_batch = process.lacks_scarce_batch;
+        self.needs_attestations = process.has_sat_out;
         self.plentiful_from = process.plentiful_from;
     }
 

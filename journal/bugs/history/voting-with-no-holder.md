@@ -14,6 +14,6 @@ It does without an outline only if a quorum of the others has denied having it.
 Such a validator also used to tell a roll call that it could not have signed the next batch, which was false.
 
 **Cost.** Where at most f keep everything, a new disk with no `directory` fails `/readyz` until the log has given it every outline.
-After a rescue, outlines are not waited for: the log has them all, and the whole mesh would be unready.
+Rescued validators were spared that at first, [which was a mistake](../rescues/rescued-vote-without-outlines.md).
 
 **Test.** `a_new_disk_that_reaches_no_copy_of_the_outlines_counts_as_faulty_until_it_does` and `but_not_for_outlines_that_nobody_has`, in `crates/tidemark/tests/disks/pruning.rs`.

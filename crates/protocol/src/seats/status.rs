@@ -27,7 +27,9 @@ pub struct ProcessStatus {
     /// Whether it has lost its disk, and has yet to fetch a batch that at most f peers hold. It votes,
     /// but must not say that it has recovered, or the last copy might be on the next disk to go.
     pub lacks_scarce_batch: bool,
-    /// If it has had to sit out since the last rescue, the epoch from which over f peers hold every batch.
+    /// Whether it has had to sit out since the last rescue, because the disk was lost.
+    pub has_sat_out: bool,
+    /// If so, or if a rescue may have spared it that, the epoch from which over f peers hold every batch.
     pub plentiful_from: Option<Epoch>,
     /// Whether it may still lack a scarce batch. The shell keeps this on disk for the next start.
     pub is_refilling: bool,
@@ -74,6 +76,8 @@ impl<M: Machine> Seats<M> {
                 ..Freshness::default()
             };
         }
+        let has_sat_out = self.seat_records.has_sat_out();
+        let is_rescued = self.setup.key.is_some() && self.genesis().last_restart().is_some();
         ProcessStatus {
             seat,
             next_epoch: self.next_epoch(),
@@ -81,8 +85,8 @@ impl<M: Machine> Seats<M> {
             answered: self.follower.answered(now),
             has_forgotten,
             lacks_scarce_batch: self.follower.lacks_scarce_batch(now.steady_ms),
-            plentiful_from: (self.seat_records.has_sat_out())
-                .then(|| self.follower.plentiful_from()),
+            has_sat_out,
+            plentiful_from: (has_sat_out || is_rescued).then(|| self.follower.plentiful_from()),
             is_refilling: self.follower.is_refilling,
             wanted: self.follower.wanted(),
             offers_done: self.follower.offers_done(),
