@@ -60,6 +60,9 @@ export class Failover {
     const unlessServedWithin = (ms: number, then: () => void) =>
       race.after(ms, () => void mesh.turn().then(() => race.signal.aborted || then()));
 
+    /** Giving up cannot be undone, so it also lets the receipts of its own turn finish. */
+    const giveUpAfter = (ms: number) => unlessServedWithin(ms, () => race.after(0, giveUp));
+
     const ask = async (url: string) => {
       if (!reasons.has(url)) reasons.set(url, { url, code: "silent", message: "It did not answer." });
       underWay++;
@@ -88,9 +91,10 @@ export class Failover {
       if (this.#served === url) this.#served = undefined;
       late.push(receipted);
       late.sort((a, b) => a.deadline - b.deadline);
-      if (late.length >= enough || untilCutoff() <= 0) return giveUp();
-      askFreely(1);
-      race.after(Math.min(untilCutoff(), ENOUGH_AT_MS + FIRST_PAUSE_MS), giveUp);
+      if (late.length >= enough) return giveUp();
+      if (untilCutoff() > 0) askFreely(1);
+      else if (underWay === late.length) return giveUp();
+      giveUpAfter(Math.min(untilCutoff(), ENOUGH_AT_MS + FIRST_PAUSE_MS));
     };
 
     /** How much longer it is worth coming back. */
@@ -146,7 +150,7 @@ export class Failover {
 
     round();
     unlessServedWithin(ENOUGH_AT_MS + FIRST_PAUSE_MS, retry);
-    race.after(giveUpMs - Date.now(), giveUp);
+    giveUpAfter(giveUpMs - Date.now());
     return race.outcome;
   }
 

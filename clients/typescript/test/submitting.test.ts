@@ -215,3 +215,34 @@ test("no vote of a burst waits to be sent while the others' receipts are verifie
   await Promise.all(burst);
   expect(sent.size).toBe(burst.length);
 });
+
+test.each([1, 2, 5])("receipts that wait their turn outlast a patience of %i ms", async (patienceMs) => {
+  // On this clock each turn takes a millisecond, and each receipt comes at once.
+  vi.useFakeTimers({ toFake: ["Date", "setTimeout", "clearTimeout"], now: during(29) });
+  const later = setTimeout;
+  vi.stubGlobal("setTimeout", (action: () => void, ms = 0) => later(action, Math.max(1, ms)));
+  vi.stubGlobal("fetch", async (_: unknown, { body }: { body?: string }) =>
+    Response.json(body ? history.receipt(JSON.parse(body)) : []),
+  );
+  onTestFinished(() => void vi.unstubAllGlobals().useRealTimers());
+  const validators = [1, 2, 3, 4].map((port) => `http://127.0.0.1:${port}`);
+  const submitter = new Client({ genesis, validators, patienceMs }).submitter(SEED);
+  const burst = Promise.allSettled(Array.from({ length: 100 }, () => submitter.submit(vote)));
+  await vi.advanceTimersByTimeAsync(500);
+  expect((await burst).filter((it) => it.status === "rejected").length).toBe(0);
+});
+
+test("after the cutoff, a late receipt is not preferred to a timely one that waits its turn", async () => {
+  const bothAsked: (() => void)[] = [];
+  vi.stubGlobal("fetch", async (_: unknown, { body }: { body?: string }) => {
+    if (!body) return Response.json([]);
+    const receipt = history.receipt(JSON.parse(body), bothAsked.length === 0 ? 30 : 29);
+    await new Promise<void>((go) => {
+      if (bothAsked.push(go) === 2) for (const answer of bothAsked) answer();
+    });
+    return Response.json(receipt);
+  });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const validators = [1, 2, 3, 4].map((port) => `http://127.0.0.1:${port}`);
+  expect(await new Client({ genesis, validators }).submitter(SEED).submit(vote)).toMatchObject({ deadline: 29 });
+});

@@ -14,3 +14,11 @@
 **Cost.** In a burst, the first receipt and the first copy wait until all are sent. That takes 2 to 3 ms a vote, so several thousand still need a fleet.
 
 **Test.** "no vote of a burst waits to be sent while the others' receipts are verified", in `clients/typescript/test/submitting.test.ts`.
+
+## The fix dropped receipts
+
+A tester on real processes found that after caff1760, 3,443 of 5,000 votes to a healthy mesh failed as `unavailable`, given 5 s of patience. Receipts waited for their turn, but the timer that gives up did not. Nor did the one that settles for a late receipt.
+
+Both now queue behind the receipts that have come, and so does settling for a late receipt after the cutoff while another request is under way. The cost is that a vote in a burst can fail later than `patienceMs`, by the length of the queue.
+
+**Test.** "receipts that wait their turn outlast a patience of …", in the same file. Without the fix all of its 100 votes fail. "after the cutoff, a late receipt is not preferred to a timely one that waits its turn" shows the other case.
