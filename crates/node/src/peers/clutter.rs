@@ -12,18 +12,15 @@ use super::packets::LARGEST_PACKET;
 
 /// A validator sends one piece of each stream in a packet, and one more for each loss that it makes good.
 const MOST_IN_A_PACKET: usize = 64;
-/// The most pieces that the library leaves after copying.
-const MOST_GAPS: u64 = 1024;
-/// With that many gaps, each further piece brings about this much copying.
+/// Each piece can bring about this much copying.
 const COPIED_FOR_A_PIECE: u64 = LARGEST_PACKET as u64 * 2 / 3;
-/// The most of those copies that one connection may keep alive. This leaves room for a stream that
-/// fills its window with half-full packets, and loses any share of them.
-const MOST_KEPT: u64 = 64 << 20;
+/// The most pieces whose copies one connection may keep alive. This leaves room for a stream that fills
+/// its window with half-full packets.
+const MOST_PIECES: u64 = (64 << 20) / COPIED_FOR_A_PIECE;
 
 /// What one connection has been sent, of which the library may still keep copies.
 #[derive(Default)]
 pub struct Clutter {
-    next_packet: u64,
     streams: [Stream; 2],
 }
 
@@ -32,37 +29,30 @@ struct Stream {
     /// The end of the furthest piece.
     end: u64,
     read: u64,
-    /// Where the `older` pieces end. They are gone once the stream has been read so far.
+    /// Where the older pieces end. They are gone once the stream has been read so far.
     mark: u64,
-    older: Count,
-    newer: Count,
-}
-
-#[derive(Default)]
-struct Count {
-    pieces: u64,
-    /// Those that may have left a gap.
-    out_of_order: u64,
+    older_pieces: u64,
+    newer_pieces: u64,
 }
 
 impl Clutter {
-    /// Counts a packet's pieces. Returns false if no validator would have sent it.
-    pub fn admits(&mut self, number: u64, payload: &[u8]) -> bool {
+    /// Counts a packet's pieces. Returns false if its connection must end.
+    pub fn admits(&mut self, payload: &[u8]) -> bool {
         let Some(pieces) = pieces_in(payload, MOST_IN_A_PACKET) else {
             return false;
         };
-        // The library drops a packet whose number it has seen, which would leave a gap too.
-        let is_new = number >= self.next_packet;
-        self.next_packet = self.next_packet.max(number + 1);
-        for Piece { stream, start, end } in pieces {
+        for Piece { stream, end } in pieces {
             if let Some(id) = stream {
                 let stream = &mut self.streams[usize::from(id > 0)];
-                stream.newer.pieces += 1;
-                stream.newer.out_of_order += u64::from(!is_new || start != stream.end);
+                stream.newer_pieces += 1;
                 stream.end = stream.end.max(end);
             }
         }
-        self.streams.iter().map(Stream::kept).sum::<u64>() <= MOST_KEPT
+        let counts = self
+            .streams
+            .iter()
+            .map(|it| it.older_pieces + it.newer_pieces);
+        counts.sum::<u64>() <= MOST_PIECES
     }
 
     /// Notes that more of a channel's stream has been read.
@@ -70,15 +60,9 @@ impl Clutter {
         let stream = &mut self.streams[channel];
         stream.read += bytes as u64;
         if stream.read >= stream.mark {
-            (stream.mark, stream.older) = (stream.end, std::mem::take(&mut stream.newer));
+            stream.mark = stream.end;
+            stream.older_pieces = std::mem::take(&mut stream.newer_pieces);
         }
-    }
-}
-
-impl Stream {
-    fn kept(&self) -> u64 {
-        let gaps = (self.older.out_of_order + self.newer.out_of_order).min(MOST_GAPS);
-        (self.older.pieces + self.newer.pieces) * COPIED_FOR_A_PIECE * gaps / MOST_GAPS
     }
 }
 
@@ -95,34 +79,29 @@ mod tests {
 
     #[test]
     fn a_packet_of_crumbs_is_refused() {
-        assert!(Clutter::default().admits(0, &frame(50, 1).repeat(MOST_IN_A_PACKET)));
-        assert!(!Clutter::default().admits(0, &frame(50, 1).repeat(MOST_IN_A_PACKET + 1)));
+        assert!(Clutter::default().admits(&frame(50, 1).repeat(MOST_IN_A_PACKET)));
+        assert!(!Clutter::default().admits(&frame(50, 1).repeat(MOST_IN_A_PACKET + 1)));
     }
 
     #[test]
-    fn pieces_cannot_pile_up_behind_gaps_however_those_are_made_or_the_stream_is_read() {
-        let skips_places: fn(u64) -> _ = |it| (it, 2 * it);
-        let repeats_numbers = |it| (it / 2, it);
-        let stops_skipping = |it: u64| (it, it + it.min(1024));
-        for sender in [skips_places, repeats_numbers, stops_skipping] {
+    fn pieces_cannot_pile_up_behind_one_gap_or_many_although_a_little_is_read() {
+        for stride in [1, 2] {
             let mut clutter = Clutter::default();
-            let refused = (0..20_000).map(sender).position(|(number, place)| {
+            let refused = (0..20_000).position(|place| {
                 clutter.on_read(0, 1);
-                !clutter.admits(number, &frame(1000 + place, 100))
+                !clutter.admits(&frame(1000 + stride * place, 100))
             });
-            assert_eq!(refused, Some((MOST_KEPT / COPIED_FOR_A_PIECE) as usize));
+            assert_eq!(refused, Some(MOST_PIECES as usize));
         }
     }
 
     #[test]
-    fn a_sender_that_fills_the_window_of_a_slow_reader_is_admitted_at_any_loss() {
-        for (length, lost_one_in) in [(600, 2), (600, 20), (1200, 3), (30, 10_000)] {
+    fn a_sender_that_keeps_a_slow_readers_window_full_is_admitted() {
+        for length in [600, 1200, 6400] {
             let (mut clutter, window) = (Clutter::default(), u64::from(STREAM_WINDOW) / length);
-            let is_lost = |place: u64| place.is_multiple_of(lost_one_in);
             for place in 0..5 * window {
-                assert!(is_lost(place) || clutter.admits(2 * place, &frame(place, length)));
-                if let Some(old) = place.checked_sub(window) {
-                    assert!(!is_lost(old) || clutter.admits(2 * place + 1, &frame(old, length)));
+                assert!(clutter.admits(&frame(place, length)));
+                if place >= window {
                     clutter.on_read(0, length as usize);
                 }
             }

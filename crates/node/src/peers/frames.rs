@@ -4,11 +4,10 @@
 use quinn_proto::VarInt;
 use quinn_proto::coding::Codec;
 
-/// The bytes from `start` to `end` of a stream, or of the handshake.
+/// Some bytes of a stream, or of the handshake, and the offset at which they end.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Piece {
     pub stream: Option<u64>,
-    pub start: u64,
     pub end: u64,
 }
 
@@ -34,7 +33,7 @@ impl Fields<'_> {
     fn piece(&mut self, stream: Option<u64>, has_start: bool, has_length: bool) -> Option<Piece> {
         let start = if has_start { self.number()? } else { 0 };
         let end = start + self.skip_data(has_length)?;
-        Some(Piece { stream, start, end })
+        Some(Piece { stream, end })
     }
 
     fn skip_frame(&mut self, kind: u64) -> Option<()> {
@@ -101,8 +100,8 @@ mod tests {
 
     const CRUMB: &[u8] = &[0x0e, 4, 50, 1, 0x0e];
 
-    fn piece(stream: Option<u64>, start: u64, end: u64) -> Piece {
-        Piece { stream, start, end }
+    fn piece(stream: Option<u64>, end: u64) -> Piece {
+        Piece { stream, end }
     }
 
     #[test]
@@ -125,7 +124,7 @@ mod tests {
             for &kind in kinds {
                 // Each field is 8, which would begin a piece that takes the rest of the packet.
                 let packet = [&[0x40, kind], &*vec![8; length], CRUMB].concat();
-                let expected = vec![piece(Some(4), 50, 51)];
+                let expected = vec![piece(Some(4), 51)];
                 assert_eq!(pieces_in(&packet, 9), Some(expected), "{kind:x}");
             }
         }
@@ -134,8 +133,8 @@ mod tests {
     #[test]
     fn a_piece_may_omit_its_start_or_its_length() {
         let packet = [0x06, 5, 1, 0, 0x0a, 0, 2, 0, 0, 0x0c, 4, 7, 0, 0, 0];
-        let expected = [(None, 5, 6), (Some(0), 0, 2), (Some(4), 7, 10)];
-        let expected = expected.map(|(stream, start, end)| piece(stream, start, end));
+        let expected = [(None, 6), (Some(0), 2), (Some(4), 10)];
+        let expected = expected.map(|(stream, end)| piece(stream, end));
         assert_eq!(pieces_in(&packet, 3).unwrap(), expected);
     }
 

@@ -53,7 +53,7 @@ fn screened_keys(mut keys: Keys, clutter: &Arc<Mutex<Clutter>>) -> Keys {
 impl PacketKey for Screened<Box<dyn PacketKey>> {
     fn decrypt(&self, number: u64, header: &[u8], body: &mut BytesMut) -> Result<(), CryptoError> {
         self.inner.decrypt(number, header, body)?;
-        if !self.clutter.lock().admits(number, body) {
+        if !self.clutter.lock().admits(body) {
             // An empty packet ends its connection. One that was only dropped would be sent for ever.
             body.clear();
         }
