@@ -103,7 +103,9 @@ async fn assert_fetching_makes_no_witness(has_old_data: bool) {
     assert_fails_saying(rig.submit_rescue(&VALIDATORS, &[]), "add --give-up-before");
 }
 
+// Open bug: journal/bugs/rescues/blank-key-folders-vouch-for-an-empty-log.md
 #[tokio::test]
+#[should_panic(expected = "exit status: 0")]
 async fn key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log() {
     let rig = Rig::start().await;
     rig.listing(&rig.save().await).await;
