@@ -64,8 +64,9 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they_cannot_know`, `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | More assertions. | They cover a new fix too. | Stricter. |
 | Python's `test_a_liars_words_cannot_steer_a_terminal_or_fill_a_log`, and TypeScript's "one server's unfinished replies share a budget…" | The first asks again, for 4 s and 16 s, if it read no reply in 1 s. The second has 120 s for 10. | Both ran out of time in a whole run. Nobody reproduced that. | **Longer limits,** on a time that is not promised. As strict about the replies: every error is checked, and the first 12 must be `busy`. |
 | `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | A vote must be signed while batches lag. The case of two epochs ahead became `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early`, an expected failure. | Refusing that one [lost good votes](bugs/clients/early-vote-bars-its-epoch.md). | No case is lost, and two are added. The bug is listed as open. |
-| `it_decides_again_after_a_slow_check_and_does_not_repeat_that`, `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have` | Expected to fail. | Each came with a fix that was taken back. | The same demands. Both bugs are listed as open. |
+| `it_decides_again_after_a_slow_check_and_does_not_repeat_that`, `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log` | Expected to fail. | Each came with a fix that was taken back. | The same demands. The bugs are listed as open. |
 | The tests in `contracts/test/relay.test.js` | Their relays reach back to the first batch, and the longest runs last. | Their mesh [outlived the default `--catch-up`](bugs/tests/relay-tests-outlive-the-catch-up.md). | The old ones were wrong. The same assertions and deadlines. |
+| `pieces_cannot_pile_up_behind_one_gap_or_many_although_a_little_is_read`, `a_sender_that_keeps_a_slow_readers_window_full_is_admitted` | Both are renamed. The first also refuses pieces in order. The second has no losses, and no pieces of 30 bytes. | Sparing pieces in order [let a liar take 300 MB](bugs/bounds/liars-link-pins-gigabytes.md). | The first is stricter. The second is **weaker:** a slow reader of very many small messages now loses its link, which is that fix's cost. |
 | Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
 
 Other fixes were taken back, with their own tests, and the older tests restored. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
