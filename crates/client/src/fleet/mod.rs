@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, Invalid, Project, ProjectId, PublicKey, Receipt, SecretKey,
 };
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{Sender, UnboundedSender, channel, unbounded_channel};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 
@@ -68,7 +68,7 @@ pub enum VoteError {
     NotOurKey,
     #[error("epoch {0} is more than one ahead of this machine's clock: check the block's time")]
     Early(Epoch),
-    #[error("it may have a receipt, which the next run will find out: {0}")]
+    #[error("it may have a receipt, which the next run would then report: {0}")]
     Undecided(Box<VoteError>),
     #[error("it may have been counted, but no server proves whether it was: {0}")]
     Unprovable(Box<VoteError>),
@@ -122,6 +122,8 @@ struct Shared {
     has_delivered: Notify,
     expired_senders: Semaphore,
     fate_reads: Semaphore,
+    /// Takes the votes that were reported as undecided.
+    to_settle: Sender<unheard::Undecided>,
     expiry: tokio::sync::Mutex<expiry::Expiry>,
 }
 
@@ -147,6 +149,7 @@ impl Fleet {
         keep_votes: u64,
     ) -> Result<(Self, Voting), Error> {
         let (to_look_up, arriving) = unbounded_channel();
+        let (to_settle, undecided) = channel(unheard::MOST_UNDECIDED);
         let shared = Arc::new(Shared {
             client: client.clone(),
             keys: keys.into_iter().map(|it| (it.public(), it)).collect(),
@@ -157,6 +160,7 @@ impl Fleet {
             expiry: Default::default(),
             unnumbered: Mutex::default(),
             to_look_up,
+            to_settle,
         });
         let fleet = Self {
             shared: shared.clone(),
@@ -185,6 +189,7 @@ impl Fleet {
         shared.look_up_later(unnumbered);
         fleet.spawn(shared.clone().deliver(allowed));
         fleet.spawn(shared.clone().keep_looking_up(arriving));
+        fleet.spawn(shared.clone().keep_settling(undecided));
         fleet.spawn(shared.store.clone().keep_clearing_outbox());
         fleet.spawn(shared.keep_tidying(keep_votes));
         Ok((fleet, voting))
@@ -337,7 +342,7 @@ impl Shared {
         }
     }
 
-    /// Reports a vote that has run out of time in trouble that may pass. One that was resumed stays in
+    /// Reports a vote whose look-up has run out of time in trouble that may pass. One that was resumed stays in
     /// the outbox, since this run may never have reached a server, or had the right time.
     fn give_up(&self, row: Row, given: Given, why: VoteError) {
         match given.is_resumed {

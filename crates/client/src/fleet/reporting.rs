@@ -35,7 +35,7 @@ pub(super) struct Reporter {
 pub(super) struct Given {
     pub vote: Vote,
     pub epoch: Epoch,
-    /// Whether an earlier run saved it, and so may have got its receipt.
+    /// Whether it is taken up again, after a restart or a rescue, and so may have been sent.
     pub is_resumed: bool,
     pub ended: Reporter,
 }

@@ -28,8 +28,8 @@ pub(super) struct Numbered {
 
 /// A vote that may be signed, with what the store had of it.
 pub(super) type Allowed = (Numbered, Before);
-/// What the mesh said to a vote.
-pub(super) type Answer = (Numbered, Result<Receipt, Failure>);
+/// How a vote has ended for good.
+pub(super) type Answer = (Numbered, Result<Receipt, VoteError>);
 
 impl Shared {
     /// Adds rows to the outbox, and binds the `numbered` votes' places to their hashes, in one
@@ -110,13 +110,7 @@ impl Shared {
             let saved = self.store.save_receipts(receipts, self.client.eras()).await;
             for (vote, answer) in arrived.drain(..) {
                 let if_saved = |receipt| Ok(saved.clone().map(|()| receipt)?);
-                match answer {
-                    Err(why) if may_pass(why) && !self.is_open(vote.claim.epoch) => {
-                        self.give_up(vote.row, vote.given, why.into())
-                    }
-                    Err(why) => self.end(vote.row, vote.given, Err(why.into())),
-                    Ok(receipt) => self.end(vote.row, vote.given, if_saved(receipt)),
-                }
+                self.end(vote.row, vote.given, answer.and_then(if_saved));
             }
         }
         super::reap(&mut senders);
@@ -132,16 +126,15 @@ impl Shared {
 
     /// Signs one key's claims for one epoch, and sends them for as long as a batch could list them.
     async fn insist(&self, allowed: Vec<Allowed>, answers: UnboundedSender<Answer>) {
-        let mut votes = Vec::new();
-        // A batch may list what was sent before, or in time, whatever the last answer is.
-        let (mut unheard, mut has_tried_in_time) = (BTreeSet::new(), false);
+        // A batch may list the `unheard` claims, whatever a later try is told. If they fail, they are `in_doubt`.
+        let (mut votes, mut unheard, mut in_doubt) = (Vec::new(), BTreeSet::new(), Vec::new());
         for (vote, before) in allowed {
             match before {
                 Before::Receipted(receipt) if self.verify_stored(&receipt).await.is_ok() => {
                     self.end(vote.row, vote.given, Ok(*receipt));
                 }
                 Before::Deleted => {
-                    Box::pin(self.find_out(vote, RefusalCode::TooLate.into(), &answers)).await
+                    in_doubt.push((vote, Failure::Refused(RefusalCode::TooLate.into()).into()));
                 }
                 Before::Nothing => votes.push(vote),
                 _ => {
@@ -159,21 +152,25 @@ impl Shared {
                 rescue,
             ) = (first.claim, first.rescue);
             if rescue != self.client.last_rescue() {
-                return self.look_up_later(votes.into_iter().map(|it| (it.row, it.given)));
+                self.renumber(votes);
+                break;
             }
             let Some(secret) = self.keys.get(&first.given.vote.key) else {
                 for vote in votes {
-                    // The next run may have the key again.
-                    let ticket = (!self.is_open(epoch)).then(|| self.store.ticket(vote.row));
-                    vote.given.end(Err(VoteError::NotOurKey), ticket);
+                    if self.is_open(epoch) {
+                        // The next run may have the key again.
+                        let why = VoteError::Undecided(VoteError::NotOurKey.into());
+                        vote.given.end(Err(why), None);
+                    } else {
+                        in_doubt.push((vote, VoteError::NotOurKey));
+                    }
                 }
-                return;
+                break;
             };
             let claims = Vec::from_iter(votes.iter().map(|it| it.claim));
             let submitter = self.client.numbered_submitter(submitter, secret.clone());
             // The last try begins after the late window, so that it learns of any listing.
             let is_in_time = self.is_open(epoch);
-            has_tried_in_time |= is_in_time;
             let said = submitter
                 .submit(&sign_bundles(&claims, genesis, secret))
                 .await;
@@ -186,19 +183,10 @@ impl Shared {
                         unheard.insert(vote.claim);
                         votes.push(vote);
                     }
-                    Err(why @ Failure::Refused(it))
-                        if !may_pass(why) && unheard.contains(&vote.claim)
-                            || it.code == RefusalCode::TooLate && is_in_time =>
-                    {
-                        Box::pin(self.find_out(vote, it, &answers)).await;
+                    Err(why) if unheard.contains(&vote.claim) || leaves_doubt(why, is_in_time) => {
+                        in_doubt.push((vote, why.into()));
                     }
-                    Err(why @ Failure::Unanswered)
-                        if has_tried_in_time && !vote.given.is_resumed =>
-                    {
-                        let why = VoteError::Unprovable(Box::new(why.into()));
-                        self.end(vote.row, vote.given, Err(why));
-                    }
-                    answer => _ = answers.send((vote, answer)),
+                    answer => _ = answers.send((vote, answer.map_err(VoteError::from))),
                 }
             }
             if !votes.is_empty() && !is_renumbered {
@@ -210,6 +198,17 @@ impl Shared {
                 pause = LONGEST_RESEND.min(2 * pause);
             }
         }
+        if !in_doubt.is_empty() {
+            Box::pin(self.find_out(in_doubt, &answers)).await;
+        }
+    }
+
+    /// Has the numbers of votes looked up again, after a rescue.
+    pub(super) fn renumber(&self, votes: impl IntoIterator<Item = Numbered>) {
+        self.look_up_later(votes.into_iter().map(|mut it| {
+            it.given.is_resumed = true;
+            (it.row, it.given)
+        }));
     }
 
     /// A vote is too far ahead only if our clock and the validators agree on that.
@@ -220,6 +219,13 @@ impl Shared {
     }
 }
 
-fn may_pass(failure: Failure) -> bool {
+/// Whether a batch may list a vote although its only try failed so. A try that began in time and ends too
+/// late was held up, perhaps after a validator had taken the vote.
+fn leaves_doubt(why: Failure, began_in_time: bool) -> bool {
+    may_pass(why)
+        || began_in_time && matches!(why, Failure::Refused(it) if it.code == RefusalCode::TooLate)
+}
+
+pub(super) fn may_pass(failure: Failure) -> bool {
     !matches!(failure, Failure::Refused(it) if it.retry_after_ms.is_none())
 }

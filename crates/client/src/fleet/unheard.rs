@@ -1,43 +1,150 @@
-//! Finds out what became of a vote that may have been sent before, and is now refused for good.
+//! Finds out what became of a vote that may have reached a validator, and has no receipt.
 //!
-//! That refusal says nothing of the earlier try, which a batch may list. Only a proof does.
+//! No refusal or silence says whether a batch lists it. So it leaves the outbox only once its fate is
+//! proved, or no server can ever prove it. Until then its report says that it is undecided.
 
-use tidemark_types::{Claim, Fate, Receipt, Refusal, RefusalCode};
-use tokio::sync::mpsc::UnboundedSender;
+use std::sync::Arc;
 
-use super::sending::{Answer, Numbered};
+use futures_util::future::join_all;
+use tidemark_types::{Claim, Fate, PublicKey, Receipt, RefusalCode};
+use tokio::sync::mpsc::{Receiver, UnboundedSender};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::sending::{Answer, Numbered, may_pass};
+use super::store::Row;
 use super::{Shared, VoteError};
+use crate::timers::{LONGEST_PAUSE, QUICK_LOOK};
 use crate::{Error, Failure};
 
 /// How many fates are asked for at once. A large fleet's would be more than a connection takes.
 pub(super) const FATES_AT_ONCE: usize = 128;
+/// The same for votes that were reported as undecided. Nobody waits for those, and an outage leaves every
+/// fleet with many.
+const SETTLED_AT_ONCE: usize = 8;
+/// How many of them a fleet remembers. It leaves any more to the next run.
+pub(super) const MOST_UNDECIDED: usize = 500_000;
+
+/// A vote that was reported as undecided.
+pub(super) struct Undecided {
+    row: Row,
+    key: PublicKey,
+    claim: Claim,
+    rescue: Option<u64>,
+}
+
+/// What the servers prove of a claim.
+enum Finding {
+    Listed(Box<Receipt>),
+    Absent,
+    /// They have deleted or lost the entries.
+    Gone(Error),
+    /// They may yet tell.
+    Unknown(Error),
+}
 
 impl Shared {
-    /// Answers with what is proved, or else reports that the vote's fate is not known. It then stays in
-    /// the outbox, if a later run may learn more.
+    /// Answers with what is proved of these votes, each of which has failed for the reason beside it.
     pub(super) async fn find_out(
         &self,
-        vote: Numbered,
-        refusal: Refusal,
+        votes: Vec<(Numbered, VoteError)>,
         answers: &UnboundedSender<Answer>,
     ) {
-        let (_turn, epoch) = (self.fate_reads.acquire().await, vote.claim.epoch);
-        let why = match self.listing(vote.claim).await {
-            Err(why) if refusal.code == RefusalCode::TooLate || !self.is_open(epoch) => why,
-            // While the late window is open, a refusal does not say that no batch will list the vote.
-            listing => {
-                let answer = listing.ok().flatten().ok_or(Failure::Refused(refusal));
-                _ = answers.send((vote, answer));
-                return;
+        let soon = Instant::now() + QUICK_LOOK;
+        for (vote, failure) in votes {
+            let (claim, rescue) = (vote.claim, vote.rescue);
+            let finding = match failure {
+                VoteError::NoReceipt(why @ Failure::Refused(it)) if !may_pass(why) => {
+                    Some(self.finding_after(it.code, claim).await)
+                }
+                // In an outage, a long wait for each fate would make the reports fall ever further behind.
+                _ => timeout_at(soon, self.finding(claim)).await.ok(),
+            };
+            let look_up = |why: Error| VoteError::LookUp(why.into());
+            match finding {
+                _ if rescue != self.client.last_rescue() => self.renumber([vote]),
+                Some(Finding::Listed(receipt)) => _ = answers.send((vote, Ok(*receipt))),
+                Some(Finding::Absent) => _ = answers.send((vote, Err(failure))),
+                Some(Finding::Gone(why)) => {
+                    _ = answers.send((vote, Err(VoteError::Unprovable(look_up(why).into()))));
+                }
+                Some(Finding::Unknown(why)) => self.leave_undecided(vote, look_up(why)),
+                None => self.leave_undecided(vote, failure),
             }
-        };
-        // Validators also cannot tell while they have no quorum, but then the batches are not anchored.
-        let is_gone = why.is_not_kept()
-            || matches!(why, Error::NoEntries(_)) && epoch < self.oldest_unsettled().await;
-        let why = Box::new(VoteError::LookUp(why.into()));
-        match is_gone {
-            true => self.end(vote.row, vote.given, Err(VoteError::Unprovable(why))),
-            false => vote.given.end(Err(VoteError::Undecided(why)), None),
+        }
+    }
+
+    fn leave_undecided(&self, vote: Numbered, why: VoteError) {
+        _ = self.to_settle.try_send(Undecided {
+            row: vote.row,
+            key: vote.given.vote.key,
+            claim: vote.claim,
+            rescue: vote.rescue,
+        });
+        vote.given.end(Err(VoteError::Undecided(why.into())), None);
+    }
+
+    /// Goes on asking about the undecided votes, while servers still have their batches, and so that
+    /// outages do not fill the outbox.
+    pub(super) async fn keep_settling(self: Arc<Self>, mut arriving: Receiver<Undecided>) {
+        let mut votes = Vec::new();
+        while arriving.recv_many(&mut votes, SETTLED_AT_ONCE).await > 0 {
+            let mut must_rest = false;
+            let findings = join_all(votes.iter().map(|it| self.finding(it.claim))).await;
+            for (vote, finding) in votes.drain(..).zip(findings) {
+                match finding {
+                    // Its numbers may be another's. The next run looks them up.
+                    _ if vote.rescue != self.client.last_rescue() => {}
+                    // It stays in the outbox, so the next run reports it even if this write fails.
+                    Finding::Listed(receipt) => {
+                        let receipts = vec![(vote.key, *receipt)];
+                        _ = self.store.save_receipts(receipts, self.client.eras()).await;
+                    }
+                    Finding::Absent | Finding::Gone(_) => self.store.ticket(vote.row).hand_in(),
+                    Finding::Unknown(_) => {
+                        must_rest = true;
+                        _ = self.to_settle.try_send(vote);
+                    }
+                }
+            }
+            if must_rest {
+                sleep(LONGEST_PAUSE).await;
+            }
+        }
+    }
+
+    /// The finding for a claim that is refused for good. It waits for any batch that is still to come.
+    async fn finding_after(&self, refusal: RefusalCode, claim: Claim) -> Finding {
+        // The rules do not change within an epoch, so every earlier try has met the same refusal.
+        let was_never_taken =
+            refusal != RefusalCode::TooLate && claim.epoch >= self.client.current_epoch();
+        let last = *claim.window(self.client.genesis()).end();
+        loop {
+            let is_last_look = self.client.is_overdue(last);
+            match self.finding(claim).await {
+                Finding::Unknown(_) if was_never_taken => return Finding::Absent,
+                Finding::Unknown(_) if !is_last_look => sleep(LONGEST_PAUSE).await,
+                finding => return finding,
+            }
+        }
+    }
+
+    async fn finding(&self, claim: Claim) -> Finding {
+        let _turn = self.fate_reads.acquire().await;
+        let mut is_anchored = false;
+        loop {
+            return match Box::pin(self.listing(claim)).await {
+                Ok(Some(receipt)) => Finding::Listed(receipt.into()),
+                Ok(None) => Finding::Absent,
+                Err(why) if why.is_not_kept() => Finding::Gone(why),
+                Err(why @ Error::NoEntries(_)) if is_anchored => Finding::Gone(why),
+                // Validators also cannot tell while they have no quorum. So their word counts only if
+                // the batches were anchored before we asked.
+                Err(Error::NoEntries(_)) if claim.epoch < self.oldest_unsettled().await => {
+                    is_anchored = true;
+                    continue;
+                }
+                Err(why) => Finding::Unknown(why),
+            };
         }
     }
 
@@ -48,7 +155,8 @@ impl Shared {
             return Ok(None);
         }
         let pending = Error::NotFinal(*claim.window(self.client.genesis()).end());
-        let last = reply.proofs.pop().ok_or(pending)?;
+        let last = reply.proofs.pop().filter(|_| reply.fate != Fate::Pending);
+        let last = last.ok_or(pending)?;
         let (proof, batch) = (last.entries, last.batch.into());
         let receipt = Receipt::Listed {
             claim,

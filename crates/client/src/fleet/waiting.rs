@@ -1,8 +1,9 @@
 //! Gives votes the numbers of their keys and projects, and looks up those that the client lacks.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId};
+use tidemark_types::{Claim, Epoch, ProjectId, PublicKey, SubmitterId};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -77,9 +78,16 @@ impl Shared {
                 .await
                 .map_err(Arc::new);
 
-            let (mut numbered, mut done) = (Vec::new(), Vec::new());
+            let (mut numbered, mut done, mut signers) = (Vec::new(), Vec::new(), BTreeMap::new());
             for (place, (row, given)) in std::mem::take(&mut waiting).into_iter().enumerate() {
                 let [key, project] = [0, 1].map(|it| read.as_ref().ok()?.0[2 * place + it]);
+                // A key that has left the registry may have had this vote counted before it did.
+                let former = match (key, &read) {
+                    (None, Ok((_, true))) => self.number_signed_with(&given, &mut signers).await,
+                    _ => None,
+                };
+                // A rescue may have given that number to another.
+                let key = key.or(former.filter(|_| self.client.last_rescue().is_none()));
                 let claim = match (given.claim(key, || project), &read) {
                     (Some(claim), _) => Ok(claim),
                     (None, Ok((_, true))) => Err(Arc::new(match key {
@@ -101,6 +109,10 @@ impl Shared {
                         claim,
                         rescue,
                     }),
+                    Err(why) if key.is_none() && former.is_some() => {
+                        let why = VoteError::Unprovable(Box::new(why.into()));
+                        self.end(row, given, Err(why));
+                    }
                     Err(why) if why.is_for_good() => self.end(row, given, Err(why.into())),
                     Err(why) => self.give_up(row, given, VoteError::LookUp(why)),
                 }
@@ -116,6 +128,24 @@ impl Shared {
             super::reap(&mut sending);
             sleep(POLL).await;
         }
+    }
+
+    /// The number under which the store has votes of this one's key and epoch. `read` spares reading an
+    /// epoch twice.
+    async fn number_signed_with(
+        &self,
+        Given { vote, epoch, .. }: &Given,
+        read: &mut BTreeMap<Epoch, HashMap<PublicKey, u32>>,
+    ) -> Option<u32> {
+        if !read.contains_key(epoch) {
+            // A store that fails is reported by the next vote.
+            let votes = self.store.votes(*epoch).await.ok()?.into_iter();
+            read.insert(
+                *epoch,
+                votes.map(|it| (it.key, it.claim.submitter.0)).collect(),
+            );
+        }
+        read[epoch].get(&vote.key).copied()
     }
 
     /// Returns once none of an epoch's votes is being looked up.

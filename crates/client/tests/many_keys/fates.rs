@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::{TempDir, tempdir};
-use tidemark_client::{Failure, VoteError};
+use tidemark_client::{Failure, Fleet, VoteError};
 use tidemark_types::api::{
     ClaimProof, FateReply, OutcomesReply, OutcomesRequest, Problem, RequestCode,
 };
@@ -14,7 +15,7 @@ use tidemark_types::*;
 use tokio::task::spawn_blocking;
 
 use crate::fleet::{cast, open, vote};
-use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 /// The claim of `vote(0, 1)` in an epoch whose late window has closed.
 const OLD: Claim = Claim {
@@ -51,6 +52,16 @@ pub fn not_kept(_: &Network) -> Reply {
     Reply::problem(&Problem::new(RequestCode::NotKept, "deleted"))
 }
 
+/// There has been no handover, and there are so many batches.
+fn news(network: &Network, asked: &Asked, batches: u64) -> Reply {
+    if asked.route.starts_with("handovers") {
+        return Reply::Body(200, "[]".into());
+    }
+    let mut header = network.chain(&[&[]])[0].header().clone();
+    (header.epoch, header.schedule.open[2].epoch) = (Epoch(batches - 1), NOW);
+    Reply::json(&api::BatchReply::new(network.sign(header), None))
+}
+
 /// A fleet has sent [`OLD`], and stopped before any answer. Now the mesh refuses that vote.
 struct Unheard {
     mesh: Mesh,
@@ -70,12 +81,7 @@ impl Unheard {
         let script = move |network: &Network, asked: &Asked| match *told.lock() {
             None => Reply::Hang,
             Some(fate) if asked.route.starts_with("submissions/") => fate(network),
-            Some(_) if asked.route.starts_with("handovers") => Reply::Body(200, "[]".into()),
-            Some(_) if asked.route.starts_with("batches") => {
-                let mut header = network.chain(&[&[]])[0].header().clone();
-                (header.epoch, header.schedule.open[2].epoch) = (Epoch(anchored - 1), NOW);
-                Reply::json(&api::BatchReply::new(network.sign(header), None))
-            }
+            Some(_) if asked.route != "submissions" => news(network, asked, anchored),
             Some(_) => Reply::answers([Err(code.into())]),
         };
         let mesh = Mesh::start(Network::new(4, 300_000), &[], script);
@@ -166,7 +172,7 @@ async fn a_vote_that_is_given_to_a_closed_fleet_fails_without_a_panic() {
 }
 
 /// Makes a store as `30db6329` left it after an outage, with an unanswered vote in each of so many epochs.
-async fn leave_unanswered(mesh: &Mesh, folder: &TempDir, epochs: u64) {
+pub async fn leave_unanswered(mesh: &Mesh, folder: &TempDir, key: PublicKey, epochs: u64) {
     type Table<V> = redb::TableDefinition<'static, (u64, u32, u32), V>;
     drop(open(mesh, folder).await.unwrap());
     let database = redb::Database::open(folder.path().join("store")).unwrap();
@@ -174,7 +180,7 @@ async fn leave_unanswered(mesh: &Mesh, folder: &TempDir, epochs: u64) {
     let mut votes = (change.open_table(Table::<([u8; 32], [u8; 32])>::new("votes"))).unwrap();
     let mut unanswered = change.open_table(Table::<&str>::new("unanswered")).unwrap();
     for place in (0..epochs).map(|epoch| (epoch, 0, 0)) {
-        (votes.insert(place, (OLD.hash.0, vote(0, 1).key.0))).unwrap();
+        (votes.insert(place, (OLD.hash.0, key.0))).unwrap();
         unanswered.insert(place, "0").unwrap();
     }
     drop((votes, unanswered));
@@ -195,7 +201,7 @@ async fn a_large_fleet_asks_for_its_old_votes_fates_a_few_at_a_time() {
         },
     );
     let folder = tempdir().unwrap();
-    leave_unanswered(&mesh, &folder, 3000).await;
+    leave_unanswered(&mesh, &folder, vote(0, 1).key, 3000).await;
     let _running = open(&mesh, &folder).await.unwrap();
     let fates = || {
         let routes = mesh.log().into_iter().map(|it| it.route);
@@ -228,4 +234,149 @@ async fn a_vote_that_counted_unheard_gets_its_receipt_although_its_key_has_been_
     let unheard = Unheard::refused_as(RefusalCode::Revoked, 5).await;
     let reports = unheard.resume(backed).await;
     assert!(matches!(reports[..], [Ok(_)]), "{reports:?}");
+}
+
+fn silence(_: &Network) -> Reply {
+    Reply::Body(502, String::new())
+}
+
+fn no_quorum(_: &Network) -> Reply {
+    Reply::answers([Err(RefusalCode::NoQuorum.retry_after(100))])
+}
+
+/// A running fleet, whose only try of [`OLD`] has met with this answer while nobody could tell its fate.
+async fn failed_by(answer: Script) -> (Unheard, Fleet) {
+    let fate = Arc::new(Mutex::new(Some(cannot_tell as Script)));
+    let told = fate.clone();
+    let script = move |network: &Network, asked: &Asked| match &*asked.route {
+        "submissions" => answer(network),
+        route if route.starts_with("submissions/") => told.lock().unwrap()(network),
+        _ => silence(network),
+    };
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], script);
+    let client = mesh.client.with_patience(Duration::from_millis(500));
+    let folder = tempdir().unwrap();
+    let opening = Fleet::open(&client, &folder.path().join("store"), [submitter_key()]).await;
+    let (fleet, _) = opening.unwrap();
+    let report = cast(&fleet, OLD.epoch, vote(0, 1)).await;
+    assert!(matches!(report, Err(VoteError::Undecided(_))), "{report:?}");
+    (Unheard { mesh, folder, fate }, fleet)
+}
+
+/// What the first run without keys reports that does not leave its vote undecided.
+async fn decided_without_the_key(unheard: &Unheard) -> Result<Receipt, VoteError> {
+    loop {
+        let store = unheard.folder.path().join("store");
+        let (_fleet, resumed) = Fleet::open(&unheard.mesh.client, &store, []).await.unwrap();
+        match resumed.all().await.remove(0).receipt {
+            // Its look for the fate is short, and a starved machine may need another.
+            Err(VoteError::Undecided(_)) => {}
+            report => return report,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_running_fleet_gets_the_receipt_of_a_counted_vote_once_an_outage_is_over() {
+    for answer in [silence, no_quorum] {
+        let (unheard, fleet) = failed_by(answer).await;
+        *unheard.fate.lock() = Some(backed);
+        while fleet.saved(OLD.epoch).await.unwrap()[0].receipt.is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        drop(fleet);
+        assert!(matches!(unheard.resume(not_kept).await[..], [Ok(_)]));
+        assert!(unheard.resume(not_kept).await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_vote_that_an_outage_left_undecided_gets_its_receipt_from_a_run_that_lacks_its_key() {
+    let (unheard, fleet) = failed_by(silence).await;
+    drop(fleet);
+    *unheard.fate.lock() = Some(backed);
+    decided_without_the_key(&unheard).await.unwrap();
+}
+
+/// Only the second vote was counted, which the servers tell once two rounds have passed with no question about the first.
+#[tokio::test]
+async fn a_running_fleet_spares_the_next_run_the_votes_that_turn_out_to_be_absent() {
+    let counted = Claim {
+        project: ProjectId(1),
+        ..OLD
+    };
+    let (is_up, asked_since) = (Arc::new(AtomicBool::new(false)), AtomicUsize::new(0));
+    let flag = is_up.clone();
+    let mesh = Mesh::start(
+        Network::new(4, 300_000),
+        &[],
+        move |network, asked| match asked.route.strip_prefix("submissions/0/") {
+            _ if !flag.load(SeqCst) => silence(network),
+            Some(rest) if rest.starts_with('0') => {
+                asked_since.store(0, SeqCst);
+                absent(network)
+            }
+            Some(_) if asked_since.fetch_add(1, SeqCst) >= 8 => Reply::json(&FateReply {
+                claim: counted,
+                fate: Fate::Backed,
+                held: false,
+                proofs: Vec::from_iter(FateProof::new(&network.chain(&[&[counted]])[0], &counted)),
+            }),
+            _ => silence(network),
+        },
+    );
+    let (folder, client) = (
+        tempdir().unwrap(),
+        mesh.client.with_patience(Duration::from_millis(500)),
+    );
+    let opening = Fleet::open(&client, &folder.path().join("store"), [submitter_key()]).await;
+    let (fleet, _) = opening.unwrap();
+    for project in [0, 1] {
+        assert!(is_left_open(
+            &cast(&fleet, OLD.epoch, vote(project, 1)).await
+        ));
+    }
+    is_up.store(true, SeqCst);
+    while fleet.saved(OLD.epoch).await.unwrap()[1].receipt.is_none() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    drop(fleet);
+    let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
+    let reports = resumed
+        .all()
+        .await
+        .into_iter()
+        .map(|it| (it.vote, it.receipt.is_ok()));
+    assert_eq!(Vec::from_iter(reports), [(vote(1, 1), true)]);
+}
+
+/// The first answers about its fate come before its batch is final.
+#[tokio::test]
+async fn a_vote_whose_key_is_revoked_in_its_late_window_waits_for_the_batch_that_counts_it() {
+    let (epoch, looks) = (NOW.minus(1), AtomicUsize::new(0));
+    let claim = Claim { epoch, ..OLD };
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], move |network, asked| {
+        let batches = network.chain(&[&[], &[], &[], &[], &[claim]]);
+        let (fate, proof) = match asked.route.split(['/', '?']).next().unwrap() {
+            "submissions" if asked.route == "submissions" => {
+                return Reply::answers([Err(RefusalCode::Revoked.into())]);
+            }
+            "submissions" if looks.fetch_add(1, SeqCst) < 4 => (Fate::Pending, None),
+            "submissions" => (Fate::Backed, FateProof::new(&batches[4], &claim)),
+            _ => return news(network, asked, 5),
+        };
+        let (held, proofs) = (false, Vec::from_iter(proof));
+        Reply::json(&FateReply {
+            claim,
+            fate,
+            held,
+            proofs,
+        })
+    });
+    let folder = tempdir().unwrap();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let _unread = fleet.vote_in(epoch, &[vote(0, 1)]).await.unwrap();
+    drop(fleet);
+    let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
+    resumed.all().await.remove(0).receipt.unwrap();
 }

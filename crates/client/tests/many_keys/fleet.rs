@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use tempfile::{TempDir, tempdir};
-use tidemark_client::{Failure, Fleet, SavedVote, SignError, Vote, VoteError, Voting};
+use tidemark_client::{Fleet, SavedVote, SignError, Vote, VoteError, Voting};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::*;
 
@@ -257,10 +257,7 @@ async fn left_after(fleet: &Fleet, mesh: &Mesh, gone: u64, epochs: &[u64]) -> Ve
 /// A fleet tries a vote only once after its late window, which a starved machine may not allow for.
 async fn get_receipt(fleet: &Fleet, epoch: u64, project: u32) {
     while let Err(why) = cast(fleet, Epoch(epoch), vote(project, 1)).await {
-        assert!(
-            matches!(why, VoteError::NoReceipt(Failure::Unanswered)),
-            "{why}"
-        );
+        assert!(matches!(why, VoteError::Undecided(_)), "{why}");
     }
 }
 

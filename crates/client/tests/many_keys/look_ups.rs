@@ -238,6 +238,17 @@ async fn a_fleet_reads_the_registry_from_a_server_that_has_just_answered() {
     assert!(matches!(Vec::from_iter(asked.map(|it| it.server))[0], 1..4));
 }
 
+#[tokio::test]
+async fn a_resumed_vote_gets_its_receipt_although_the_registry_no_longer_has_its_key() {
+    let ((mesh, _), folder, gone) = (amended_mesh(&[]), tempdir().unwrap(), key(ADDED + 1));
+    crate::fates::leave_unanswered(&mesh, &folder, gone.public(), 1).await;
+    let client = mesh.client.with_patience(Duration::from_hours(1));
+    let opening = Fleet::open(&client, &folder.path().join("store"), [gone]).await;
+    let (_fleet, resumed) = opening.unwrap();
+    let receipt = resumed.all().await.remove(0).receipt.unwrap();
+    assert_eq!(receipt.claim().submitter, SubmitterId(0));
+}
+
 // Open bug: journal/bugs/clients/no-names-without-servers.md
 #[tokio::test]
 #[should_panic(expected = "the name cannot be looked up")]
