@@ -195,7 +195,7 @@ impl Client {
         numbers
     }
 
-    fn is_out_of_touch(&self) -> bool {
+    pub(crate) fn is_out_of_touch(&self) -> bool {
         let charter = self.genesis().charter();
         let quiet_ms = u64::from(charter.limits.window - 1) * u64::from(charter.epoch_ms);
         unix_ms() > self.numbers.lock().in_touch_ms + quiet_ms

@@ -41,6 +41,10 @@ impl Client {
         let mut stop_at = Instant::now() + TIMEOUT;
         let numbers = loop {
             let (reply, server) = timeout_at(stop_at, asking.next()).await.ok()??;
+            // The reply has told of a handover, and those who have left may never answer.
+            if self.roster().era.number() > roster.era.number() {
+                return None;
+            }
             // It counts for its signer, whichever URL it came from.
             if let Ok(reply) = reply
                 && let Some(signer) = membership.validator_with(&reply.approval.key)

@@ -452,6 +452,36 @@ async fn a_client_that_was_quiet_during_a_handover_does_not_wait_the_leavers_out
     timeout(Duration::from_secs(30), learning).await.unwrap();
 }
 
+/// No validator answers a vote, and only one tells of the handover.
+#[tokio::test]
+async fn a_quiet_client_learns_of_a_handover_from_a_validator_if_the_log_is_down() {
+    let mut network = network();
+    let founding = network.genesis.clone();
+    let submission = CLAIM.sign(&founding, &submitter_key());
+    let long_ago = network.receipts(&[submission], CLAIM.epoch).remove(0);
+    network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
+    let has_left = Arc::new(AtomicBool::new(false));
+    let flag = has_left.clone();
+    let mesh = Mesh::start(network, &[ANCHOR], move |network, asked| {
+        match flag.load(Ordering::SeqCst) {
+            false => Reply::answers([Ok(long_ago.clone())]),
+            true if asked.server != 3 || asked.route == "submissions" => Reply::Hang,
+            true => Reply::InEra(1, Reply::json(&[&network.genesis.newest().handover]).into()),
+        }
+    });
+    let client = knowing_only(founding, &mesh).with_patience(Duration::from_mins(10));
+    let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
+    submitter.submit(&[submission]).await.remove(0).unwrap();
+    has_left.store(true, Ordering::SeqCst);
+    tokio::spawn(async move { while submitter.submit(&[submission]).await[0].is_err() {} });
+    let learning = async {
+        while newest(&client) == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_mins(2), learning).await.unwrap();
+}
+
 /// The founders' machines have been switched off, and the log tells of the handover but gives no batch.
 #[tokio::test]
 async fn a_follower_turns_to_validators_that_it_learns_of_while_it_waits() {

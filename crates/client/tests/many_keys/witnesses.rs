@@ -1,14 +1,15 @@
 //! Look-ups that validators sign, for a client that began with a URL. No server here gives amendments.
 
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use tempfile::tempdir;
-use tidemark_client::{Client, Error, Fleet, Vote};
+use tidemark_client::{Client, Directory, Error, Fleet, Vote};
 use tidemark_types::api::{Addresses, BatchReply, NumbersRequest, RegistryReply};
 use tidemark_types::*;
 
 use crate::fleet::honest;
-use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 const ADDED: u32 = 40;
 
@@ -211,4 +212,40 @@ async fn a_first_start_from_a_url_does_not_wait_for_the_whole_genesis() {
     let (mesh, _) = connected(NOW, truth).await;
     let has_waited = mesh.log().iter().any(|it| it.route == "genesis");
     assert!(!has_waited, "it waited for the whole genesis");
+}
+
+/// The clock stands still, so no wait for the leavers would ever end.
+#[tokio::test(start_paused = true)]
+async fn a_look_up_stops_waiting_for_the_leavers_once_a_reply_tells_of_their_handover() {
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
+    let mut network = Network::new(4, 300_000);
+    let founding = network.genesis.clone();
+    network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
+    let mesh = Mesh::start(network, &[], |network, asked| match asked.server {
+        3 => Reply::InEra(1, Reply::json(&[&network.genesis.newest().handover]).into()),
+        _ => Reply::Hang,
+    });
+    let founders = mesh.client.founders();
+    let directory = Directory {
+        genesis: "unused".into(),
+        validators: founders.validators().map(|it| it.1.url().into()).collect(),
+        anchor: mesh.client.anchor().url().into(),
+    };
+    let client = Client::new(founding, &directory, Default::default()).unwrap();
+    let folder = tempdir().unwrap();
+    let opening = Fleet::open(&client, &folder.path().join("votes"), [submitter_key()]).await;
+    let (fleet, _) = opening.unwrap();
+    let vote = Vote {
+        project: "eth".into(),
+        ..crate::fleet::vote(0, 1)
+    };
+    let _voting = fleet.vote_in(NOW, &[vote]).await.unwrap();
+    let (began, reads_registry) = (Instant::now(), |it: &Asked| it.route.starts_with("batches"));
+    while !mesh.log().iter().any(reads_registry) {
+        assert!(began.elapsed() < Duration::from_mins(2), "it still waits");
+        let moment = || std::thread::sleep(Duration::from_millis(10));
+        tokio::task::spawn_blocking(moment).await.unwrap();
+    }
+    assert_eq!(client.roster().committee().size(), 7);
 }
