@@ -120,6 +120,7 @@ struct Shared {
     unnumbered: Mutex<BTreeSet<(Epoch, Row)>>,
     /// Some votes have ended, so the store is probably idle.
     has_delivered: Notify,
+    has_tidied: Notify,
     expired_senders: Semaphore,
     fate_reads: Semaphore,
     /// Takes the votes that were reported as undecided.
@@ -155,6 +156,7 @@ impl Fleet {
             keys: keys.into_iter().map(|it| (it.public(), it)).collect(),
             store: Store::open(store, client.genesis().clone()).await?,
             has_delivered: Notify::new(),
+            has_tidied: Notify::new(),
             expired_senders: Semaphore::new(sending::EXPIRED_AT_ONCE),
             fate_reads: Semaphore::new(unheard::FATES_AT_ONCE),
             expiry: Default::default(),
@@ -293,10 +295,21 @@ impl Fleet {
         Ok(self.shared.store.forget_before(epoch).await?)
     }
 
+    /// Waits until the fleet has deleted as many of its [surplus votes](Self::open_keeping) as it now can.
+    /// A program that exits after each block's votes would otherwise leave it no time to.
+    pub async fn finish_tidying(&self) {
+        let has_tidied = self.shared.has_tidied.notified();
+        self.shared.has_delivered.notify_one();
+        if self.shared.store.check_usable().is_ok() {
+            has_tidied.await;
+        }
+    }
+
     /// Does what dropping it does, although others may still refer to it.
     pub fn close(&self) {
         self.tasks.lock().abort_all();
         self.shared.store.close();
+        self.shared.has_tidied.notify_waiters();
     }
 
     /// The open store's file descriptor. The child of a `fork()` must close its copy, which would

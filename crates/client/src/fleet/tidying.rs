@@ -55,6 +55,7 @@ impl Shared {
                 // After a failure, the next vote has it tried again.
                 _ = Box::pin(self.check_ahead(from)).await;
             }
+            self.has_tidied.notify_waiters();
         }
     }
 

@@ -433,6 +433,24 @@ async fn a_store_that_keeps_more_epochs_than_the_servers_stops_growing_but_keeps
     assert_eq!(left, [vec![], vec![], vec![0], vec![], vec![0]]);
 }
 
+#[tokio::test]
+async fn a_run_that_ends_at_once_can_first_wait_for_its_store_to_be_tidied() {
+    let (mesh, folder) = (anchored_up_to(8, &[]), tempdir().unwrap());
+    get_receipt(&keeping(&mesh, &folder, u64::MAX).await, 4, 0).await;
+    // A fleet takes only a quick look at the anchor log, which a starved machine may miss.
+    for _ in 0..50 {
+        let fleet = keeping(&mesh, &folder, 0).await;
+        fleet.finish_tidying().await;
+        let left = fleet.saved(Epoch(4)).await.unwrap();
+        fleet.close();
+        fleet.finish_tidying().await;
+        if left.is_empty() {
+            return;
+        }
+    }
+    panic!("no run has deleted the vote");
+}
+
 // Open bug: journal/bugs/clients/full-fleet-downloads-every-batch.md
 #[tokio::test]
 #[should_panic(expected = "it downloaded a whole batch")]

@@ -6,6 +6,7 @@ use std::fmt::Display;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::StreamExt;
@@ -18,6 +19,9 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::intake::{Intake, Saved};
 use crate::output::OutputArgs;
+
+/// How long a run that has ended may go on deleting old votes. The next run needs the store.
+const TIDYING: Duration = Duration::from_secs(1);
 
 struct FleetRun<'a> {
     fleet: Arc<Fleet>,
@@ -84,6 +88,7 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         }
     };
     let outcome = reporting.await;
+    _ = tokio::time::timeout(TIDYING, run.fleet.finish_tidying()).await;
     // It is closed before the reports are dropped, so that the next run makes those that we have not.
     run.fleet.close();
     outcome.map(|()| u8::from(run.has_failed.get()).into())

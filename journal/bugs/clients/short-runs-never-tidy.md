@@ -1,0 +1,13 @@
+# `submit --keys`, run once for each block, never tidied its store
+
+**Status:** fixed.  **Found by:** a tester, by reading.
+
+**How it showed.** The store grew past `--keep-votes` without end.
+
+**Cause.** Tidying begins when votes have ended, and such a run exits just then.
+
+**Fix.** Before it exits, the command waits up to a second for the tidying. A Rust program can call `Fleet::finish_tidying`. In Python it is still only a running fleet that tidies, as the docs say.
+
+**Cost.** A run whose store is full ends up to a second later.
+
+**Test.** `a_run_that_ends_at_once_can_first_wait_for_its_store_to_be_tidied`.
