@@ -16,4 +16,4 @@ saved the hash under that number, which was the other key's.
 **Cost.** If its keys were added after the genesis, a fleet that has had no receipt for two epochs sends its next votes one round trip later. Saving them still waits for nobody.
 If its keys were swapped and no server answers in that second, it still loses those votes.
 
-**Test.** `tests/known/renumbered-keys-lose-votes.py`.
+**Test.** `tests/known/renumbered-keys-lose-votes.py`. For the rest, `votes_that_were_saved_under_swapped_numbers_get_their_receipts` is expected to fail. It starts from the store that such a second leaves.

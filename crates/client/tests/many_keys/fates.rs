@@ -18,7 +18,7 @@ use crate::fleet::{cast, open, vote};
 use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 /// The claim of `vote(0, 1)` in an epoch whose late window has closed.
-const OLD: Claim = Claim {
+pub const OLD: Claim = Claim {
     project: ProjectId(0),
     epoch: Epoch(0),
     submitter: SubmitterId(0),
@@ -171,16 +171,21 @@ async fn a_vote_that_is_given_to_a_closed_fleet_fails_without_a_panic() {
     }
 }
 
-/// Makes a store as `30db6329` left it after an outage, with an unanswered vote in each of so many epochs.
-pub async fn leave_unanswered(mesh: &Mesh, folder: &TempDir, key: PublicKey, epochs: u64) {
+/// Makes a store as `30db6329` left it after an outage, with these claims of these keys unanswered.
+pub async fn leave_unanswered(
+    mesh: &Mesh,
+    folder: &TempDir,
+    claims: impl IntoIterator<Item = (PublicKey, Claim)>,
+) {
     type Table<V> = redb::TableDefinition<'static, (u64, u32, u32), V>;
     drop(open(mesh, folder).await.unwrap());
     let database = redb::Database::open(folder.path().join("store")).unwrap();
     let change = database.begin_write().unwrap();
     let mut votes = (change.open_table(Table::<([u8; 32], [u8; 32])>::new("votes"))).unwrap();
     let mut unanswered = change.open_table(Table::<&str>::new("unanswered")).unwrap();
-    for place in (0..epochs).map(|epoch| (epoch, 0, 0)) {
-        (votes.insert(place, (OLD.hash.0, key.0))).unwrap();
+    for (key, claim) in claims {
+        let place = (claim.epoch.0, claim.submitter.0, claim.project.0);
+        (votes.insert(place, (claim.hash.0, key.0))).unwrap();
         unanswered.insert(place, "0").unwrap();
     }
     drop((votes, unanswered));
@@ -201,7 +206,13 @@ async fn a_large_fleet_asks_for_its_old_votes_fates_a_few_at_a_time() {
         },
     );
     let folder = tempdir().unwrap();
-    leave_unanswered(&mesh, &folder, vote(0, 1).key, 3000).await;
+    let (key, epochs) = (vote(0, 1).key, (0..3000).map(Epoch));
+    leave_unanswered(
+        &mesh,
+        &folder,
+        epochs.map(|epoch| (key, Claim { epoch, ..OLD })),
+    )
+    .await;
     let _running = open(&mesh, &folder).await.unwrap();
     let fates = || {
         let routes = mesh.log().into_iter().map(|it| it.route);

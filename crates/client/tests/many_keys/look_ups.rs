@@ -11,6 +11,7 @@ use tidemark_types::api::{BatchReply, Problem};
 use tidemark_types::*;
 use tokio::time::timeout;
 
+use crate::fates::{OLD, leave_unanswered};
 use crate::fleet::{honest, open};
 use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
 
@@ -241,7 +242,7 @@ async fn a_fleet_reads_the_registry_from_a_server_that_has_just_answered() {
 #[tokio::test]
 async fn a_resumed_vote_gets_its_receipt_although_the_registry_no_longer_has_its_key() {
     let ((mesh, _), folder, gone) = (amended_mesh(&[]), tempdir().unwrap(), key(ADDED + 1));
-    crate::fates::leave_unanswered(&mesh, &folder, gone.public(), 1).await;
+    leave_unanswered(&mesh, &folder, [(gone.public(), OLD)]).await;
     let client = mesh.client.with_patience(Duration::from_hours(1));
     let opening = Fleet::open(&client, &folder.path().join("store"), [gone]).await;
     let (_fleet, resumed) = opening.unwrap();
@@ -260,4 +261,30 @@ async fn a_new_client_finds_a_later_name_while_every_server_refuses() {
     assert!(!found.as_ref().is_err_and(Error::is_for_good));
     assert_eq!(mesh.client.project("p7").await.unwrap(), ProjectId(1007));
     found.expect("the name cannot be looked up");
+}
+
+/// With no news of a rescue, the fleet has saved two keys' votes under the numbers that are now each other's.
+// Open bug: journal/bugs/clients/renumbered-keys-lose-votes.md
+#[tokio::test]
+#[should_panic(expected = "a swapped key's vote is lost: Unsigned(SecondHash")]
+async fn votes_that_were_saved_under_swapped_numbers_get_their_receipts() {
+    let ((mesh, _), folder) = (amended_mesh(&[]), tempdir().unwrap());
+    let saved = [(0, 2), (1, 1)].map(|(index, stale)| {
+        let (submitter, hash) = (SubmitterId(stale), Hash([index as u8; 32]));
+        (
+            key(index).public(),
+            Claim {
+                epoch: NOW,
+                submitter,
+                hash,
+                ..OLD
+            },
+        )
+    });
+    leave_unanswered(&mesh, &folder, saved).await;
+    let opening = Fleet::open(&mesh.client, &folder.path().join("store"), [0, 1].map(key)).await;
+    let (_fleet, resumed) = opening.unwrap();
+    for voted in resumed.all().await {
+        voted.receipt.expect("a swapped key's vote is lost");
+    }
 }
