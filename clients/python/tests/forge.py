@@ -1,11 +1,13 @@
 """What the tests' servers say: the test vectors as the API gives them, and headers signed anew."""
 
+import asyncio
 import ctypes
 import enum
 import functools
 import json
+import time
 import typing
-from collections.abc import Callable, Sized
+from collections.abc import Awaitable, Callable, Sized
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
@@ -37,6 +39,18 @@ def set_clock(monkeypatch: pytest.MonkeyPatch, epoch: int) -> None:
     """Stops the wall clock a second before an epoch's cutoff. See clock.c."""
     stopped_at = ctypes.c_long.in_dll(ctypes.CDLL(None), "stopped_at")
     monkeypatch.setattr(stopped_at, "value", int(Genesis(CHARTER).cutoff(epoch)) - 1)
+
+
+async def without_timers(seconds: float, call: Callable[[], Awaitable[Any]]) -> Any:
+    """Gives a call so long to compute, in which no timer runs. The timers then catch up."""
+    stopped_at = ctypes.c_long.in_dll(ctypes.CDLL(None), "timers_stopped_at")
+    stopped_at.value = time.monotonic_ns()
+    try:
+        running = asyncio.ensure_future(call())
+        await asyncio.to_thread(time.sleep, seconds)
+    finally:
+        stopped_at.value = 0
+    return await running
 
 
 def batch_reply(batch: Any) -> Any:

@@ -1,6 +1,6 @@
 // Replies that would cost far more than their length are refused before that work is done.
 
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import * as F from "../src/formats.js";
 import { getJson } from "../src/http.js";
 import { charter, HASH, History } from "./forge.js";
@@ -55,6 +55,19 @@ test("one server's unfinished replies share a budget, which those that end give 
   stop.abort();
   await Promise.all(reads);
   expect(await getJson(url, "ends", new AbortController().signal)).toBe(1);
+});
+
+test("a reply that passes that budget is refused as it is read, with no wait", async () => {
+  const padding = new Uint8Array(4_000_000).fill(32);
+  const endless = () => new ReadableStream({ start: (it) => it.enqueue(padding) });
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "setInterval", "clearInterval"] });
+  vi.stubGlobal("fetch", async () => ({ ok: true, status: 200, body: endless() }));
+  onTestFinished(() => void vi.unstubAllGlobals().useRealTimers());
+  const [{ signal }, errors] = [new AbortController(), []];
+  for (let count = 0; count < 20; count++) getJson("stub", "fate", signal).catch((it) => errors.push(it.code));
+  await new Promise(setImmediate);
+  expect(errors.length).toBeGreaterThanOrEqual(12);
+  expect(new Set(errors)).toEqual(new Set(["busy"]));
 });
 
 const { batch } = new History(charter({ now: 1 })).agree(HASH).batches[0];
