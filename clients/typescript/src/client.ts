@@ -3,7 +3,7 @@ import { ensure, ensureInput, explained, TidemarkError } from "./errors.js";
 import { type FollowOptions, follow } from "./follow.js";
 import { field } from "./formats.js";
 import { getJson, Problem } from "./http.js";
-import { checkEpoch, parseHash } from "./input.js";
+import { checkEpoch, checkFirstEpoch, parseHash } from "./input.js";
 import { newestEpoch } from "./latest.js";
 import { checkOptions, DEFAULTS, Mesh, type MeshOptions, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
@@ -72,6 +72,7 @@ export class Client {
   /** A project's last result that has a hash with enough backers. */
   async lastAgreed(project: number | string, options: AgreedOptions = {}): Promise<LastAgreed> {
     ensureInput(typeof options === "object", "Give the number of backers as in `{ backers: 3 }`.");
+    checkFirstEpoch(options);
     const number = await this.project(project, options);
     const found = await lastAgreed(this.#mesh, (epoch, options) => this.result(number, epoch, options), options);
     return (await this.project(project, options)) === number ? found : this.lastAgreed(project, options);
@@ -124,16 +125,18 @@ export class Client {
 
   /** Each epoch's batch, in order and with none missing. Once it has given one, it waits through any outage. */
   follow(options: FollowOptions = {}): AsyncGenerator<Batch, void> {
-    return follow(this.#mesh, "", (json) => this.network.verifyBatch(json), options);
+    checkFirstEpoch(options);
+    return follow(this.#mesh, undefined, (json) => this.network.verifyBatch(json), options);
   }
 
   /** The same, with only one project's result from each batch. */
   async *followProject(project: number | string, options: FollowOptions = {}): AsyncGenerator<ProvedResult, void> {
+    checkFirstEpoch(options);
     const lookUp = (epoch?: number) => this.project(project, { signal: options.signal, epoch });
     const number = await lookUp(options.from);
     const verify = (json: unknown) => this.network.verifyResult(number, json);
     let { eras } = this.network;
-    for await (const result of follow(this.#mesh, `&project=${number}`, verify, options)) {
+    for await (const result of follow(this.#mesh, number, verify, options)) {
       if (eras !== this.network.eras && (await lookUp(result.epoch)) !== number) {
         throw new TidemarkError("replaced", `A rescue has given ${project} another number.`, { epoch: result.epoch });
       }

@@ -9,6 +9,10 @@ import type { BatchHeader, SignedHeader } from "./types.js";
 
 /** A healthy mesh has anchored a batch well within this time of its cutoff. */
 const OVERDUE_MS = 2000;
+/** Without TLS a browser opens only six connections to a server. Each stream holds one, and reads need some too. */
+const STREAMS_OF_A_PAGE = 3;
+/** How many streams are open, by the server's URL. */
+const opened = new Map<string, number>();
 
 export interface FollowOptions {
   /** The first epoch. By default, the one in progress. */
@@ -18,21 +22,22 @@ export interface FollowOptions {
   signal?: AbortSignal;
 }
 
-/** What `verify` makes of each epoch's line of the stream, in order. */
+/** What `verify` makes of each epoch's batch, or of one project's result in it, in order. */
 export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
   mesh: Mesh,
-  query: string,
+  project: number | undefined,
   verify: (json: unknown) => V,
   { from = mesh.network.epochAt(), to, signal }: FollowOptions,
 ): AsyncGenerator<V, void> {
   [from, to ?? 0].forEach(checkEpoch);
+  const [query, part] = project === undefined ? ["", ""] : [`&project=${project}`, `/results/${project}`];
   const streams = new Map<string, Exchange>();
   let source: string | undefined;
   let previous: BatchHeader | undefined;
 
   function close(url: string): void {
     streams.get(url)?.close();
-    streams.delete(url);
+    if (streams.delete(url)) count(url, -1);
   }
 
   async function deliver(
@@ -41,20 +46,27 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
     signal: AbortSignal,
     onProgress: (bytes: number) => void,
   ): Promise<{ url: string; item: V }> {
-    const open = streams.get(url);
-    const stream = open ?? new Exchange();
-    streams.set(url, stream);
-    const stop = () => stream.close();
-    signal.addEventListener("abort", stop);
-    try {
-      if (!open) await mesh.open(stream, url, `stream?from=${epoch}${query}`, signal);
-      const json = await stream.line(mesh.maxReplyBytes, onProgress);
+    const accept = async (json: unknown) => {
       const item = await mesh.unlessReplaced(
         () => verify(json),
         (it) => it.epoch,
       );
       ensure(item.epoch === epoch, `It sent epoch ${item.epoch} in place of ${epoch}.`);
       return { url, item };
+    };
+    const open = streams.get(url);
+    if (!open && !hasRoomForStream(url)) {
+      const limits = { mostBytes: mesh.maxReplyBytes, onProgress };
+      return accept(await mesh.get(url, `batches/${epoch}${part}`, signal, limits));
+    }
+    const stream = open ?? new Exchange();
+    if (!open) count(url, 1);
+    streams.set(url, stream);
+    const stop = () => stream.close();
+    signal.addEventListener("abort", stop);
+    try {
+      if (!open) await mesh.open(stream, url, `stream?from=${epoch}${query}`, signal);
+      return await accept(await stream.line(mesh.maxReplyBytes, onProgress));
     } catch (error) {
       if (streams.get(url) === stream) close(url);
       throw error;
@@ -85,6 +97,15 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
   } finally {
     for (const url of streams.keys()) close(url);
   }
+}
+
+function count(url: string, change: number): void {
+  opened.set(url, (opened.get(url) ?? 0) + change);
+}
+
+/** If not, a follower asks for each batch by itself. */
+function hasRoomForStream(url: string): boolean {
+  return !("location" in globalThis) || url.startsWith("https:") || (opened.get(url) ?? 0) < STREAMS_OF_A_PAGE;
 }
 
 /** A batch is as long at every server, but each speaks only for itself about what it keeps. */

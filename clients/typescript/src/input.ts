@@ -39,6 +39,14 @@ export function checkEpoch(epoch: number): void {
   );
 }
 
+/** The other clients take a first epoch bare, or by another name. Here it would be ignored without a word. */
+export function checkFirstEpoch(options: { from?: number }): void {
+  ensureInput(
+    Object(options) === options && (options.from !== undefined || !("epoch" in options || "since" in options)),
+    "Give the first epoch as in `{ from: 3 }`.",
+  );
+}
+
 /** A server's URL in one spelling, or nothing if `fetch` could not use it. */
 export function baseUrl(text: string): string | undefined {
   const url = URL.canParse(text) ? new URL(text) : undefined;

@@ -1,0 +1,36 @@
+// Many followers at once, and those that are given their first epoch wrongly.
+
+import { expect, onTestFinished, test, vi } from "vitest";
+import { Client } from "../src/index.js";
+import { charter, HASH, History } from "./forge.js";
+import { serve, telling } from "./servers.js";
+
+async function served() {
+  const history = new History(charter({ now: 2 })).agree(HASH).agree(HASH);
+  const log = await serve(telling(history));
+  return { log, client: new Client({ genesis: history.network.genesis, anchor: log.url, patienceMs: 100_000 }) };
+}
+
+test.each([1, "1", { epoch: 1 }, { since: 1 }])("a first epoch that is given as %j is refused", async (given) => {
+  const [{ client }, options, refusal] = [await served(), given as object, { code: "bad_input" }];
+  expect(() => client.follow(options)).toThrow(expect.objectContaining(refusal));
+  await expect(client.followProject(0, options).next()).rejects.toMatchObject(refusal);
+  await expect(client.lastAgreed(0, options)).rejects.toMatchObject(refusal);
+});
+
+test.each([
+  ["a page", 3],
+  ["Node.js", 12],
+])("twelve followers in %s get every result, and hold %i streams until they end", async (place, most) => {
+  if (place === "a page") vi.stubGlobal("location", {});
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const { log, client } = await served();
+  for (const round of [1, 2]) {
+    const followers = Array.from({ length: 12 }, () => client.followProject(0, { from: 0, to: 1 }));
+    for (const epoch of [0, 1, undefined]) {
+      const next = await Promise.all(followers.map((it) => it.next()));
+      expect(next.map((it) => it.value?.epoch)).toEqual(Array(12).fill(epoch));
+    }
+    expect(log.asked.filter((it) => it.path.startsWith("stream"))).toHaveLength(round * most);
+  }
+});
