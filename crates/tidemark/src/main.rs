@@ -3,6 +3,7 @@
 
 mod amend;
 mod batch;
+mod blocking;
 mod ceremony;
 mod ceremony_files;
 mod config;

@@ -8,6 +8,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tidemark_types::files::{create_whole, make_durable};
 
+use crate::blocking::Blocking;
+
 /// The exit code when it is too early to tell, because the batch that decides is not anchored yet.
 /// It is 3 because `clap` exits with 2 for a usage error.
 pub const PENDING: u8 = 3;
@@ -35,7 +37,9 @@ impl OutputArgs {
         } else {
             text.to_string()
         };
-        Ok(writeln!(std::io::stdout(), "{line}")?)
+        let mut output = Blocking(std::io::stdout().lock());
+        output.write_all((line + "\n").as_bytes())?;
+        Ok(output.flush()?)
     }
 }
 

@@ -84,6 +84,6 @@ fn write_for_ever() {
             lines.extend(format!("{{\"level\":\"WARN\",\"message\":{note}}}\n").bytes());
         }
         // There is nowhere to report that standard error is broken.
-        let _ = io::stderr().write_all(&lines);
+        let _ = crate::blocking::Blocking(io::stderr().lock()).write_all(&lines);
     }
 }

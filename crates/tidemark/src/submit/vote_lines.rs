@@ -9,6 +9,8 @@ use tidemark_types::Hash;
 use tidemark_types::files::with_plain_lines;
 use tokio::sync::mpsc;
 
+use crate::blocking::Blocking;
+
 const LONGEST_LINE: usize = 1024;
 
 pub struct Line {
@@ -22,7 +24,7 @@ pub struct Line {
 pub fn from_stdin(ahead: usize) -> mpsc::Receiver<(u64, Result<Line>)> {
     let (sender, lines) = mpsc::channel(ahead);
     std::thread::spawn(move || {
-        let mut input = BufReader::new(DecodeReaderBytes::new(std::io::stdin().lock()));
+        let mut input = BufReader::new(DecodeReaderBytes::new(Blocking(std::io::stdin().lock())));
         for number in 1.. {
             match next_line(&mut input) {
                 Ok(bytes) if bytes.is_empty() => break,
