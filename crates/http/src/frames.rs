@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::clients::OpenConnection;
 use crate::footprint::Footprint;
-use crate::header_cache::caches_nothing;
+use crate::header_cache::Fields;
 use crate::timers::SETTINGS_GAP;
 use crate::turns::Backlog;
 
@@ -43,6 +43,8 @@ pub(crate) struct CountedFrames<R> {
     next: Expected,
     /// Whether the last head was that of a signal.
     is_signal: bool,
+    /// Present while a `HEADERS` frame is being read.
+    fields: Option<Fields>,
     /// When the client will again be allowed [`MOST_SETTINGS`] at once.
     rested_at: Instant,
 }
@@ -62,6 +64,7 @@ impl<R> CountedFrames<R> {
             client,
             backlog,
             is_signal: false,
+            fields: None,
             next: Expected::Preface(PREFACE),
             rested_at: Instant::now(),
         }
@@ -82,16 +85,19 @@ impl<R> CountedFrames<R> {
                 }
                 Expected::Preface(_) => (Expected::Http1, rest),
                 Expected::Payload(left) => {
-                    let here = left.min(bytes.len());
-                    (Expected::Payload(left - here), &bytes[here..])
+                    let (here, rest) = bytes.split_at(left.min(bytes.len()));
+                    self.fields = self.fields.map(|it| it.after(here));
+                    let ended = self.fields.take_if(|_| here.len() == left);
+                    if ended.is_some_and(|it| !it.cache_nothing()) {
+                        self.client.update_footprint(Footprint::may_have_cached);
+                    }
+                    (Expected::Payload(left - here.len()), rest)
                 }
                 Expected::Head([a, b, c, kind, flags, ..], filled) if filled + 1 == HEAD_BYTES => {
                     let length = u32::from_be_bytes([0, a, b, c]) as usize;
                     self.count(kind, length)?;
-                    let is_plain = |payload| caches_nothing(flags, payload);
-                    if kind == CONTINUATION
-                        || kind == HEADERS && !rest.get(..length).is_some_and(is_plain)
-                    {
+                    self.fields = (kind == HEADERS).then(|| Fields::new(flags));
+                    if kind == CONTINUATION {
                         self.client.update_footprint(Footprint::may_have_cached);
                     }
                     are_signals &= self.is_signal;

@@ -6,35 +6,69 @@ const END_HEADERS: u8 = 4;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_BYTES: usize = 5;
 
-/// Whether this frame certainly adds no header to the cache. Any rare form counts as adding one.
-pub(crate) fn caches_nothing(flags: u8, payload: &[u8]) -> bool {
-    let skipped = usize::from(flags & PRIORITY != 0) * PRIORITY_BYTES;
-    let mut rest = payload.get(skipped..);
-    while let Some(fields @ [_, ..]) = rest {
-        rest = after_uncached_field(fields);
-    }
-    rest.is_some() && flags & !(END_STREAM | PRIORITY) == END_HEADERS
+/// A place among a frame's fields. It is kept between reads, since any of them may end inside the frame.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fields {
+    Between,
+    /// At the second byte of a known name's index.
+    LongIndex,
+    Length(Text),
+    /// With the length so far, and the weight of its next byte.
+    LongLength(Text, usize, usize),
+    /// With how many bytes are left.
+    Inside(Text, usize),
+    /// Past a field that is cached, or has any rare form.
+    MayCache,
 }
 
-fn after_uncached_field(fields: &[u8]) -> Option<&[u8]> {
-    match fields {
-        // A header that is known already.
-        [0x80..=0xfe, rest @ ..] => Some(rest),
-        // A name and a value.
-        [0x00 | 0x10, rest @ ..] => after_text(after_text(rest)?),
-        // A known name, in one byte or two, and a value.
-        [0x01..=0x0e | 0x11..=0x1e, rest @ ..] | [0x0f | 0x1f, ..0x80, rest @ ..] => {
-            after_text(rest)
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Text {
+    Name,
+    Value,
+}
+
+impl Fields {
+    /// The start of a frame with these flags.
+    pub fn new(flags: u8) -> Self {
+        match flags & !(END_STREAM | PRIORITY) {
+            END_HEADERS if flags & PRIORITY == 0 => Self::Between,
+            END_HEADERS => Self::Inside(Text::Value, PRIORITY_BYTES),
+            _ => Self::MayCache,
         }
-        _ => None,
     }
-}
 
-fn after_text(bytes: &[u8]) -> Option<&[u8]> {
-    match bytes {
-        [0x7f | 0xff, more @ ..0x80, rest @ ..] => rest.get(0x7f + usize::from(*more)..),
-        [] | [0x7f | 0xff, ..] => None,
-        [length, rest @ ..] => rest.get(usize::from(length & 0x7f)..),
+    pub fn after(self, bytes: &[u8]) -> Self {
+        bytes.iter().copied().fold(self, Self::step)
+    }
+
+    /// Whether a frame that ends here certainly adds no header to the cache.
+    pub fn cache_nothing(self) -> bool {
+        self == Self::Between
+    }
+
+    fn step(self, byte: u8) -> Self {
+        let low = usize::from(byte & 0x7f);
+        match (self, byte) {
+            // A header that is known already.
+            (Self::Between, 0x80..=0xfe) => Self::Between,
+            (Self::Between, 0x00 | 0x10) => Self::Length(Text::Name),
+            (Self::Between, 0x0f | 0x1f) => Self::LongIndex,
+            (Self::Between, ..0x20) | (Self::LongIndex, ..0x80) => Self::Length(Text::Value),
+            (Self::Length(text), 0x7f | 0xff) => Self::LongLength(text, low, 1),
+            (Self::Length(text), _) => Self::inside(text, low),
+            (Self::LongLength(text, sum, weight), ..0x80) => Self::inside(text, sum + low * weight),
+            (Self::LongLength(text, sum, 1), _) => Self::LongLength(text, sum + low, 0x80),
+            (Self::Inside(text, left), _) => Self::inside(text, left - 1),
+            _ => Self::MayCache,
+        }
+    }
+
+    fn inside(text: Text, left: usize) -> Self {
+        match (text, left) {
+            (Text::Name, 0) => Self::Length(Text::Value),
+            (Text::Value, 0) => Self::Between,
+            _ => Self::Inside(text, left),
+        }
     }
 }
 
@@ -42,15 +76,22 @@ fn after_text(bytes: &[u8]) -> Option<&[u8]> {
 mod tests {
     use super::*;
 
+    fn caches_nothing(flags: u8, payload: &[u8]) -> bool {
+        Fields::new(flags).after(payload).cache_nothing()
+    }
+
     #[test]
     fn a_cached_header_is_noticed_after_any_other_fields() {
         let long = [&b"\x04\xff\x01"[..], &[0x40; 128]].concat();
-        let plain: [&[u8]; 5] = [
+        let longer = [&b"\x04\xff\x81\x02"[..], &[0x40; 384]].concat();
+        let plain: [&[u8]; 7] = [
             b"\x82",
             b"\x04\x02@@",
             b"\x10\x01@\x81@",
             b"\x0f\x0d\x01@",
+            b"\x00\x00\x00",
             &long,
+            &longer,
         ];
         for fields in plain.iter().flat_map(|a| plain.map(|b| [a, b].concat())) {
             assert!(caches_nothing(END_HEADERS, &fields));

@@ -219,3 +219,17 @@ async fn but_padded_requests_add_up_if_each_caches_a_header() {
         assert_eq!(rounds < 100, is_evicted);
     }
 }
+
+#[tokio::test]
+async fn requests_that_cache_nothing_do_not_add_up_wherever_a_read_ends() {
+    for token in [20_u8, 75, 126] {
+        let mut socket = speak_http2(start(256 << 10)).await;
+        let head = [0x82, 0x86, 0x84, 0x01, 1, b'v', 0x1f, 0x08, token];
+        let fields = [&head[..], &vec![b't'; token.into()]].concat();
+        for round in 0..5000 {
+            let request = frame(HEADERS, 5, 2 * round + 1, &fields);
+            let reply = exchange(&mut socket, &request, HEADERS).await;
+            assert!(reply.is_some(), "it was closed at request {round}");
+        }
+    }
+}
