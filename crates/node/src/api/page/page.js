@@ -10,7 +10,6 @@ const SERVER = location.origin + location.pathname;
 
 const STATES = {
   ready: ["good", ""],
-  observing: ["good", ""],
   voting: ["warn", "This validator votes and gives receipts, and is still completing its history."],
   starting: ["warn", "This validator is asking a quorum whether its disk is up to date."],
   behind: ["warn", "This validator is fetching batches that its peers already have."],
