@@ -10,7 +10,8 @@ use tidemark_types::{Committee, Genesis, Member, files};
 
 use crate::Error;
 
-/// The URL of a founder that `mesh.json` leaves out. A name with an empty label is sent to no resolver.
+/// The URL of a founder that `mesh.json` leaves out, with nobody in its place. A name with an empty label is
+/// sent to no resolver.
 const NOT_LISTED: &str = "http://not-in-mesh-json..invalid";
 
 /// Where to find a mesh: the content of `mesh.json`. Only the genesis has to be trusted.
@@ -63,18 +64,10 @@ impl Directory {
         let validators = match validators {
             Urls::InOrder(urls) => urls,
             Urls::ByName(urls) => {
-                let url = |Member { name, .. }: &Member| {
-                    let missing =
-                        || unusable(path, format!("it has no URL for the validator {name}"));
-                    // A file with enough names for a committee may list a later one.
-                    let has_left = Committee::new(urls.len()).map(|_| NOT_LISTED.into());
-                    urls.get(name).cloned().or(has_left).ok_or_else(missing)
-                };
-                files::read_charter::<Founders>(&genesis)?
-                    .validators
-                    .iter()
-                    .map(url)
-                    .collect::<Result<_, _>>()?
+                let founders = files::read_charter::<Founders>(&genesis)?.validators;
+                in_order(urls, &founders).map_err(|name| {
+                    unusable(path, format!("it has no URL for the validator {name}"))
+                })?
             }
         };
         Ok(Self {
@@ -116,6 +109,21 @@ impl From<Directory> for Addresses {
     ) -> Self {
         Self { validators, anchor }
     }
+}
+
+/// A URL for each founder, or the name of one that is missing.
+///
+/// Enough names for a committee may be those of a later one. Its newcomers then take the places of
+/// the founders that are left out, since any reply of theirs brings the handovers.
+fn in_order(mut urls: BTreeMap<String, String>, founders: &[Member]) -> Result<Vec<String>, &str> {
+    let may_be_later = Committee::new(urls.len()).is_some();
+    let given = Vec::from_iter(founders.iter().map(|it| (&it.name, urls.remove(&it.name))));
+    let mut newcomers = urls.into_values();
+    let url = |(name, given): (_, Option<String>)| match given {
+        None if may_be_later => Ok(newcomers.next().unwrap_or(NOT_LISTED.into())),
+        given => given.ok_or(String::as_str(name)),
+    };
+    given.into_iter().map(url).collect()
 }
 
 fn unusable(path: &Path, reason: impl ToString) -> Error {
