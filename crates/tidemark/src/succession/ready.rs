@@ -124,7 +124,17 @@ impl Bench {
         let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
         let stays = |member: &Member| present.validators.contains(member);
         let asking = next.validators.iter().map(|it| status_of(client, next, it));
-        let answers = Vec::from_iter(next.validators.iter().zip(join_all(asking).await));
+        let faults = Committee::new(next.validators.len()).map_or(0, Committee::faults);
+        let (statuses, astray) = tokio::join!(join_all(asking), astray(client, present, next));
+        // Up to f may move once it is applied. With more, nobody might reach the mesh to correct it.
+        if astray.len() > faults {
+            return Ok(Self {
+                benched: astray,
+                faults,
+                is_harmless: false,
+            });
+        }
+        let answers = Vec::from_iter(next.validators.iter().zip(statuses));
         // Those who stay come last, so that a tie is blamed on the newcomers.
         let (staying, new): (Vec<_>, Vec<_>) = answers.iter().partition(|it| stays(it.0));
         let statuses = new.into_iter().chain(staying).flat_map(|it| &it.1);
@@ -149,7 +159,6 @@ impl Bench {
             ))
         });
         let (benched, are_new): (Vec<_>, Vec<_>) = verdicts.unzip();
-        let faults = Committee::new(next.validators.len()).map_or(0, Committee::faults);
         Ok(Self {
             is_harmless: benched.len() <= faults && !are_new.contains(&true),
             benched,
@@ -179,6 +188,25 @@ impl Bench {
             )
         })
     }
+}
+
+/// The present validators that do not answer at the new URLs which the next council gives them.
+async fn astray(client: &Client, present: &Council, next: &Council) -> Vec<(String, String)> {
+    let roster = client.roster();
+    let ask = async |member: &Member, old: &Server| {
+        let contact = next.contact(&member.name)?;
+        if present.contact(&member.name) == Some(contact) || !next.validators.contains(member) {
+            return None;
+        }
+        let url = old.given_url().lend_password_to((&contact.api).into());
+        let answers = match Server::at(url.with_password()) {
+            Ok(new) => (crate::status::validator(client, member, &new).await).is_ok(),
+            Err(_) => false,
+        };
+        (!answers).then(|| (member.name.clone(), format!("does not answer at {url}")))
+    };
+    let asking = Vec::from_iter(roster.validators().map(|(member, old)| ask(member, old)));
+    join_all(asking).await.into_iter().flatten().collect()
 }
 
 /// The status of a member of the next council, once any hiccup has had time to pass.
