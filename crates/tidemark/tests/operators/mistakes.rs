@@ -258,3 +258,28 @@ fn status_says_what_to_read_once_too_many_disks_are_lost() {
         assert_eq!(table.contains("see \"Rescue\""), seat == 1, "{table}");
     }
 }
+
+#[test]
+fn a_variable_that_says_false_overrides_the_settings_file() {
+    let network = Network::founded();
+    let (mut processes, ash) = (network.start(), &network.operators[0]);
+    terminate(&mut processes[1]);
+    let settings = format!("keep_program = true\n{}", ash.read("validator.toml"));
+    ash.write("validator.toml", settings);
+    let start = |line| {
+        let (mut command, log) = (ash.service(line), ash.folder.with_extension("log"));
+        command.env("TIDEMARK_KEEP_PROGRAM", "false");
+        network.tether.spawn(&mut command, &log).unwrap()
+    };
+    let keeps_program = || ash.folder.join("data/programs").exists();
+
+    let mut overridden = start("validator");
+    eventually("ash is ready", || {
+        get(network.ports.api(0), "/readyz").is_some()
+    });
+    terminate(&mut overridden);
+    assert!(!keeps_program());
+
+    let _with_the_flag = start("validator --keep-program");
+    eventually("ash keeps its program", keeps_program);
+}

@@ -20,7 +20,7 @@ pub struct Network {
     pub ports: Ports,
     /// The last step of the ceremony, with what the operators agreed on.
     pub finish: String,
-    tether: Tether,
+    pub tether: Tether,
     _root: TempDir,
 }
 
