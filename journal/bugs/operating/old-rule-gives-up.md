@@ -6,6 +6,6 @@
 
 **Cause.** That program gives up after one batch, and decides for itself while it runs. No later release can change it. Taking each release in turn avoids this.
 
-For the same reason, a SIGHUP in the instant of a switch from or to that program kills the validator: it neither blocks the signal nor unblocks it. That has no test.
+For the same reason, a [SIGHUP in the instant of a switch](sighup-during-a-switch.md) from or to that program kills the validator.
 
 **Test.** `the_earlier_rule_never_gives_up_after_an_adoption`, in `crates/node/src/upgrade/rule/schedules.rs`, is expected to fail.

@@ -23,3 +23,4 @@ An error about an order quotes no word with 64 hex digits in it. It used to prin
 cause above, no fix could spare them. With that switch the older defences are all that is left, so they stay.
 
 **Tests.** `an_old_key_file_is_never_taken_for_a_public_key`, in `crates/client/src/registrar.rs`, and `crates/tidemark/tests/operators/marked_keys.rs`.
+`nor_is_it_if_unmarked_keys_are_accepted`, beside the first, is expected to fail.

@@ -331,6 +331,9 @@ fn run_check(program: PathBuf) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::{env, thread};
+
     use tidemark_types::{Epoch, Hash};
 
     use super::*;
@@ -353,38 +356,37 @@ mod tests {
         assert_eq!(upgrader.shelf.read().unwrap().current, None);
     }
 
+    /// An upgrader in this folder, and a program on its shelf that is this script.
+    fn with_script(folder: &Path, script: &str) -> (Upgrader, Program) {
+        let config = Config {
+            key: folder.join("validator.key"),
+            data_dir: folder.into(),
+            ..Config::default()
+        };
+        std::fs::write(&config.key, "").unwrap();
+        let (mut release, hash) = (this_release(), Hash::of(script.as_bytes()));
+        release.version = "other".into();
+        // A file that this process had written could be busy, if another test forked meanwhile.
+        let copy = format!("programs/tidemark-{}", &hash.to_string()[..16]);
+        std::fs::write(folder.join("script"), script).unwrap();
+        let mut install = Command::new("install");
+        install.args(["-D", "script", &copy]).current_dir(folder);
+        assert!(install.status().unwrap().success());
+        let upgrader = Upgrader::start(&config, false).unwrap();
+        (upgrader, Program { release, hash })
+    }
+
     // Open bug: journal/bugs/operating/slow-check-leaves-a-working-program.md
     #[test]
     #[should_panic(expected = "it left without deciding again")]
     fn it_decides_again_after_a_slow_check_and_does_not_repeat_that() {
         let folder = tempfile::tempdir().unwrap();
-        let config = Config {
-            key: folder.path().join("validator.key"),
-            data_dir: folder.path().into(),
-            ..Config::default()
-        };
-        std::fs::write(&config.key, "").unwrap();
-        let upgrader = Upgrader::start(&config, false).unwrap();
-        let script = "#!/bin/sh\nsleep 1.1; mkdir $0.once";
-        let (mut release, hash) = (this_release(), Hash::of(script.as_bytes()));
+        let (upgrader, next) = with_script(folder.path(), "#!/bin/sh\nsleep 1.1; mkdir $0.once");
         let current = Program {
-            release: release.clone(),
-            hash,
+            release: this_release(),
+            hash: next.hash,
         };
-        release.version = "next".into();
-        // A file that this process had written could be busy, if another test forked meanwhile.
-        let copy = format!("programs/tidemark-{}", &hash.to_string()[..16]);
-        std::fs::write(folder.path().join("script"), script).unwrap();
-        let mut install = Command::new("install");
-        install.args(["-D", "script", &copy]).current_dir(&folder);
-        assert!(install.status().unwrap().success());
-
-        let mut plan = Plan::new(
-            Program { release, hash },
-            Epoch(1),
-            unix_ms() - 200_000,
-            1_000_000,
-        );
+        let mut plan = Plan::new(next, Epoch(1), unix_ms() - 200_000, 1_000_000);
         plan.stage = Stage::Ready;
         let programs = Programs {
             current: Some(current),
@@ -399,5 +401,38 @@ mod tests {
         };
         assert!(stays(), "it left without deciding again");
         assert!(!stays());
+    }
+
+    /// A copy of the calling test hands over to a program that gets SIGHUP before it has any handler.
+    fn assert_survives_a_hangup(has_short_turns: bool) {
+        const FOLDER: &str = "TIDEMARK_TEST_FOLDER";
+        if let Some(folder) = env::var_os(FOLDER) {
+            let (upgrader, other) = with_script(folder.as_ref(), "#!/bin/sh\nkill -HUP $$; exit 7");
+            let programs = Programs {
+                has_short_turns,
+                ..Programs::default()
+            };
+            let Err(error) = upgrader.hand_over(&other, &programs, false);
+            panic!("{error:#}");
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let mut copy = Command::new("env");
+        copy.arg("--default-signal=HUP")
+            .arg(env::current_exe().unwrap())
+            .args(["--exact", thread::current().name().unwrap()]);
+        let status = copy.env(FOLDER, folder.path()).output().unwrap().status;
+        assert!(status.code() == Some(7), "it ended with {status}");
+    }
+
+    #[test]
+    fn a_hangup_during_a_switch_does_not_kill_the_validator() {
+        assert_survives_a_hangup(true);
+    }
+
+    // Open bug: journal/bugs/operating/sighup-during-a-switch.md
+    #[test]
+    #[should_panic(expected = "(SIGHUP)")]
+    fn nor_does_one_during_a_switch_to_a_release_with_long_turns() {
+        assert_survives_a_hangup(false);
     }
 }
