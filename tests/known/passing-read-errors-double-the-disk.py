@@ -6,42 +6,20 @@ is bad. With --pruned it has `keep_epochs`, and its outlines fail. With --contro
 
 import glob
 import os
-import subprocess
 import sys
 import time
 
 from rigs.drill import CONTROL, Mesh, main, need
+from rigs.read_errors import failing_reads
 
 PRUNED = "--pruned" in sys.argv
-SHIM = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/stat.h>
-#include <unistd.h>
-ssize_t pread64(int fd, void *to, size_t n, off64_t at) {
-  static __typeof__(pread64) *real;
-  if (!real) real = dlsym(RTLD_NEXT, "pread64");
-  struct stat fault; /* As many bytes fail as this file is long. */
-  char link[40], path[999] = "";
-  sprintf(link, "/proc/self/fd/%d", fd);
-  if (!stat(getenv("WHILE_EXISTS"), &fault) && at < fault.st_size && readlink(link, path, 998) > 0 && strstr(path, getenv("FILES")))
-    return errno = EIO, -1;
-  return real(fd, to, n, at);
-}
-"""
 
 
 def play() -> tuple[bool, str]:
     m = Mesh(4, 400)
-    shim, fault = m.file("shim.so"), m.file("fault")
-    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim, "-ldl"]
-    subprocess.run(build, input=SHIM, text=True, check=True)
+    fault = m.file("fault")
     store, copies = ("outlines", "outline_patches") if PRUNED else ("batches", "patches")
-    m.env = {0: {"LD_PRELOAD": shim, "WHILE_EXISTS": fault, "FILES": f"/data/{store}"}}
+    m.env = {0: failing_reads(fault, f"/data/{store}")}
     m.flags = {0: ["--keep-epochs", 20] * PRUNED}
     m.up()
     m.traffic(0.02)

@@ -7,40 +7,16 @@ No byte on any disk is bad, and nothing restarts. With --control the errors last
 
 import glob
 import os
-import subprocess
 import time
 
 from rigs.drill import CONTROL, Mesh, main, need
-
-SHIM = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/stat.h>
-#include <unistd.h>
-ssize_t pread64(int fd, void *to, size_t n, off64_t at) {
-  static __typeof__(pread64) *real;
-  if (!real) real = dlsym(RTLD_NEXT, "pread64");
-  struct stat fault; /* As many bytes fail as this file is long. */
-  char link[40], path[999] = "";
-  sprintf(link, "/proc/self/fd/%d", fd);
-  if (!stat(getenv("WHILE_EXISTS"), &fault) && at < fault.st_size && readlink(link, path, 998) > 0 && strstr(path, getenv("FILES")))
-    return errno = EIO, -1;
-  return real(fd, to, n, at);
-}
-"""
+from rigs.read_errors import failing_reads
 
 
 def play() -> tuple[bool, str]:
     m, everyone = Mesh(4, 500), [0, 1, 2, 3]
-    shim, fault = m.file("shim.so"), m.file("fault")
-    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim, "-ldl"]
-    subprocess.run(build, input=SHIM, text=True, check=True)
-    env = {"LD_PRELOAD": shim, "WHILE_EXISTS": fault, "FILES": "/data/attestations"}
-    m.env = dict.fromkeys(everyone, env)
+    fault = m.file("fault")
+    m.env = dict.fromkeys(everyone, failing_reads(fault, "/data/attestations"))
     m.up()
     m.until(6)
     m.hand_over(everyone, everyone)
