@@ -6,7 +6,7 @@ const { attempt } = require('./formats');
 const { range } = require('./mesh');
 
 /** reference.md: about 5,000 streams fit. They come in groups of `AT_ONCE`. */
-const [FOLLOWERS, AT_ONCE] = [5600, 100];
+const [FOLLOWERS, NEARLY_FULL, AT_ONCE] = [5600, 4800, 100];
 const address = (block, i) => `127.${block}.${Math.floor(i / 250)}.${1 + (i % 250)}`;
 
 /** Gives a refusal's `code`, or else a follower that goes on counting its `batches`, and knows whether it was `cut`. */
@@ -45,7 +45,9 @@ module.exports = (scene) => {
     scene(name, `${FOLLOWERS} readers at ${addresses} addresses follow one of 4, another is killed, and new clients come`, { doctor: name === 'followers' }, async (s) => {
       await s.wait(2);
       const all = [];
-      while (all.length < FOLLOWERS) all.push(...await Promise.all(range(AT_ONCE).map((i) => follow(s.mesh.apiPort(0), address(1, (all.length + i) % addresses)))));
+      // If a few addresses raced for the last places, the winner would hold more, and D93 would let it lose a stream.
+      const atOnce = () => (name === 'followers' && all.length >= NEARLY_FULL ? 1 : AT_ONCE);
+      while (all.length < FOLLOWERS) all.push(...await Promise.all(range(atOnce()).map((i) => follow(s.mesh.apiPort(0), address(1, (all.length + i) % addresses)))));
       const [admitted, refusals] = [all.filter(({ code }) => !code), all.filter(({ code }) => code)];
       await s.act('kill', [3]);
       await s.wait(3);
