@@ -1,12 +1,14 @@
-# `status` doubts a sound mesh, if a pruning validator restarts without the log
+# `status` doubted a sound mesh, if a pruning validator restarted without the log
 
-**Status:** open.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
-**How it shows.** All four set `keep_epochs`. The log went down, and one validator restarted. `tidemark status` exited with 3, although no disk was lost.
+**How it showed.** All four set `keep_epochs`. The log went down, and one validator restarted. `tidemark status` exited with 3, although no disk was lost.
 
-**Cause.** Until the log answers, that validator cannot know what is anchored, and says that it means to keep everything. Nobody else keeps as much, so its history looks scarce.
-No fix has been tried.
+**Cause.** One number said both what may be deleted and what is wanted. Nothing may be deleted until the log answers. So the validator said that it wanted every batch, and lacked
+the old ones. [A later check](status-counts-pruned-as-holders.md) found nobody else who kept as much. An emptied log had the same effect, and readers were told `recovering` for a batch that would never come.
 
-**Until then,** bring the log back.
+**Fix.** They are two numbers now. A batch that the operator does not want, and that is gone already, is not missed, whatever the log says.
 
-**Test.** `tests/known/status-fails-after-a-restart-without-the-log.py` is expected to fail.
+**Cost.** None. Deletion waits for the log as before.
+
+**Test.** `a_pruning_validator_that_restarts_without_the_log_is_ready`, in `crates/tidemark/tests/disks/unwanted.rs`.

@@ -21,7 +21,7 @@ const MOST_READS: usize = 4096;
 impl History {
     /// The runs of batches that are kept here, and whose entries were given up, in order.
     pub fn given_up(&self) -> Vec<Range<Epoch>> {
-        let first = self.archive.first_from(self.kept_from().0);
+        let first = self.archive.first_from(self.deletable_before());
         let kept = first.unwrap_or(u64::MAX)..self.next().0;
         let runs = self.hollows.lost.lock().within(kept);
         Vec::from_iter(runs.iter().map(|it| Epoch(it.start)..Epoch(it.end)))

@@ -71,6 +71,12 @@ impl Follower {
         self.keep_from
     }
 
+    /// Our history is complete without the batches before this epoch. Until the anchor log has them we
+    /// delete none, but those that are gone already are not missed: it needs only their outlines.
+    pub fn kept_from(&self) -> Epoch {
+        self.holds_from().min(self.unneeded_before)
+    }
+
     /// Lets go of the batches that the operator does not want, once neither a peer nor the anchor
     /// log can need them. Returns the first batch to fetch if it is missing. Until the log has
     /// answered we delete nothing, but nor do we fetch again all that we had deleted.
@@ -80,6 +86,7 @@ impl Follower {
         let unneeded = unwanted.min(self.ledger.schedule().floor);
         let mut old = self.ledger.old_batches_for(self.ledger.next_epoch());
         let unneeded = old.next().map_or(unneeded, |it| it.min(unneeded));
+        self.unneeded_before = unneeded;
         self.anchored.map_or(unneeded, |anchored| {
             self.keep_from = self
                 .keep_from

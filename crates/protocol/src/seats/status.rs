@@ -41,6 +41,8 @@ pub struct ProcessStatus {
     pub obstacle: Option<(u64, SeatObstacle)>,
     /// The archive may delete the batches before this epoch, and no others.
     pub keep_from: Epoch,
+    /// The history is complete without the batches before this epoch.
+    pub kept_from: Epoch,
     /// Whether it has learned of a rescue. It then does nothing more, since it may hold batches and
     /// eras that the rescue replaced. The shell must start it afresh, and at each start must cut the
     /// archive where [`tidemark_types::Genesis::replaced_from`] says.
@@ -92,6 +94,7 @@ impl<M: Machine> Seats<M> {
             offers_done: self.follower.offers_done(),
             obstacle: self.obstacle,
             keep_from: self.follower.keep_from(),
+            kept_from: self.follower.kept_from(),
             must_restart: self.must_restart,
         }
     }
