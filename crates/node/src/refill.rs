@@ -8,14 +8,18 @@
 use std::ops::Range;
 
 use tidemark_protocol::ProcessStatus;
-use tidemark_types::Epoch;
+use tidemark_types::{Epoch, ValidatorSet};
 
 #[derive(Clone, Default)]
 pub struct Refill {
     lacks_scarce_batch: bool,
-    /// Whether attestations count. After a rescue they do not: every member must answer for those, so one
-    /// that is absent would keep the whole mesh unready.
-    pub needs_attestations: bool,
+    has_sat_out: bool,
+    /// The members that seem to be down.
+    pub absentees: ValidatorSet,
+    /// If all but some members have been asked for every attestation that we lack, those members.
+    pub unasked: Option<ValidatorSet>,
+    /// Whether it has been found to lack no scarce outline.
+    pub has_outlines: bool,
     /// Outlines from this epoch on are not scarce. While it is `None`, remains do not count.
     pub plentiful_from: Option<Epoch>,
     /// The runs of outlines that enough validators have said that they lack.
@@ -27,7 +31,8 @@ pub struct Refill {
 impl Refill {
     pub fn update(&mut self, process: &ProcessStatus) {
         self.lacks_scarce_batch = process.lacks_scarce_batch;
-        self.needs_attestations = process.has_sat_out;
+        self.has_sat_out = process.has_sat_out;
+        self.absentees = process.absentees;
         self.plentiful_from = process.plentiful_from;
     }
 
@@ -37,6 +42,13 @@ impl Refill {
 
     /// Whether a disk that is being refilled may lack something scarce.
     pub fn is_short(&self) -> bool {
-        self.lacks_scarce_batch || self.awaits_remains()
+        self.lacks_scarce_batch || self.awaits_remains() && !self.awaits_only_absentees()
+    }
+
+    /// A member that is down counts among the f itself. Were the rescued to wait for it, the whole mesh
+    /// could be unready.
+    fn awaits_only_absentees(&self) -> bool {
+        let are_absent = |it| (it - self.absentees) == ValidatorSet::EMPTY;
+        !self.has_sat_out && self.has_outlines && self.unasked.is_some_and(are_absent)
     }
 }

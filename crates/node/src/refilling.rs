@@ -35,7 +35,8 @@ pub async fn await_remains(handle: Handle, us: PublicKey, founders: Vec<String>)
 fn has_what_can_be_had(handle: &Handle, knows_urls: bool) -> bool {
     let (history, refill) = (&handle.history, handle.report.refill.lock().clone());
     let scarce = 0..refill.plentiful_from.unwrap_or_default().0;
-    let needs_attestations = refill.needs_attestations && knows_urls;
-    !history.lacks_outlines(scarce, refill.lost_outlines)
-        && (!needs_attestations || history.attestations.sought_before() >= history.retired_before())
+    let has_outlines = !history.lacks_outlines(scarce, refill.lost_outlines);
+    handle.report.refill.lock().has_outlines = has_outlines;
+    has_outlines
+        && (!knows_urls || history.attestations.sought_before() >= history.retired_before())
 }

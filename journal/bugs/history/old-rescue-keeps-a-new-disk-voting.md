@@ -1,12 +1,16 @@
-# Once a rescue has lost attestations, a new disk needs every member
+# Once a rescue had lost attestations, a new disk needed every member
 
-**Status:** open.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
-**How it shows.** Long after such a rescue, one of seven was down, and another had a new disk. That one voted, but never said `ready`.
+**How it showed.** Long after such a rescue, one of seven was down, and another had a new disk. That one voted, but never said `ready`.
 
-**Cause.** A new disk asks every member for the attestations from before a rescue, since an absent one may have the only copy. We chose that for safety.
-It does so even when the others have long given those up. No fix has been tried.
+**Cause.** A new disk asked every member for the attestations from before a rescue, since an absent one may have the only copy.
+It did so even when the others had long given those up.
 
-**Until then,** set `without_entries` on the new disk, or wait for the member.
+**Fix.** A quorum's answers are enough, if each of them had a complete history before it was asked.
 
-**Test.** `tests/known/old-rescue-keeps-a-new-disk-voting.py` is expected to fail.
+**What was weighed.** The tester suggested f + 1. But up to f honest members may never have copied an attestation before the shares were erased, and still count as complete. One liar would make up the number.
+
+**Cost.** While its search is stuck, a validator also asks each member for a brief status, four times a second.
+
+**Test.** `tests/known/old-rescue-keeps-a-new-disk-voting.py`.

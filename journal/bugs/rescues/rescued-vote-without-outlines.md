@@ -14,7 +14,6 @@ and the fourth's URL was out of reach. The three said `voting` and passed `/read
 **Cost.** After a rescue, the new disks fail `/readyz` until they have the scarce outlines, even if the log is well. If every disk was lost, that is the whole mesh.
 They give receipts meanwhile. An outline that nobody has is given up only once a quorum of the others has denied it, which needs their URLs.
 
-**What remains.** The rescued still say `voting`, though [not `ready`](rescued-are-ready-without-attestations.md), while they lack retired keys' attestations.
-Every member must answer for those, so one absentee would keep the whole mesh unready.
+**Elsewhere.** [Retired keys' attestations](rescued-vote-without-attestations.md) had the same flaw.
 
 **Test.** `tests/known/rescued-vote-without-outlines.py`.

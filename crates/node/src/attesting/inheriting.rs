@@ -5,18 +5,21 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use futures_util::StreamExt;
+use tidemark_client::SignatureParts;
 use tidemark_store::Error;
-use tidemark_types::{Epoch, PublicKey};
+use tidemark_types::{Epoch, Genesis, PublicKey, ValidatorSet};
 use tokio::time::sleep;
 
 use super::gathering::combine;
 use super::headers::{attesters, has_header, header};
 use super::leisure::at_leisure;
-use super::rules::has_asked_enough;
+use super::rules::{has_asked_enough, is_lost_in_a_rescue};
 use super::servers::Servers;
 use super::{PAGE, Slot};
 use crate::Handle;
 use crate::history::History;
+use crate::refill::Refill;
 use crate::timers::SHORTEST_GATHERING_ROUND;
 
 /// How many slots are read at a time, which is 256 KiB.
@@ -31,7 +34,15 @@ pub async fn inherit(
     founders: &[String],
     does_without: bool,
 ) -> Result<(), Error> {
-    seek_all(handle, us, founders, does_without).await?;
+    let search = Search {
+        handle,
+        us,
+        servers: Servers::new(founders),
+        does_without,
+        complete: BTreeSet::new(),
+        ahead: (ValidatorSet::EMPTY, 0),
+    };
+    search.seek_all().await?;
     let (history, mut noted) = (&handle.history, Epoch(0));
     let mut finals = history.watch();
     loop {
@@ -43,81 +54,162 @@ pub async fn inherit(
     }
 }
 
-/// Returns once we are up to date, and have sought them all.
-async fn seek_all(
-    handle: &Handle,
+struct Search<'a> {
+    handle: &'a Handle,
     us: PublicKey,
-    founders: &[String],
+    servers: Servers<'a>,
     does_without: bool,
-) -> Result<(), Error> {
-    let (history, mut servers, mut sought) = (&handle.history, Servers::new(founders), 0);
-    loop {
-        let is_current = handle.report.freshness().is_current;
-        let rest = sought..history.retired_before().0.min(sought + STRIDE);
-        if rest.is_empty() && is_current {
-            history.attestations.note_sought(Epoch(u64::MAX));
-            return Ok(());
-        }
-        if !rest.is_empty() {
-            sought = seek(handle, us, &mut servers, rest.clone(), does_without).await?;
-            history.attestations.note_sought(Epoch(sought));
-        }
-        if sought == rest.start {
-            servers.forgive();
+    /// The URLs of the members that said that their histories were complete, when we last got stuck.
+    complete: BTreeSet<String>,
+    /// Every member but these has been asked for the epochs before this one.
+    ahead: (ValidatorSet, u64),
+}
+
+impl Search<'_> {
+    /// Returns once we are up to date, and have sought them all.
+    async fn seek_all(mut self) -> Result<(), Error> {
+        let (
+            Handle {
+                history, report, ..
+            },
+            mut sought,
+        ) = (self.handle, 0);
+        loop {
+            let is_current = report.freshness().is_current;
+            let (start, end) = (sought, history.retired_before().0);
+            if start >= end && is_current {
+                history.attestations.note_sought(Epoch(u64::MAX));
+                return Ok(());
+            }
+            if start < end {
+                sought = self.seek(start..end, None).await?;
+                history.attestations.note_sought(Epoch(sought));
+            }
+            if sought > start {
+                continue;
+            }
+            let eras = history.genesis();
+            if start < end && is_before_a_rescue(&eras, Epoch(start)) {
+                self.seek_ahead(start..end).await?;
+                let complete = self
+                    .servers
+                    .who_say(&eras, self.us, |it| it.history.complete);
+                self.complete = complete.collect().await;
+            }
+            self.servers.forgive();
             sleep(SHORTEST_GATHERING_ROUND).await;
         }
     }
+
+    /// While some members are down, copies all that the rest have, and [notes](crate::refill) when that
+    /// is done.
+    async fn seek_ahead(&mut self, epochs: Range<u64>) -> Result<(), Error> {
+        let refill = &self.handle.report.refill;
+        let Refill {
+            absentees,
+            lost_outlines,
+            ..
+        } = refill.lock().clone();
+        let mut next = match self.ahead {
+            (unasked, next) if unasked - absentees == ValidatorSet::EMPTY => next.max(epochs.start),
+            _ => epochs.start,
+        };
+        while next < epochs.end {
+            // No attestation can be checked without its header.
+            let after = match lost_outlines.iter().find(|it| it.contains(&next)) {
+                Some(lost) => lost.end,
+                None => self.seek(next..epochs.end, Some(absentees)).await?,
+            };
+            if std::mem::replace(&mut next, after) == after {
+                break;
+            }
+        }
+        self.ahead = (absentees, next);
+        refill.lock().unasked = (next >= epochs.end).then_some(absentees);
+        Ok(())
+    }
+
+    /// Asks for the first page of these epochs that we lack, and returns the epoch to go on from. If
+    /// `excused` is given, it is enough that all other members answer.
+    async fn seek(
+        &mut self,
+        epochs: Range<u64>,
+        excused: Option<ValidatorSet>,
+    ) -> Result<u64, Error> {
+        let (history, end) = (&self.handle.history, epochs.end.min(epochs.start + STRIDE));
+        let mut epochs = at_leisure(history, move |it| lacking(it, epochs.start..end)).await;
+        let Some(&first) = epochs.first() else {
+            return Ok(end);
+        };
+        if !has_header(history, first) {
+            return Ok(first.0);
+        }
+        let (eras, end) = (history.genesis(), end.min(first.0 + PAGE));
+        epochs.retain(|it| it.0 < end);
+        let mut parts = self
+            .servers
+            .ask_the_living(&eras, first, Epoch(end - 1))
+            .await;
+        let is_enough = self.is_enough(&eras, first, &parts, excused);
+        let store = move |history: &History| {
+            combine(history, &epochs, &mut parts)?;
+            let is_settled = |epoch: &Epoch| {
+                // Good parts are left over if we could not read the header, or store the signature.
+                let left = Vec::from_iter(
+                    parts
+                        .answers
+                        .values()
+                        .filter_map(|it| it.get(epoch).copied()),
+                );
+                is_enough && !attesters(&eras, *epoch).is_some_and(|it| it.may_suffice(&left))
+                    || header(history, *epoch).is_some_and(|it| it.header.is_gap())
+            };
+            let mut still = lacking(history, first.0..end).into_iter();
+            Ok(still.find(|it| !is_settled(it)).map_or(end, |it| it.0))
+        };
+        at_leisure(history, store).await
+    }
+
+    /// Whether enough members have answered for the page that begins with this epoch.
+    fn is_enough(
+        &mut self,
+        eras: &Genesis,
+        first: Epoch,
+        parts: &SignatureParts,
+        excused: Option<ValidatorSet>,
+    ) -> bool {
+        let (newest, known) = (
+            &eras.newest().membership,
+            self.servers.members(eras, self.us),
+        );
+        let (committee, has_answered) = (newest.committee(), |url: &str| {
+            parts.answers.contains_key(url)
+        });
+        if let Some(excused) = excused {
+            let is_excused = |key| {
+                newest
+                    .validator_with(key)
+                    .is_some_and(|it| excused.contains(it))
+            };
+            return self.does_without
+                || known
+                    .iter()
+                    .all(|(key, it)| has_answered(it.url()) || is_excused(key));
+        }
+        let others = committee.size() - usize::from(newest.validator_with(&self.us).is_some());
+        // By a slip, two members may have one URL.
+        let urls = BTreeSet::from_iter(known.iter().map(|(_, it)| it.url()));
+        let (answers, silent): (Vec<&str>, _) = urls.into_iter().partition(|it| has_answered(it));
+        let complete = answers.iter().filter(|it| self.complete.contains(**it));
+        has_asked_enough(committee, others, known.len(), answers.len())
+            && (self.does_without
+                || !is_before_a_rescue(eras, first)
+                || is_lost_in_a_rescue(committee, silent.len(), complete.count()))
+    }
 }
 
-/// Asks for the first page of these epochs that we lack, and returns the epoch to go on from.
-async fn seek(
-    Handle { history, .. }: &Handle,
-    us: PublicKey,
-    servers: &mut Servers<'_>,
-    Range { start, end }: Range<u64>,
-    does_without: bool,
-) -> Result<u64, Error> {
-    let mut epochs = at_leisure(history, move |it| lacking(it, start..end)).await;
-    let Some(&first) = epochs.first() else {
-        return Ok(end);
-    };
-    if !has_header(history, first) {
-        return Ok(first.0);
-    }
-    let (eras, end) = (history.genesis(), end.min(first.0 + PAGE));
-    epochs.retain(|it| it.0 < end);
-    let mut parts = servers.ask_the_living(&eras, first, Epoch(end - 1)).await;
-
-    let (newest, known) = (&eras.newest().membership, servers.members(&eras, us));
-    let others = newest.committee().size() - usize::from(newest.validator_with(&us).is_some());
-    // By a slip, two members may have one URL.
-    let urls = BTreeSet::from_iter(known.iter().map(|(_, it)| it.url()));
-    let distinct = urls.len();
-    let answers = urls
-        .into_iter()
-        .filter(|it| parts.answers.contains_key(*it))
-        .count();
-    // A rescue follows the loss of over f disks, so a quorum may lack what one absent member has.
-    let needs_all = !does_without && eras.last_restart().is_some_and(|it| first < it.epoch);
-    let is_enough = has_asked_enough(newest.committee(), others, known.len(), answers)
-        && (!needs_all || answers == distinct);
-    let store = move |history: &History| {
-        combine(history, &epochs, &mut parts)?;
-        let is_settled = |epoch: &Epoch| {
-            // Good parts are left over if we could not read the header, or store the signature.
-            let left = Vec::from_iter(
-                parts
-                    .answers
-                    .values()
-                    .filter_map(|it| it.get(epoch).copied()),
-            );
-            is_enough && !attesters(&eras, *epoch).is_some_and(|it| it.may_suffice(&left))
-                || header(history, *epoch).is_some_and(|it| it.header.is_gap())
-        };
-        let mut still = lacking(history, first.0..end).into_iter();
-        Ok(still.find(|it| !is_settled(it)).map_or(end, |it| it.0))
-    };
-    at_leisure(history, store).await
+fn is_before_a_rescue(eras: &Genesis, epoch: Epoch) -> bool {
+    eras.last_restart().is_some_and(|it| epoch < it.epoch)
 }
 
 /// Those of these epochs whose attestations are not known to be here.

@@ -1,4 +1,4 @@
-//! The two decisions on which a retired key's attestations depend. Once its shares are erased, nobody
+//! The decisions on which a retired key's attestations depend. Once its shares are erased, nobody
 //! can make them again, so they last only by being copied.
 //!
 //! A share is erased only when a quorum of the newest committee serves them, and so f + 1 honest members
@@ -41,6 +41,16 @@ pub fn succession(committee: Committee, holders: &[Epoch], ours: Option<Epoch>) 
 pub fn has_asked_enough(committee: Committee, others: usize, known: usize, answers: usize) -> bool {
     let needed = committee.quorum().min(others);
     answers >= needed || known < needed
+}
+
+/// The further condition for an attestation from before a rescue. That follows the loss of over f disks,
+/// so a quorum may lack what one silent member has.
+///
+/// `complete` of those who answered had a complete history already. If they are a quorum, f + 1 are honest,
+/// and at most f of those were left out when the shares were erased. So one of them would still have the
+/// attestation, or has lost its disk and has since found it to be lost.
+pub fn is_lost_in_a_rescue(committee: Committee, silent: usize, complete: usize) -> bool {
+    silent == 0 || complete >= committee.quorum()
 }
 
 #[cfg(test)]

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt};
 use tidemark_client::{Server, SignatureParts};
 use tidemark_types::api::Status;
 use tidemark_types::{Epoch, Genesis, PublicKey};
@@ -82,14 +82,25 @@ impl<'a> Servers<'a> {
         count: usize,
         holds: fn(&Status) -> bool,
     ) -> bool {
+        self.who_say(eras, us, holds).take(count).count().await == count
+    }
+
+    /// The URLs of those that do, as they answer.
+    pub fn who_say(
+        &mut self,
+        eras: &Genesis,
+        us: PublicKey,
+        holds: fn(&Status) -> bool,
+    ) -> impl Stream<Item = String> + use<> {
         let (network, answers) = (eras.hash(), FuturesUnordered::new());
         for (key, server) in self.members(eras, us) {
             answers.push(async move {
                 let status = timeout(OUT_OF_REACH, server.brief_status()).await;
                 matches!(status, Ok(Ok(it)) if (it.key, it.genesis) == (Some(key), network) && holds(&it))
+                    .then(|| server.url().to_owned())
             });
         }
-        answers.filter(|it| ready(*it)).take(count).count().await == count
+        answers.filter_map(ready)
     }
 
     fn at(&mut self, url: &String) -> Option<Server> {

@@ -45,7 +45,12 @@ impl Follower {
     /// A peer that stays down counts among the f itself, and can give us nothing. So it is awaited only
     /// for a while, but counts again if it comes back.
     pub fn lacks_scarce_batch(&self, now_ms: u64) -> bool {
-        self.may_lack_scarce_batch(self.timers.silent_peers.is_none_or(|it| now_ms < it))
+        self.may_lack_scarce_batch(self.awaits_the_silent(now_ms))
+    }
+
+    /// Whether it is too soon to take a peer that we do not hear for one that is down.
+    pub fn awaits_the_silent(&self, now_ms: u64) -> bool {
+        self.timers.silent_peers.is_none_or(|it| now_ms < it)
     }
 
     pub(super) fn may_lack_scarce_batch(&self, awaits_the_silent: bool) -> bool {

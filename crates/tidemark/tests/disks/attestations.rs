@@ -20,7 +20,7 @@ use crate::rig::{Rig, VALIDATORS, until};
 const ERASING: Duration = Duration::from_secs(6);
 
 /// Hands over to the same validators with another coin, and returns that coin's first epoch.
-async fn change_the_coin(rig: &Rig) -> Epoch {
+pub async fn change_the_coin(rig: &Rig) -> Epoch {
     let mut keys = Vec::from_iter((0..4).map(|it| SecretKey::from_seed([it; 32])));
     keys.sort_by_key(SecretKey::public);
     let coin = tidemark_ceremony::in_memory(&keys);
@@ -42,7 +42,7 @@ fn has_old_share(rig: &Rig, index: usize) -> bool {
     fs::exists(config.with_file_name("coin.share")).unwrap()
 }
 
-async fn until_erased(rig: &Rig, index: usize) {
+pub async fn until_erased(rig: &Rig, index: usize) {
     let is_gone = async || (!has_old_share(rig, index)).then_some(());
     until("the old share to be erased", is_gone).await;
 }
@@ -53,7 +53,7 @@ async fn assert_all_keep_their_shares(rig: &Rig) {
 }
 
 /// Whether a validator gives the attestation of every batch before this epoch that is not a gap.
-async fn attests_before(rig: &Rig, index: usize, end: Epoch) -> bool {
+pub async fn attests_before(rig: &Rig, index: usize, end: Epoch) -> bool {
     for epoch in (0..end.0).map(Epoch) {
         let route = format!("/v1/batches/{epoch}/attestation");
         let anchored = rig.client.anchor().header(epoch).await.unwrap().unwrap();
