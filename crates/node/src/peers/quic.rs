@@ -6,6 +6,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
+use aws_lc_rs::hmac;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
     AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, MtuDiscoveryConfig,
@@ -14,7 +15,7 @@ use quinn::{
 use quinn_proto::RandomConnectionIdGenerator;
 use socket2::SockRef;
 use tidemark_client::names::{NAMES, or_last};
-use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tidemark_types::{Genesis, Hash, SecretKey, ValidatorId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio_util::io::InspectReader;
 
@@ -63,16 +64,28 @@ type Stream = (SendStream, Box<dyn AsyncRead + Send + Sync + Unpin>);
 /// Starts to serve `socket` on the current runtime. It answers no call until [`answer_for`] is
 /// called.
 pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
-    endpoint_with(socket, None)
+    endpoint_with(socket, None, EndpointConfig::default())
 }
 
-/// The same, with a crew that helps with its connections.
-pub(super) fn endpoint_with(socket: UdpSocket, crew: Option<Crew>) -> io::Result<Endpoint> {
+/// The same for a validator, with a crew that helps with its connections.
+///
+/// QUIC answers a packet of an unknown connection with a *stateless reset*, which counts only if it is made
+/// with the same secret as that connection was. Ours outlasts a restart, so peers need not wait for silence.
+pub(super) fn endpoint_of(key: &SecretKey, socket: UdpSocket, crew: Crew) -> io::Result<Endpoint> {
+    let secret = Hash::tagged("tidemark/stateless-reset", &key.seed());
+    let resets = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
+    endpoint_with(socket, Some(crew), EndpointConfig::new(Arc::new(resets)))
+}
+
+fn endpoint_with(
+    socket: UdpSocket,
+    crew: Option<Crew>,
+    mut config: EndpointConfig,
+) -> io::Result<Endpoint> {
     let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
     let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
     // The library's default connection IDs have only 24 random bits. Among a flood of callers, a
     // new call could be given the ID of an open connection, and would then never be heard.
-    let mut config = EndpointConfig::default();
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(ID_BYTES)));
     config
         .max_udp_payload_size(LARGEST_PACKET)

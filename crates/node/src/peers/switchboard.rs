@@ -52,7 +52,7 @@ impl Switchboard {
         host: impl Host,
     ) -> io::Result<Arc<Self>> {
         let (crew, tls) = (Crew::start()?, Tls::new(key));
-        let endpoint = quic::endpoint_with(socket, Some(crew.clone()))?;
+        let endpoint = quic::endpoint_of(key, socket, crew.clone())?;
         let switchboard = Arc::new(Self {
             introductions: Introductions::new(endpoint.clone(), genesis, &tls, host),
             endpoint,
