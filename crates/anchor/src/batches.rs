@@ -4,10 +4,13 @@
 //! since lost disks are just what can make a quorum sign twice. But the last batch has no next. The
 //! archive cuts a damaged end back to its last mark, so only a batch just before a mark can be both last
 //! and damaged at a start. The hash of each such batch is stored apart, as a *landmark*.
+//! Any last batch may be unreadable, though, since that cuts nothing off. So its hash is noted too.
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 
-use tidemark_store::{Archive, Error, Folder, Result};
+use tidemark_store::{Archive, Continued, Error, Folder, Result, failed, frame};
 use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, Hash, SignedHeader, decode, encode};
 
@@ -20,7 +23,10 @@ pub struct Batches {
     archive: Archive,
     path: PathBuf,
     /// Each record is an epoch and the hash of its batch.
-    landmarks: Archive,
+    landmarks: Continued,
+    /// It has the epoch and hash of the last batch. It is not synced, and counts only while the archive is
+    /// as long as it was then.
+    tip: PathBuf,
     pub patches: Patches,
 }
 
@@ -29,18 +35,51 @@ impl Batches {
         let this = Self {
             archive: Archive::open_tallied(folder, "batches")?,
             path: folder.path().join("batches.records"),
-            landmarks: Archive::open(folder, "landmarks")?,
+            landmarks: Continued::open(folder, "landmarks")?,
+            tip: folder.path().join("batches.tip"),
             patches: Patches::open(folder)?,
         };
         this.require_a_working_disk()?;
         // An older program wrote no landmarks, and a crash may have come before the last.
         if let Some(epoch) = (0..this.next().0).map(Epoch).rfind(|it| is_landmark(*it))
             && let Some(Offer { batch, .. }) = unless_damaged(this.read(epoch))?
-            && this.landmark(epoch)? != Some(batch.header.hash())
+            && this.landmark(epoch) != Some(batch.header.hash())
         {
             this.landmarks.append(&[landmark_of(&batch)])?;
         }
+        if let Some(last) = this
+            .last_sound()?
+            .filter(|it| it.header.epoch.next() == this.next())
+        {
+            this.note_tip(&last)?;
+        }
         Ok(this)
+    }
+
+    fn note_tip(&self, last: &SignedHeader) -> Result<()> {
+        let mut bytes = Vec::new();
+        frame::write(&mut bytes, self.bytes(), &[&landmark_of(last)]);
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&self.tip);
+        (file.and_then(|mut it| it.write_all(&bytes))).map_err(failed("write", &self.tip))
+    }
+
+    /// The hash of a last batch that cannot be read or is damaged, if it is known.
+    pub fn lost_tip(&self) -> Option<Hash> {
+        let last = self.next().minus(1);
+        let noted = || {
+            self.archive
+                .read(last.0)
+                .err()
+                .filter(Error::is_unreadable)?;
+            let bytes = fs::read(&self.tip).ok()?;
+            let (epoch, hash): (Epoch, Hash) = decode(frame::parse(&bytes, self.bytes())?).ok()?;
+            (epoch == last).then_some(hash)
+        };
+        self.landmark(last).or_else(noted)
     }
 
     /// One bad sector spoils the batches only up to the next mark. If more fail, the disk is away.
@@ -64,6 +103,9 @@ impl Batches {
     pub fn append(&self, offers: &[Offer]) -> Result<()> {
         self.archive
             .append(&Vec::from_iter(offers.iter().map(encode)))?;
+        offers
+            .last()
+            .map_or(Ok(()), |it| self.note_tip(&it.batch))?;
         let marked = offers
             .iter()
             .filter(|it| is_landmark(it.batch.header.epoch));
@@ -72,18 +114,19 @@ impl Batches {
     }
 
     /// The hash of the batch that was last anchored for this epoch, if it has a landmark.
-    pub fn landmark(&self, epoch: Epoch) -> Result<Option<Hash>> {
-        for number in (0..self.landmarks.count()).rev() {
+    fn landmark(&self, epoch: Epoch) -> Option<Hash> {
+        let landmarks = self.landmarks.newest();
+        for number in (0..landmarks.count()).rev() {
             // An earlier record may be for a batch that was cut off since.
-            let Some(record) = unless_damaged(self.landmarks.read(number))?.flatten() else {
+            let Ok(Some(record)) = landmarks.read(number) else {
                 break;
             };
             let (marked, hash): (Epoch, Hash) = decode(&record).expect(OURS);
             if marked <= epoch {
-                return Ok((marked == epoch).then_some(hash));
+                return (marked == epoch).then_some(hash);
             }
         }
-        Ok(None)
+        None
     }
 
     /// An anchored batch.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use tidemark_store::{Archive, Error, Folder, Result};
+use tidemark_store::{Continued, Error, Folder, Result};
 use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, decode, encode};
 
@@ -11,7 +11,7 @@ use tidemark_types::{Epoch, decode, encode};
 const MOST_WANTED: usize = 16;
 
 pub struct Patches {
-    copies: Archive,
+    copies: Continued,
     /// The number of each epoch's record among the copies.
     places: Mutex<BTreeMap<Epoch, u64>>,
     /// The epochs that a read has found damaged, and that have no sound copy yet.
@@ -21,7 +21,7 @@ pub struct Patches {
 impl Patches {
     pub fn open(folder: &Folder) -> Result<Self> {
         let this = Self {
-            copies: Archive::open(folder, "patches")?,
+            copies: Continued::open(folder, "patches")?,
             places: Mutex::default(),
             damaged: Mutex::default(),
         };
@@ -36,6 +36,7 @@ impl Patches {
     fn read(&self, place: u64) -> Result<Option<Offer>> {
         match self.copies.read(place) {
             Err(Error::Damaged { .. }) => Ok(None),
+            Err(error) if error.is_unreadable() => Ok(None),
             record => Ok(record?.and_then(|it| decode(&it).ok())),
         }
     }

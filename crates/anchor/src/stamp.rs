@@ -11,13 +11,13 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tidemark_store::{Archive, Folder, Result};
+use tidemark_store::{Continued, Folder, Result};
 
 const SPENT: &[u8] = b"spent";
 
 pub struct Stamp {
     /// The last record counts. An empty one says that the log has yet to be ready on this folder.
-    records: Archive,
+    records: Continued,
     folder: PathBuf,
     /// Whether this start was given the operator's word.
     has_word: bool,
@@ -45,7 +45,7 @@ impl Stamp {
         has_word: bool,
     ) -> Result<(Self, Findings)> {
         let stamp = Self {
-            records: Archive::open(folder, "stamps")?,
+            records: Continued::open(folder, "stamps")?,
             folder: folder.path().to_owned(),
             has_word,
         };
@@ -91,8 +91,8 @@ impl Stamp {
 
     /// A record that cannot be read counts as another folder's.
     fn last(&self) -> Option<Vec<u8>> {
-        let last = self.records.count().checked_sub(1)?;
-        self.records.read(last).ok()?
+        let last = self.records.newest().count().checked_sub(1)?;
+        self.records.newest().read(last).ok()?
     }
 }
 

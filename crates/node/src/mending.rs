@@ -4,13 +4,16 @@
 //! so nothing is done at all unless others show that they can make up for it.
 
 use std::future::ready;
+use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidemark_client::Server;
+use tidemark_client::{Directory, Server};
 use tidemark_store::{Error, Folder, Wal};
 use tidemark_types::api::{State, Status};
-use tidemark_types::{Epoch, FinalBatch, PublicKey};
+use tidemark_types::{Epoch, FinalBatch, Genesis, PublicKey, SignedHeader};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::error;
 
@@ -18,6 +21,7 @@ use crate::attesting::Servers;
 use crate::history::History;
 use crate::timers::OUT_OF_REACH;
 use crate::urls::validator_urls;
+use crate::{Config, disk, salvage};
 
 /// Any validator's copy of a batch, if it is signed and fits this history.
 pub async fn find_copy(history: &History, founders: &[String], epoch: Epoch) -> Option<Vec<u8>> {
@@ -30,10 +34,7 @@ pub async fn find_copy(history: &History, founders: &[String], epoch: Epoch) -> 
             .ok()??
             .batch;
         let header = &signed.header;
-        let fits = header.epoch == epoch
-            && signed.verify(eras).is_ok()
-            && history.joins_the_chain([header].into_iter());
-        fits.then_some(())?;
+        fits(history, epoch, &signed).then_some(())?;
         let mut batch =
             FinalBatch::from_untrusted(eras, &server.bytes_of(&signed).await.ok()?).ok()?;
         (batch.header() == header && !batch.is_hollow()).then_some(())?;
@@ -43,6 +44,43 @@ pub async fn find_copy(history: &History, founders: &[String], epoch: Epoch) -> 
     let copies =
         FuturesUnordered::from_iter(validator_urls(eras, founders).into_iter().map(&copy_at));
     copies.filter_map(ready).next().await
+}
+
+fn fits(history: &History, epoch: Epoch, signed: &SignedHeader) -> bool {
+    signed.header.epoch == epoch
+        && signed.verify(&history.genesis()).is_ok()
+        && history.joins_the_chain([&signed.header].into_iter())
+}
+
+/// Opens the data folder of a rescue's signer. The other validators may all have stopped, so it also takes
+/// the copies that earlier signers have left with the anchor log.
+pub async fn open_for_a_signer(
+    config: &Config,
+    genesis: &Genesis,
+    key: PublicKey,
+) -> anyhow::Result<(Folder, Arc<History>)> {
+    let (config, genesis) = (config.clone(), genesis.clone());
+    let log = Server::at(&config.anchor)?;
+    let directory = config.directory.as_deref().map(Directory::load);
+    let founders = directory
+        .transpose()?
+        .map_or(Vec::new(), |it| it.validators);
+    let find = async move |history: &History, epoch| match salvage::left_with(
+        &log,
+        &history.genesis(),
+        epoch,
+    )
+    .await
+    {
+        Ok(Some(it)) if fits(history, epoch, &it.signed) => Some(it.to_bytes()),
+        _ => find_copy(history, &founders, epoch).await,
+    };
+    let open = move || {
+        disk::open_mending(&config, &genesis, key, &|history, epoch| {
+            Handle::current().block_on(find(history, epoch))
+        })
+    };
+    spawn_blocking(open).await?
 }
 
 /// Does without a write-ahead log that has a bad sector, as if the disk were lost, provided that a quorum

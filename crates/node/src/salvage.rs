@@ -97,7 +97,7 @@ async fn extend_archive(
 }
 
 /// An anchored batch, if it has no entries or a signer has left them. After an error, asking again may help.
-async fn left_with(
+pub async fn left_with(
     log: &Server,
     eras: &Genesis,
     epoch: Epoch,

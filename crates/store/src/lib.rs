@@ -4,6 +4,7 @@
 //! - A [`Folder`] is a locked directory, labelled with its owner. The other stores live in one.
 //! - A [`Wal`] (write-ahead log) holds records that are needed only for a while.
 //! - An [`Archive`] holds numbered records that are kept for good.
+//! - A [`Continued`] archive goes on in a new file if its end cannot be read.
 //! - [`Volumes`] joins several archives into one that can be filled out of order, and can delete
 //!   its oldest records.
 //!
@@ -16,6 +17,7 @@
 //! learns that from its peers.
 
 mod archive;
+mod continued;
 mod error;
 mod file;
 mod folder;
@@ -25,6 +27,7 @@ mod volumes;
 mod wal;
 
 pub use archive::Archive;
+pub use continued::Continued;
 pub use error::{Error, Result, failed};
 pub use folder::{Folder, Label};
 pub use sectors::BadSectors;

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::error::EIO;
 
-const SECTOR_BYTES: u64 = 512;
+pub(crate) const SECTOR_BYTES: u64 = 512;
 /// If more of a file's sectors than this fail, it is the disk that has failed, and it may come back.
 const MOST_BAD: usize = 16;
 /// How much must be readable on each side of a sector that is given up, where the file has that much.

@@ -88,7 +88,7 @@ impl Log {
         });
         let tip = match after == log.next() {
             true => Some(hash),
-            false => log.batches.landmark(log.next().minus(1))?,
+            false => log.batches.lost_tip(),
         };
         log.recall_replaced()?;
         let rivals = log

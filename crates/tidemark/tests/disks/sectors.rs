@@ -1,11 +1,16 @@
 //! A sector that cannot be read keeps no server from starting, and costs none of the bytes on its disk.
 
+use std::ffi::OsString;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 
 use tidemark_lab::mesh::Node;
+use tidemark_types::api::{State, Status};
 
+use crate::attestations::change_the_coin;
 use crate::away::compile;
-use crate::rig::{Rig, VALIDATORS, until};
+use crate::rig::{PROGRAM, Rig, VALIDATORS, assert_succeeds, until};
 
 /// Fails every read of the byte `BAD_BYTE` of the file `BAD_FILE`.
 const BAD_SECTOR: &str = r#"
@@ -27,22 +32,22 @@ ssize_t read(int file, void *into, size_t size) {
     return fails(file, lseek(file, 0, SEEK_CUR), size) ? errno = EIO, -1 : syscall(SYS_read, file, into, size);
 }"#;
 
+/// The environment in which a program cannot read what is now the last byte of this file.
+fn unable_to_read(rig: &Rig, node: Node, file: &str) -> [(&'static str, OsString); 3] {
+    let about = fs::metadata(rig.mesh.network.disk(node).join(file)).unwrap();
+    [
+        ("LD_PRELOAD", compile(rig, BAD_SECTOR).into()),
+        ("BAD_FILE", about.ino().to_string().into()),
+        ("BAD_BYTE", (about.len() - 1).to_string().into()),
+    ]
+}
+
 /// Restarts a server that cannot read the last byte of this file, and returns what the file held.
 fn restart_unable_to_read(rig: &Rig, node: Node, file: &str) -> Vec<u8> {
-    use std::os::unix::fs::MetadataExt;
-    let (library, path) = (
-        compile(rig, BAD_SECTOR),
-        rig.mesh.network.disk(node).join(file),
-    );
     rig.mesh.kill(&[node]);
-    let bytes = fs::read(&path).unwrap();
-    let [inode, last] =
-        [fs::metadata(path).unwrap().ino(), bytes.len() as u64 - 1].map(|it| it.to_string());
-    let settings = [
-        ("LD_PRELOAD", library.as_ref()),
-        ("BAD_FILE", inode.as_ref()),
-        ("BAD_BYTE", last.as_ref()),
-    ];
+    let bytes = fs::read(rig.mesh.network.disk(node).join(file)).unwrap();
+    let settings = unable_to_read(rig, node, file);
+    let settings = settings.each_ref().map(|(name, it)| (*name, it.as_ref()));
     rig.mesh.launch_with(node, &settings).unwrap();
     bytes
 }
@@ -114,14 +119,114 @@ async fn a_write_ahead_log_with_a_bad_sector_is_set_aside_only_while_a_quorum_vo
     rig.expect_kept(&receipt).await;
 }
 
+async fn until_it_passes(rig: &Rig, node: Node) {
+    let passes = async || rig.mesh.get(node, "/readyz").await.ok();
+    until("it to be ready", passes).await;
+}
+
+#[tokio::test]
+async fn a_bad_sector_in_what_can_be_recomputed_stops_no_start() {
+    let rig = Rig::start_after_gaps(40).await;
+    let has_a_landmark = async || (rig.anchored().await.len() > 40).then_some(());
+    until("some batches", has_a_landmark).await;
+    let files = [
+        (
+            VALIDATORS[0],
+            "batches.marks patches.records checks.records",
+        ),
+        (
+            Node::Anchor,
+            "batches.marks patches.records landmarks.records stamps.records",
+        ),
+    ];
+    for (node, files) in files {
+        let has_the_first = async || rig.mesh.get(node, "/v1/batches/0").await.ok();
+        until("the last gap", async || {
+            rig.mesh.get(node, "/v1/batches/40").await.ok()
+        })
+        .await;
+        // Damage gives it a patch, and a check to note.
+        rig.mesh.kill(&[node]);
+        let folder = rig.mesh.network.disk(node);
+        let mut bytes = fs::read(folder.join("batches.records")).unwrap();
+        bytes[60] ^= 1;
+        fs::write(folder.join("batches.records"), bytes).unwrap();
+        rig.launch(&[node]);
+        until("the first batch", has_the_first).await;
+
+        for file in files.split(' ') {
+            let before = restart_unable_to_read(&rig, node, file);
+            until(&format!("the first batch, without {file}"), has_the_first).await;
+            until_it_passes(&rig, node).await;
+            let after = fs::read(folder.join(file)).unwrap();
+            assert!(
+                file.ends_with(".marks") || after.starts_with(&before),
+                "{file}"
+            );
+        }
+        // The library is compiled again for the next server.
+        rig.mesh.kill(&[node]);
+        rig.launch(&[node]);
+    }
+    rig.resume(&[]).await;
+}
+
+/// A stopped mesh that has lost two disks. Validators 0 and 1 and the anchor log have the same batches.
+async fn in_need_of_a_rescue() -> Rig {
+    let rig = Rig::start().await;
+    rig.expect_kept(&rig.save().await).await;
+    rig.wipe(&VALIDATORS[2..]);
+    let are_level = async || {
+        let next = rig.client.anchor().anchor_status().await.ok()?.next;
+        let ends = [
+            rig.status(VALIDATORS[0]).await?,
+            rig.status(VALIDATORS[1]).await?,
+        ];
+        let has_stopped = |it: &Status| it.next == next && it.state == State::NoQuorum;
+        ends.iter().all(has_stopped).then_some(())
+    };
+    until("the mesh to stop", are_level).await;
+    rig.mesh.kill(&VALIDATORS);
+    rig
+}
+
+#[tokio::test]
+async fn a_log_that_cannot_read_its_last_batch_takes_a_rescue() {
+    let rig = in_need_of_a_rescue().await;
+    let anchored = rig.anchored().await;
+    restart_unable_to_read(&rig, Node::Anchor, "batches.records");
+    until("its start", async || {
+        rig.client.anchor().anchor_status().await.ok()
+    })
+    .await;
+    rig.answer_roll_call().await;
+    rig.rescue(&VALIDATORS);
+    rig.resume(&VALIDATORS).await;
+    assert!(rig.anchored().await.starts_with(&anchored));
+}
+
+#[tokio::test]
+async fn a_signer_that_cannot_read_its_last_batch_signs_once_another_has_left_it() {
+    let (rig, node) = (in_need_of_a_rescue().await, VALIDATORS[0]);
+    assert_succeeds(rig.sign_rescue(VALIDATORS[1], &["--accept-the-risk"]));
+    let mut sign = Command::new(PROGRAM);
+    sign.args(["rescue", "sign", "--accept-the-risk", "--config"]);
+    sign.args([rig.mesh.network.config(node), rig.rescue_file(node)]);
+    sign.envs(unable_to_read(&rig, node, "batches.records"));
+    assert_succeeds(sign.output().unwrap());
+}
+
 /// An open bug: see journal/bugs/disks/unreadable-sector-stops-the-start.md.
 #[tokio::test]
 #[should_panic(expected = "it cannot start")]
-async fn a_bad_sector_in_the_index_stops_no_start() {
+async fn a_bad_sector_among_the_handovers_stops_no_start() {
     let (rig, node) = (Rig::start().await, VALIDATORS[0]);
-    rig.until_final(0, rig.client.current_epoch().plus(2)).await;
-    restart_unable_to_read(&rig, node, "batches.marks");
-    let starts = async || match rig.log(node).contains("batches.marks (Input/output error") {
+    rig.until_final(0, change_the_coin(&rig).await).await;
+    restart_unable_to_read(&rig, node, "handovers.records");
+    let starts = async || match rig
+        .log(node)
+        .contains("handovers.records (Input/output error")
+    {
         true => Some(false),
         false => rig.state(0).await.map(|_| true),
     };
