@@ -116,11 +116,17 @@ impl Amend {
     }
 }
 
+const IF_BENCHED: &str = "wait until they are ready, or add --allow-benching";
+
 impl Copies {
     async fn show(self) -> Result<ExitCode> {
         let (client, signed) = (self.mesh.client().await?, self.merged()?);
         let mut report = AmendmentReport::of(&client, &signed).await?;
-        report.bench = Some(Bench::of(&client, &signed).await?);
+        let bench = Bench::of(&client, &signed).await?;
+        if !bench.is_harmless {
+            report.obstacle.get_or_insert(IF_BENCHED.into());
+        }
+        report.bench = Some(bench);
         self.output.show(&report, &report)?;
         Ok(if report.obstacle.is_none() {
             ExitCode::SUCCESS
@@ -150,7 +156,7 @@ impl Copies {
                 let bench = Bench::of(&client, &signed).await?;
                 match bench.warning() {
                     Some(it) if bench.is_harmless => eprintln!("Going on, although {it}."),
-                    Some(it) => bail!("{it}: wait until they are ready, or add --allow-benching"),
+                    Some(it) => bail!("{it}: {IF_BENCHED}"),
                     None => {}
                 }
             }
