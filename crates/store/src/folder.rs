@@ -98,6 +98,14 @@ impl Folder {
         Ok(())
     }
 
+    /// Takes the key out of its label, and unlocks it. That key can never open it again.
+    pub fn disown(self) -> Result<()> {
+        self.write_label(Label {
+            key: None,
+            ..self.label
+        })
+    }
+
     /// Where the folder is.
     pub fn path(&self) -> &Path {
         &self.path

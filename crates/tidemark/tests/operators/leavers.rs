@@ -1,0 +1,35 @@
+//! What a validator leaves behind can still be read.
+
+use crate::committee::{prepare_newcomer, share_the_directory};
+use crate::desk::{error_of, eventually};
+use crate::key_folder::{SIGN, draft_for_a_newcomer, pass_round, put_in_force};
+use crate::network::{Network, get, terminate};
+
+#[test]
+fn an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ([ash, birch, cedar, elm], ports) = (&network.operators, &network.ports);
+    let (mut processes, fir) = (network.start(), &prepare_newcomer(&network));
+    let newcomer = draft_for_a_newcomer(&network, fir);
+    eventually("fir answers", || get(ports.api(4), "/v1/status").is_some());
+    pass_round(&network, [ash, birch, cedar, fir], SIGN);
+    put_in_force(&network, "");
+    eventually("elm has retired", || {
+        !elm.files_named("ended-before-1").is_empty()
+    });
+    let entries = || get(ports.api(3), "/v1/batches/0/entries");
+    eventually("elm serves the first entries", || entries().is_some());
+    terminate(&mut processes[4]);
+    drop((processes, newcomer));
+
+    let observe = format!("observer --data-dir data --api-listen {}", ports.api(3));
+    assert!(error_of(&mut ash.command(&observe)).contains("belongs to another key"));
+    let mut observer = network.spawn(elm, &observe);
+    eventually("the observer serves them", || {
+        assert!(observer.ended().is_none(), "{}", network.log(elm));
+        entries().is_some()
+    });
+    terminate(&mut observer);
+    assert!(error_of(&mut elm.command("validator")).contains("belongs to another key"));
+}

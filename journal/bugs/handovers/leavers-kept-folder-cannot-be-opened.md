@@ -1,0 +1,13 @@
+# No program would open the folder that a leaver had been told to keep
+
+**Status:** fixed.  **Found by:** a tester on real processes.
+
+**How it showed.** A leaver had the only copy of old entries. As the guide says, its operator kept the data folder, and destroyed the key. Validators and observers then both refused that folder.
+
+**Cause.** Its label names the key, and an observer takes only a label that names none.
+
+**Fix.** An observer takes a validator's folder over if the folder's own handovers show that its key has left the committee. It takes the key out of the label first, so no validator can use what an observer has written.
+
+**Cost.** That cannot be undone. If a rescue brings the leaver's committee back, it signs on an empty folder. The folder of a validator that lost its key while in office is still refused, since it cannot be told from one that is only stopped.
+
+**Test.** `an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators`, in `crates/tidemark/tests/operators/leavers.rs`.
