@@ -63,6 +63,20 @@ export class Failover {
     /** Giving up cannot be undone, so it also lets the receipts of its own turn finish. */
     const giveUpAfter = (ms: number) => unlessServedWithin(ms, () => race.after(0, giveUp));
 
+    /** The longest that a copy has waited for its turn. That time was not the validators', so it uses up no patience. */
+    let heldMs = 0;
+    const copyAfter = (ms: number, count: number) => {
+      const dueMs = Date.now() + ms;
+      unlessServedWithin(ms, () => {
+        heldMs = Math.max(heldMs, Date.now() - dueMs);
+        askFreely(count);
+      });
+    };
+    const losePatience = (extraMs: number): void =>
+      unlessServedWithin(giveUpMs + extraMs - Date.now(), () =>
+        heldMs > extraMs ? losePatience(heldMs) : race.after(0, giveUp),
+      );
+
     const ask = async (url: string) => {
       if (!reasons.has(url)) reasons.set(url, { url, code: "silent", message: "It did not answer." });
       underWay++;
@@ -107,8 +121,8 @@ export class Failover {
       // With more than f under way, an honest validator is at work.
       free = underWay < enough ? enough : 0;
       askFreely(1);
-      unlessServedWithin(SECOND_AT_MS, () => askFreely(1));
-      unlessServedWithin(ENOUGH_AT_MS, () => askFreely(enough));
+      copyAfter(SECOND_AT_MS, 1);
+      copyAfter(ENOUGH_AT_MS, enough);
     };
 
     const retry = () => {
@@ -150,7 +164,7 @@ export class Failover {
 
     round();
     unlessServedWithin(ENOUGH_AT_MS + FIRST_PAUSE_MS, retry);
-    giveUpAfter(giveUpMs - Date.now());
+    losePatience(0);
     return race.outcome;
   }
 

@@ -246,3 +246,22 @@ test("after the cutoff, a late receipt is not preferred to a timely one that wai
   const validators = [1, 2, 3, 4].map((port) => `http://127.0.0.1:${port}`);
   expect(await new Client({ genesis, validators }).submitter(SEED).submit(vote)).toMatchObject({ deadline: 29 });
 });
+
+test("a burst that outlasts the patience still fails over from a validator that hangs", async () => {
+  // On this clock each turn takes a second. Each vote's first request hangs, and its second is answered at once.
+  vi.useFakeTimers({ toFake: ["Date", "setTimeout", "clearTimeout"], now: during(29) });
+  const [later, sent] = [setTimeout, new Set<string>()];
+  vi.stubGlobal("setTimeout", (action: () => void, ms?: number) => later(action, ms ?? 1000));
+  vi.stubGlobal("fetch", async (_: unknown, { body }: { body?: string }) => {
+    if (body && !sent.has(body)) await new Promise(() => sent.add(body));
+    return Response.json(body ? history.receipt(JSON.parse(body)) : []);
+  });
+  onTestFinished(() => void vi.unstubAllGlobals().useRealTimers());
+  const validators = [1, 2, 3, 4].map((port) => `http://127.0.0.1:${port}`);
+  const submitter = new Client({ genesis, validators, patienceMs: 1000 }).submitter(SEED);
+  const submit = (_: unknown, at: number) =>
+    submitter.submit({ ...vote, hash: new Uint8Array(32).fill(at), allowSecondHash: true });
+  const burst = Promise.allSettled(Array.from({ length: 100 }, submit));
+  await vi.advanceTimersByTimeAsync(600_000);
+  expect((await burst).filter((it) => it.status === "rejected").length).toBe(0);
+});
