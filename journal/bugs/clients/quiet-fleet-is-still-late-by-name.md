@@ -12,5 +12,5 @@ And while a vote waited for the leavers, [only the log](quiet-fleet-misses-hando
 
 **Cost.** While the log is down too, a long outage or overload brings one more read of each validator from each client, every 20 s.
 
-**Tests.** `a_look_up_stops_waiting_for_the_leavers_once_a_reply_tells_of_their_handover` and `a_quiet_client_learns_of_a_handover_from_a_validator_if_the_log_is_down`.
+**Tests.** `a_look_up_stops_waiting_for_the_leavers_once_a_server_tells_of_their_handover` and `a_quiet_client_learns_of_a_handover_from_a_validator_if_the_log_is_down`.
 `tests/known/run quiet-fleet-is-still-late-by-name` measures seconds, so CI does not run it.

@@ -9,7 +9,7 @@ use tidemark_types::api::{Addresses, BatchReply, NumbersRequest, RegistryReply};
 use tidemark_types::*;
 
 use crate::fleet::honest;
-use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 const ADDED: u32 = 40;
 
@@ -214,17 +214,25 @@ async fn a_first_start_from_a_url_does_not_wait_for_the_whole_genesis() {
     assert!(!has_waited, "it waited for the whole genesis");
 }
 
-/// The clock stands still, so no wait for the leavers would ever end.
+/// The clock moves by a second at most, so no wait for the leavers would ever end.
 #[tokio::test(start_paused = true)]
-async fn a_look_up_stops_waiting_for_the_leavers_once_a_reply_tells_of_their_handover() {
+async fn a_look_up_stops_waiting_for_the_leavers_once_a_server_tells_of_their_handover() {
     let (_running, ended) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || ended.recv());
+    for teller in [3, ANCHOR] {
+        look_up_among_leavers(teller).await;
+    }
+}
+
+async fn look_up_among_leavers(teller: usize) {
     let mut network = Network::new(4, 300_000);
     let founding = network.genesis.clone();
     network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
-    let mesh = Mesh::start(network, &[], |network, asked| match asked.server {
-        3 => Reply::InEra(1, Reply::json(&[&network.genesis.newest().handover]).into()),
-        _ => Reply::Hang,
+    let mesh = Mesh::start(network, &[], move |network, asked| {
+        match asked.server == teller {
+            true => Reply::InEra(1, Reply::json(&[&network.genesis.newest().handover]).into()),
+            false => Reply::Hang,
+        }
     });
     let founders = mesh.client.founders();
     let directory = Directory {
@@ -241,11 +249,18 @@ async fn a_look_up_stops_waiting_for_the_leavers_once_a_reply_tells_of_their_han
         ..crate::fleet::vote(0, 1)
     };
     let _voting = fleet.vote_in(NOW, &[vote]).await.unwrap();
-    let (began, reads_registry) = (Instant::now(), |it: &Asked| it.route.starts_with("batches"));
-    while !mesh.log().iter().any(reads_registry) {
-        assert!(began.elapsed() < Duration::from_mins(2), "it still waits");
-        let moment = || std::thread::sleep(Duration::from_millis(10));
-        tokio::task::spawn_blocking(moment).await.unwrap();
+    let until_asked = async |route| {
+        let began = Instant::now();
+        while !mesh.log().iter().any(|it| it.route.starts_with(route)) {
+            assert!(began.elapsed() < Duration::from_mins(2), "it still waits");
+            let moment = || std::thread::sleep(Duration::from_millis(10));
+            tokio::task::spawn_blocking(moment).await.unwrap();
+        }
+    };
+    until_asked("numbers").await;
+    if teller == ANCHOR {
+        tokio::time::advance(Duration::from_secs(1)).await;
     }
+    until_asked("batches").await;
     assert_eq!(client.roster().committee().size(), 7);
 }
