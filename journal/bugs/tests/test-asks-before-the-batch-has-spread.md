@@ -7,7 +7,8 @@
 **Cause.** Each validator gathers the signatures on a batch for itself, and the first to do so anchors it. The next two that are asked may
 be some milliseconds behind, [which they cannot know](../../../docs/protocol.md#knowing-that-it-is-up-to-date).
 
-**Fix.** The set-up asks once more, half a second later, and fails if the answer is still `pending`.
+**Fix.** The set-up waits until each running validator has the anchored batches, asks once more, and fails if the answer is still `pending`.
+A first fix waited half a second instead, which is only a likelier guess.
 
 **Cost.** None.
 

@@ -87,7 +87,11 @@ fn keep_only_lanes(rig: &Rig, index: u8, epoch: Epoch, is_kept: impl Fn(Validato
     let (folder, segment_bytes) = (rig.data(index), 16 << 20);
     let archive = Volumes::open(&folder, "batches", NonZeroU64::new(1 << 17).unwrap());
     archive.unwrap().cut(epoch.0).unwrap();
-    rig.forget_final_batches(VALIDATORS[usize::from(index)]);
+    let node = VALIDATORS[usize::from(index)];
+    rig.forget_final_batches(node);
+    let network = &rig.client.genesis().hash().to_string()[..8];
+    let record = format!("network-{network}.final-before-{epoch}");
+    fs::write(rig.mesh.network.config(node).with_file_name(record), "").unwrap();
     let (_, groups) = Wal::open(&folder, segment_bytes).unwrap();
     let records = groups
         .iter()
@@ -105,6 +109,8 @@ async fn signers_pool_the_parcels_of_an_anchored_batch_that_none_of_them_can_com
     let rig = Rig::start_with(|it| it.epoch_ms = 3000).await;
     // Every receipt now needs the acks of both good disks.
     rig.mesh.kill(&VALIDATORS[..1]);
+    // In the first epochs, even a key folder that remembers no batch is up to date.
+    rig.until_final(1, Epoch(2)).await;
     let vote_at = async |validator| {
         let submitter = rig.client.submitter(submitter_key(SEED, 0)).await.ok()?;
         let submitter = submitter.preferring(ValidatorId(validator));

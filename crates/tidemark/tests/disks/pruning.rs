@@ -3,7 +3,7 @@
 use std::fs;
 
 use tidemark_lab::mesh::Node;
-use tidemark_types::api::State;
+use tidemark_types::api::{State, Status};
 use tidemark_types::{Epoch, Hash};
 
 use crate::rig::{Rig, VALIDATORS, until};
@@ -105,7 +105,9 @@ async fn a_new_disk_that_reaches_no_copy_of_the_outlines_counts_as_faulty_until_
     for _start in 0..2 {
         rig.mesh.kill(&[node]);
         rig.mesh.launch_with(node, &settings).unwrap();
-        let votes = async || rig.status(node).await.filter(|it| it.confirmed);
+        // With such short epochs, any validator is `behind` now and then.
+        let is_abreast = |it: &Status| it.confirmed && it.state != State::Behind;
+        let votes = async || rig.status(node).await.filter(is_abreast);
         let next = until("it to vote", votes).await.next;
         rig.until_final(0, next.plus(10)).await;
         assert_eq!(until("it to vote", votes).await.state, State::Recovering);
