@@ -229,6 +229,7 @@ async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() 
             .ok()?
     })
     .await;
+    let handovers = rig.mesh.get(VALIDATORS[0], "/v1/handovers").await.unwrap();
     rig.mesh.kill(&VALIDATORS[1..]);
     sleep(2 * EPOCH).await;
 
@@ -236,7 +237,6 @@ async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() 
     rig.mesh.disk(Node::Anchor).wipe().unwrap();
     // The log cannot tell one validator from one that slept through a rescue, so its operator does.
     let saved = rig.folder.path().join("saved.json");
-    let handovers = rig.mesh.get(VALIDATORS[0], "/v1/handovers").await.unwrap();
     std::fs::write(&saved, handovers).unwrap();
     let settings = [
         ("TIDEMARK_HANDOVERS", saved.as_ref()),
