@@ -103,16 +103,46 @@ async fn assert_fetching_makes_no_witness(has_old_data: bool) {
     assert_fails_saying(rig.submit_rescue(&VALIDATORS, &[]), "add --give-up-before");
 }
 
-// Open bug: journal/bugs/rescues/blank-key-folders-vouch-for-an-empty-log.md
 #[tokio::test]
-#[should_panic(expected = "exit status: 0")]
 async fn key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log() {
-    let rig = Rig::start().await;
-    rig.listing(&rig.save().await).await;
+    assert_cannot_vouch_for_an_empty_log(Rig::start().await, false).await;
+}
+
+#[tokio::test]
+async fn nor_can_backups_from_between_the_first_start_and_the_first_batch_of_an_older_network() {
+    assert_cannot_vouch_for_an_empty_log(Rig::start_after_gaps(600).await, true).await;
+}
+
+#[tokio::test]
+async fn a_network_that_has_just_started_is_rescued_with_nothing_given_up() {
+    let rig = Rig::start_with(|charter| {
+        charter.start_ms -= 10_000;
+        charter.epoch_ms = 600_000;
+    })
+    .await;
+    rig.wipe(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+}
+
+async fn assert_cannot_vouch_for_an_empty_log(rig: Rig, had_started: bool) {
+    rig.save().await;
     rig.wipe(&[&VALIDATORS[..], &[Node::Anchor]].concat());
-    VALIDATORS
-        .into_iter()
-        .for_each(|it| rig.forget_final_batches(it));
+    let started = format!(
+        "network-{:.8}.started",
+        rig.client.genesis().hash().to_string()
+    );
+    for node in VALIDATORS {
+        rig.forget_final_batches(node);
+        if !had_started {
+            std::fs::remove_file(rig.mesh.network.config(node).with_file_name(&started)).unwrap();
+        }
+    }
+    // A start on an empty disk must teach them nothing.
+    rig.launch(&VALIDATORS);
+    for node in VALIDATORS {
+        until("it to start", async || rig.status(node).await).await;
+    }
+    rig.mesh.kill(&VALIDATORS);
     rig.resume_anchor().await;
     let submit_with = |flags: &[&str]| {
         for node in [VALIDATORS; 2].concat() {
