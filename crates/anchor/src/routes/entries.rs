@@ -2,35 +2,16 @@
 //!
 //! The rescued mesh needs those to list nothing twice, and the one disk that has them may start late.
 
-use std::sync::Arc;
-
-use axum::Extension;
 use axum::body::Bytes;
-use axum::extract::State;
-use tidemark_http::{Account, BatchReader, Json, Path, Pool, Result, malformed};
+use tidemark_http::{Json, Path, Result, malformed};
 use tidemark_types::api::{AnchorReply, Deposit, Problem, RequestCode};
 use tidemark_types::{Epoch, RefusalCode};
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
+use super::call::{AnchorApi, Call, Threads};
 use super::disk_problems::{cannot_keep, unreadable};
-use crate::log::Log;
 
 /// Checking entries takes about 60 bytes of memory for each.
 const MOST_ENTRIES: u32 = 1_500_000;
-
-pub(super) struct EntriesApi {
-    pub log: Arc<Log>,
-    pub reader: Arc<BatchReader>,
-    pub long_offers: Arc<Pool>,
-}
-
-impl EntriesApi {
-    pub fn routes(self) -> OpenApiRouter {
-        let routes = OpenApiRouter::new().routes(routes!(offer_entries, left_entries));
-        routes.with_state(Arc::new(self))
-    }
-}
 
 /// Offers the entries of one of the log's last batches, for the validators to fetch after a rescue.
 #[utoipa::path(
@@ -46,13 +27,12 @@ impl EntriesApi {
         (status = "default", description = "`malformed`, `too_large`, `stale`, `unreadable` or `busy`.", body = Problem),
     ),
 )]
-async fn offer_entries(
-    State(service): State<Arc<EntriesApi>>,
-    Extension(account): Extension<Account>,
+pub(super) async fn offer_entries(
+    call: Call,
     Path(epoch): Path<Epoch>,
     body: Bytes,
 ) -> Result<Json> {
-    let (log, next) = (service.log.clone(), service.log.next());
+    let (log, next) = (&call.api.log, call.api.log.next());
     let last = Deposit::last_anchored(log.genesis(), next);
     if !last.contains(&epoch) {
         let advice = "That is not one of the log's last batches; sign afresh.";
@@ -61,7 +41,7 @@ async fn offer_entries(
     if body.len() > Deposit::MOST_ENTRIES_BYTES {
         return Err(RefusalCode::TooLarge.into());
     }
-    let take = move || {
+    let take = move |AnchorApi { log, .. }: &AnchorApi| {
         let header = log.batches.read(epoch).map_err(unreadable)?.batch.header;
         if header.entries.count > MOST_ENTRIES {
             return Err(RefusalCode::TooLarge.into());
@@ -71,7 +51,7 @@ async fn offer_entries(
         kept.map_err(cannot_keep)?;
         Ok(Json::of(&AnchorReply { next }))
     };
-    service.long_offers.run(&account, take).await
+    call.run(Threads::LongOffers, take).await
 }
 
 /// The entries of one batch, if they were left for a rescue.
@@ -84,12 +64,8 @@ async fn offer_entries(
         (status = "default", description = "`malformed`, `unreadable` or `busy`.", body = Problem),
     ),
 )]
-async fn left_entries(
-    State(service): State<Arc<EntriesApi>>,
-    Extension(account): Extension<Account>,
-    Path(epoch): Path<Epoch>,
-) -> Result<Vec<u8>> {
-    let log = service.log.clone();
-    let read = move || Ok(log.survivors.entries(epoch).map_err(cannot_keep)?);
-    service.reader.pool.run(&account, read).await
+pub(super) async fn left_entries(call: Call, Path(epoch): Path<Epoch>) -> Result<Vec<u8>> {
+    let read =
+        move |this: &AnchorApi| Ok(this.log.survivors.entries(epoch).map_err(cannot_keep)?);
+    call.run(Threads::Reads, read).await
 }
