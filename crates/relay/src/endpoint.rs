@@ -88,9 +88,33 @@ impl Endpoint {
         self.call("eth_getBlockByNumber", (number, false)).await
     }
 
+    /// The least tip at a percentile of gas, in the blocks up to `last`. It is zero if the endpoint will
+    /// not say soon, since transactions are waiting to be sent again.
+    pub async fn least_tip(&self, blocks: u64, last: U64, percentile: u8) -> U64 {
+        #[derive(Debug, Default, Deserialize)]
+        struct History {
+            reward: Vec<Vec<U64>>,
+        }
+        let asked = (U64::from(blocks), last, [percentile]);
+        let history = self.call_pausing(PAUSE, "eth_feeHistory", asked).await;
+        let History { reward } = history.unwrap_or_default();
+        reward.into_iter().flatten().min().unwrap_or_default()
+    }
+
     pub async fn call<T: RpcRecv>(&self, method: &'static str, params: impl RpcSend) -> Result<T> {
+        self.call_pausing(MOST_PAUSED, method, params).await
+    }
+
+    async fn call_pausing<T: RpcRecv>(
+        &self,
+        most: Duration,
+        method: &'static str,
+        params: impl RpcSend,
+    ) -> Result<T> {
         let request = Request::new(method, Id::Number(1), params);
-        let reply = self.insist(serde_json::to_vec(&request)?.into()).await;
+        let reply = self
+            .insist(serde_json::to_vec(&request)?.into(), most)
+            .await;
         reply.map_err(|error| {
             let why = printable(&self.without_secrets(&format!("{error:#}")));
             anyhow!("the endpoint failed {method}: {why}")
@@ -98,8 +122,7 @@ impl Endpoint {
     }
 
     /// Waits out a rate limit. Failing would begin the round again, with the same burst of calls.
-    async fn insist<T: RpcRecv>(&self, body: Bytes) -> Result<T> {
-        let mut left = MOST_PAUSED;
+    async fn insist<T: RpcRecv>(&self, body: Bytes, mut left: Duration) -> Result<T> {
         loop {
             let reply = timeout(PATIENCE, self.exchange(body.clone())).await;
             match reply.context("it timed out")?? {
@@ -160,4 +183,31 @@ impl Endpoint {
 
 fn ends_a_word(letter: char) -> bool {
     !letter.is_alphanumeric()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_history_of_fees_that_is_always_over_the_limit_is_asked_for_only_twice() {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", server.local_addr().unwrap());
+        let (asked, calls) = mpsc::channel();
+        std::thread::spawn(move || {
+            for mut call in server.incoming().flatten() {
+                BufReader::new(&call).skip_until(b'}').unwrap();
+                asked.send(()).unwrap();
+                let reply = b"HTTP/1.1 429 No\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+                call.write_all(reply).unwrap();
+            }
+        });
+        let endpoint = Endpoint::new(&url.into()).unwrap();
+        assert_eq!(endpoint.least_tip(3, U64::from(9), 25).await, U64::ZERO);
+        assert_eq!(calls.try_iter().count(), 2);
+    }
 }

@@ -223,18 +223,10 @@ impl<'a> Wallet<'a> {
 
     /// The suggested tip, or a higher one if it was paid for most of the gas in each of the last blocks.
     async fn going_tip(&self, block: &Block) -> Result<u128> {
-        #[derive(Debug, Default, serde::Deserialize)]
-        struct History {
-            reward: Vec<Vec<U64>>,
-        }
-        let asked = (U64::from(STUCK_BLOCKS), block.number, [CHEAP_PERCENTILE]);
-        // Without it the suggestion must do, or the transaction would never be sent again.
-        let History { reward } = self
+        let paid = self
             .endpoint
-            .call("eth_feeHistory", asked)
-            .await
-            .unwrap_or_default();
-        let paid = reward.into_iter().flatten().min().unwrap_or_default();
+            .least_tip(STUCK_BLOCKS, block.number, CHEAP_PERCENTILE)
+            .await;
         Ok(self.suggested_tip().await?.max(paid.to()))
     }
 
