@@ -146,7 +146,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 |---|---|---|
 | [A rescue replaces final batches whose copies are merely out of reach](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | none is possible | `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach` |
 | [A rescue undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | tried | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left`, `a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch` |
-| [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | partial | `a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out` |
+| [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | partial | `a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out` |
 | [A rescue from an empty log replaces the whole history unasked](bugs/rescues/blank-key-folders-vouch-for-an-empty-log.md) | tried | `key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log` |
 | [Rescued validators can say `voting` while one disk has the only attestations of a retired key](bugs/rescues/rescued-vote-without-outlines.md) | partial | none |
 | [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bugs/rescues/absent-disk-returns-too-late.md) | tried | `and_also_if_that_disk_returns_after_its_window` |

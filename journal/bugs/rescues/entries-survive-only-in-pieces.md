@@ -14,10 +14,11 @@ The result is checked against the anchored header, so it cannot be wrong.
 **A wrong first try.** Any signer extended its archive in that way, even from an empty disk. But `rescue sign` goes by the archive's end when it says whether a signer can know
 of later batches. So an archive now gets no further than the disk's own records.
 
-**What is left.** The header names the owners of the agreed digests, but not how far those list each lane. If the digests are lost too, the only guess is that the batch took
-all the pooled parcels. One parcel too many spoils it, and a lying signer can add one. Disks whose operators do not sign pool nothing.
+**What is left.** The header names the owners of the agreed digests, but not how far those list each lane. If the digests are lost too, a signer must guess. It begins with
+all the pooled parcels, and drops lanes' last ones while a guess gives too many entries. The guesses multiply with each lane, so it stops after 128. That finds one parcel too many among 25 lanes,
+or a few among four. A lying signer can add more. Disks whose operators do not sign pool nothing.
 
-**Cost.** The log keeps deposits for `window` + `late_window` more epochs.
+**Cost.** The log keeps deposits for `window` + `late_window` more epochs. Each guess takes as long as computing the batch.
 
 **Test.** `signers_pool_the_parcels_of_an_anchored_batch_that_none_of_them_can_compute_alone`, in `crates/tidemark/tests/disks/last_entries.rs`.
-`a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out`, in `crates/protocol/tests/eras/salvage.rs`, is expected to fail.
+In `crates/protocol/tests/eras/salvage.rs`, `and_from_those_and_a_few_that_it_left_out` passes, and `a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out` is expected to fail.

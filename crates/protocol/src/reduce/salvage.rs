@@ -4,7 +4,7 @@
 //! the loss of their disks, nobody finishes that epoch again, and the log keeps no entries. But those
 //! who had signed the batch still hold the digests and parcels that it was computed from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_types::{Claim, Epoch, FinalBatch, Genesis, Hash, Paged, SignedHeader, ValidatorId};
@@ -17,6 +17,8 @@ use crate::{Record, SignedDigest};
 
 /// Liars can sign several digests each, so only this many combinations of them are tried.
 const MOST_COMBINATIONS: usize = 256;
+/// How many more guesses are made by dropping parcels. Each costs as much as computing a batch.
+const MOST_TRIMMED: usize = 128;
 
 /// What a write-ahead log holds of one epoch.
 #[derive(Default)]
@@ -66,27 +68,38 @@ impl Remains {
         let picks = self.picks.iter().filter(is_agreed);
         let picks = picks.map(|pick| pick.values().copied().collect());
         let guesses = picks.chain(self.combinations(header.digests.iter()));
-        // One who stopped before the digests came may still hold exactly the parcels that they list.
-        let everything = BTreeSet::from_iter(self.parcels.keys().copied());
-        let guesses = guesses.map(|it| self.listed_by(&it)).chain([everything]);
-        let mut tried = BTreeSet::new();
-        guesses
-            .filter(|guess| tried.insert(guess.clone()))
-            .flat_map(|guess| firsts.iter().map(move |first| (guess.clone(), *first)))
-            .find_map(|(guess, first)| {
+        let mut guesses = VecDeque::from_iter(guesses.map(|it| self.listed_by(&it)));
+        // Without the digests, we know only that they listed the start of each lane. So we begin with all
+        // the parcels, and drop last ones from any guess that gives too many entries.
+        guesses.push_back(self.parcels.keys().copied().collect());
+        let (most, mut tried) = (guesses.len() + MOST_TRIMMED, BTreeSet::new());
+        while let Some(guess) = guesses.pop_front().filter(|_| tried.len() < most) {
+            if !tried.insert(guess.clone()) {
+                continue;
+            }
+            let parcels = Vec::from_iter(guess.iter().map(|it| self.parcels[it].clone()));
+            let (claims, mut has_too_many) = (SortedClaims::default().with(&parcels), false);
+            for &first in &firsts {
                 let is_listed = |claim: &Claim| earlier[first..].iter().any(|it| it.lists(claim));
-                let parcels = Vec::from_iter(guess.iter().map(|it| self.parcels[it].clone()));
-                let claims = SortedClaims::default().with(&parcels);
                 let contents = count(&claims, header.epoch, is_listed);
                 let (results, entries) = (Paged::new(contents.results), contents.entries);
-                let is_same = results.commitment() == header.results
-                    && entries.commitment() == header.entries;
-                is_same.then(|| FinalBatch {
-                    signed: Arc::new(signed.clone()),
-                    results,
-                    entries,
-                })
-            })
+                if (results.commitment(), entries.commitment()) == (header.results, header.entries)
+                {
+                    return Some(FinalBatch {
+                        signed: Arc::new(signed.clone()),
+                        results,
+                        entries,
+                    });
+                }
+                has_too_many |= entries.commitment().count > header.entries.count;
+            }
+            if has_too_many && guesses.len() < most {
+                let followed = BTreeSet::from_iter(parcels.iter().map(|it| it.header().previous));
+                let lasts = guess.difference(&followed);
+                guesses.extend(lasts.map(|last| &guess - &BTreeSet::from([*last])));
+            }
+        }
+        None
     }
 
     /// The ways to take one digest of each of these owners, of those that have any here.

@@ -7,18 +7,20 @@ use tidemark_types::{Hash, Parcel};
 
 use crate::world::World;
 
-/// If `has_extra`, the disks also hold a parcel that no agreed digest listed.
-fn assert_is_computed_again(has_extra: bool) {
+/// The disks also hold this many parcels that no agreed digest listed.
+fn assert_is_computed_again(extras: u8) {
     let mut world = World::new();
     world.run_for(3);
     let epoch = world.submit(0).unwrap().deadline();
     world.run_until(|it| it.log.next() > epoch);
     let mut records = world.hosts[0].data.wal.clone();
     records.retain(|it| it.lane().is_some_and(|it| it.0 == epoch));
-    let mut extra = Parcel::clone(&records[0].parcels()[0]);
-    extra.submissions[0].claim.hash = Hash::ZERO;
-    extra.signed.header.root = extra.tree().root();
-    records.extend(has_extra.then(|| Record::Parcel(Arc::new(extra))));
+    for content in 0..extras {
+        let mut extra = Parcel::clone(&records[0].parcels()[0]);
+        extra.submissions[0].claim.hash = Hash::of(&[content]);
+        extra.signed.header.root = extra.tree().root();
+        records.push(Record::Parcel(Arc::new(extra)));
+    }
 
     let (log, remains) = (&world.log, &Remains::by_epoch(&records)[&epoch]);
     let anchored = &log.archive[&epoch];
@@ -30,12 +32,17 @@ fn assert_is_computed_again(has_extra: bool) {
 
 #[test]
 fn a_batch_is_computed_again_from_its_parcels() {
-    assert_is_computed_again(false);
+    assert_is_computed_again(0);
+}
+
+#[test]
+fn and_from_those_and_a_few_that_it_left_out() {
+    (1..=3).for_each(assert_is_computed_again);
 }
 
 // Open bug: journal/bugs/rescues/entries-survive-only-in-pieces.md
 #[test]
 #[should_panic(expected = "its entries are lost")]
-fn a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out() {
-    assert_is_computed_again(true);
+fn a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out() {
+    assert_is_computed_again(20);
 }
