@@ -19,11 +19,21 @@ Only the first and third steps grow with the load. Under more of it, the first t
 **Wrong guesses.** We suspected the desk's new deadline, since the refusals were `busy`. But those come from the rule that a reopened epoch takes nothing new,
 which `30db6329` has too.
 
-**What we did not change.** The wait is an epoch, and 3 s at least. A shorter one would risk the receipts that only a slow disk has kept.
-Holding requests until the lane opens, in place of `busy`, would save the last step alone. That is one more rule at the desk, and with 12 s epochs it gains nothing.
+**A first try** only moved the check, to after the parts that start meshes of 25 (`cd5002f0`). That left the system with no more slack.
 
-**Fix.** `tests/run` runs this check after the parts that start meshes of 25. Its scenario, load, seed and limits are the same.
+**Fix.** The wait was an epoch, and 3 s at least, whoever was missing. But a validator that is recovering cannot report before the mesh makes batches, and one that is
+still silent must link up and finish its start first. So the 3 s now hold only while a validator in touch has yet to report, or a parcel or an old batch is missing.
+Otherwise the least is 2 s. We ran the unchanged check four times with each program, side by side, at load averages from 83 to 311.
 
-**Cost.** The whole run takes about two minutes longer.
+| longest wait, of 4 s allowed | before | after |
+|---|---|---|
+| for the first receipt | 2.18 to 2.47 s | 1.15 to 1.53 s |
+| for any receipt | 2.48 to 3.19 s | 2.12 to 2.61 s |
 
-**Test.** `receipted_within_two_epochs`, in `tests/checker/liveness.py`.
+**What we did not change.** An absent validator still has a whole epoch, since less would risk the receipts that only its disk has kept. Counting that from each validator's own start
+would leave it nothing, if the others had been waiting for a quorum. Holding requests until the lane opens, in place of `busy`, would save the last step alone.
+That is one more rule at the desk, and with 12 s epochs it gains nothing.
+
+**Cost.** With epochs under 3 s, a validator that did not sign must be heard within the epoch, or 2 s. Before, it had 3 s in which to finish its start. Longer epochs are as they were.
+
+**Test.** `crates/protocol/tests/eras/absentees.rs`, and `receipted_within_two_epochs` in `tests/checker/liveness.py`.

@@ -95,18 +95,25 @@ impl Survivors {
     }
 
     /// Whether we hold all that every validator has kept, and the batches that may list it already, or
-    /// have waited long enough for them.
+    /// have waited long enough for them. A validator has an epoch in which to get in touch. If epochs
+    /// are short, only one that `may_report` has longer, in which to finish its start.
     pub fn has_gathered(
         &mut self,
         cx: &mut Context,
         lanes: &Lanes,
+        may_report: ValidatorSet,
         keeps_old_batches: bool,
     ) -> bool {
         let since = *self.since.get_or_insert(cx.now);
-        keeps_old_batches
-            && self.kept.len() == cx.committee().size()
-            && self.tips().all(|(_, lane, tip)| lanes[lane].holds(tip))
-            || cx.due(since + cx.epoch_ms().max(2 * cx.tuning.silence_ms))
+        let has_all_in_reach = keeps_old_batches
+            && (may_report.iter().chain([cx.me])).all(|it| self.kept.contains_key(&it))
+            && self.tips().all(|(_, lane, tip)| lanes[lane].holds(tip));
+        let least_ms = match has_all_in_reach {
+            true if self.kept.len() == cx.committee().size() => return true,
+            true => cx.tuning.silence_ms + 2 * cx.tuning.heartbeat_ms,
+            false => 2 * cx.tuning.silence_ms,
+        };
+        cx.due(since + cx.epoch_ms().max(least_ms))
     }
 
     /// Adds the side branches that we hold to our digest. Any honest disk's may have a receipt, so only those

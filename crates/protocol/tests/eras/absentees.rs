@@ -1,0 +1,50 @@
+//! How long a rescued mesh waits for a validator whose operator did not sign. Epochs last 2 s.
+
+use tidemark_protocol::Phase;
+use tidemark_types::Receipt;
+
+use crate::world::{FOUNDERS, World};
+
+const SIGNERS: [usize; 3] = [0, 1, 2];
+
+/// Returns once the signers serve. Only validator 3, which is stopped, has the receipt's submission.
+fn rescued_without_the_fourth() -> (World, Receipt) {
+    let mut world = World::new();
+    world.run_for(3);
+    world.run_for_ms(500);
+    let receipt = world.submit(3).unwrap();
+    world.stop(&FOUNDERS);
+    for signer in SIGNERS {
+        world.hosts[signer].data.wal.clear();
+    }
+    world.run_for(6);
+    world.rescue(&SIGNERS);
+    world.start(&SIGNERS);
+    world.run_until(|it| it.phase(0) == Some(Phase::Serving));
+    (world, receipt)
+}
+
+#[test]
+fn one_that_is_silent_or_must_recover_holds_up_the_first_batch_for_only_an_epoch() {
+    for must_recover in [false, true] {
+        let (mut world, receipt) = rescued_without_the_fourth();
+        if must_recover {
+            world.wipe(&[3]);
+            world.start(&[3]);
+        }
+        world.run_for_ms(2_500);
+        assert!(world.log.next() > receipt.deadline(), "they still wait");
+    }
+}
+
+#[test]
+fn one_that_starts_within_that_epoch_has_its_receipt_honoured() {
+    for late_ms in (0..=1_800).step_by(200) {
+        let (mut world, receipt) = rescued_without_the_fourth();
+        world.run_for_ms(late_ms);
+        world.start(&[3]);
+        world.assert_resumes(&FOUNDERS);
+        let batch = &world.hosts[0].data.archive[&receipt.deadline()];
+        assert!(batch.lists(receipt.claim()), "broken after {late_ms} ms");
+    }
+}
