@@ -197,6 +197,11 @@ impl World<'_> {
             Event::Phase(Phase::Recovering) if amnesia.warned.contains(id) => {
                 return amnesia.unaware.remove(id);
             }
+            // A late witness has shown it the loss. A handover may come before the `Forgot` mark does.
+            Event::Phase(Phase::Recovering) if amnesia.unaware.contains(id) => {
+                self.forgetful.insert(id);
+                return;
+            }
             Event::Phase(Phase::Serving) if amnesia.unaware.contains(id) && must_notice => {
                 "serves, though it forgot"
             }

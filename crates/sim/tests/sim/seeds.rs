@@ -98,3 +98,11 @@ fn a_seed_replays_line_for_line() {
     }
     assert!(story(0) != story(1));
 }
+
+/// Validator 1 serves on a damaged disk until a late answer shows it the loss. A handover then
+/// comes before it has heard a quorum again, so it sits out in the new era too.
+#[test]
+fn a_validator_that_learns_late_of_its_loss_may_go_on_recovering_in_the_next_era() {
+    let sweep = sweep(8058..8059, 1, 1, |seed| Scenario::draw(4, seed));
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+}
