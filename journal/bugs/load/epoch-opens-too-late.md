@@ -1,6 +1,6 @@
 # After an outage or a start, a slow mesh opens an epoch too late for its votes
 
-**Status:** open. The benchmark no longer meets it.  **Found by:** the benchmark.
+**Status:** open.  **Found by:** the benchmark.
 
 **How it showed.** With 2.9 s more on every link, the worst epoch of `quarry` counted anything from 4.7 to 100%. The simulator counted 99.7%.
 
@@ -12,7 +12,8 @@ So those runs measured a mesh that was still starting. Any outage of about two e
 
 A refused client comes back half way to the cutoff. In the simulator that saves 99.99% of the votes if the epoch opens 2 s before its cutoff, and 75% at 1 s.
 
-**What changed.** If a start has outlasted the open epochs, the benchmark waits for their batches.
+**A wrong step.** `2aa9cf0b` and `dde472a6` had the benchmark hold back its load until a slow start had made its batches. That changed the measurement and not the system, so we took it out again.
+The load begins as soon as the validators are ready, and every epoch of it is reported.
 
 **What was tried.** `1ef85987`, on the branch `attempt/votes-await-their-epoch`, keeps a timely vote at the desk until its epoch opens. But its client meanwhile joins other validators' queues too.
 All those copies are then packed at once, and use up leads that the epoch's later votes need. These are single runs of ten simulated validators.

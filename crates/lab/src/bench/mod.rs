@@ -204,13 +204,7 @@ async fn start(
         own_clocks,
         newcomers,
     };
-    let mesh = Mesh::start(network, setup).await?;
-    // On slow links the start can outlast the open epochs, and no other opens before their batches.
-    let unopened = Epoch(0).plus(mesh.network.genesis.limits().window);
-    if mesh.next_whole_epoch_after(notice) >= unopened {
-        mesh.until_final_before(unopened).await?;
-    }
-    Ok(mesh)
+    Mesh::start(network, setup).await
 }
 
 /// Plays the trace's faults, `--faulty` and `--chaos`, side by side.

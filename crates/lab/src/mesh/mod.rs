@@ -338,19 +338,6 @@ impl Mesh {
         Ok(())
     }
 
-    /// Waits until a mesh that has just started has made the batches before this epoch.
-    pub async fn until_final_before(&self, end: Epoch) -> Result<()> {
-        let deadline = Instant::now() + LONGEST_START;
-        loop {
-            let status = self.get(Node::Validator(0), "/v1/status").await?;
-            if serde_json::from_str::<Status>(&status)?.next >= end {
-                return Ok(());
-            }
-            ensure!(Instant::now() < deadline, "the mesh makes too few batches");
-            sleep(POLL).await;
-        }
-    }
-
     async fn is_ready(&self, node: Node) -> bool {
         let has_all_history = async || {
             let status = self.get(node, "/v1/status").await.unwrap_or_default();
