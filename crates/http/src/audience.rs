@@ -208,4 +208,17 @@ mod tests {
         tokio::time::advance(BETWEEN_TURNS).await;
         assert_eq!(come(0..468).len(), 20);
     }
+
+    // Open bug: journal/bugs/bounds/a-full-server-refuses-followers.md
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a follower was cut off")]
+    async fn an_address_keeps_its_only_stream_however_long_the_server_is_full() {
+        let table = ConnectionTable::new(2000, 2 << 20);
+        let audience = Arc::<Audience>::default();
+        let follow = |host: u32| audience.admit(&table.admit(host.to_be_bytes().into()).0, 0);
+        let places = Vec::from_iter((0..600).map_while(follow));
+        tokio::time::advance(BEFORE_TURNS).await;
+        let _newcomer = follow(1000);
+        assert!(places.iter().all(Place::renew), "a follower was cut off");
+    }
 }
