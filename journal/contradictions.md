@@ -10,7 +10,7 @@ The stronger promise stands, unless the sentence itself was mistaken.
 | `status` and `barred` | Its help counts barred validators toward the quorum. The reference wanted a quorum that "can give receipts". | The reference was mistaken. A barred validator signs receipts and batches, and only its own lane is shut. At most f are barred, so clients get receipts from the rest. |
 | a full server | It "never turns a new one away", yet closes connections that have queued for 5 s. | Two things were called "full". No lack of room or memory turns a connection away, and the API page now says so. Being closed or refused when the processor cannot keep up falls short of the promise, and is [an open bug](bugs/bounds/many-addresses-keep-out-large-requests.md), which the list of promises no longer excuses. |
 | a follower's place | None is evicted "save at an address that holds more", yet an address's only stream can end by lot. | The promise stands, and is marked as broken. Without turns, whoever came first with enough addresses would keep everyone out, so [it and another promise cannot both be kept](bugs/bounds/a-full-server-refuses-followers.md). |
-| a request's wait | It is never overstayed; it is by 400 ms; the outside checker allowed 3 s, and skipped requests that state no wait. | The promise stands, and those 400 ms in the queue are an open bug. The checker now allows only them and the transit, for every request. |
+| a request's wait | It is never overstayed; it is by 400 ms; the outside checker allowed 3 s, and skipped requests that state no wait. | The promise stands, and [those 400 ms are gone](bugs/load/wait-is-overrun.md). The checker now allows only for the transit and the closing of a lane, for every request. |
 | "latest" without a quorum | Never; for 3 s; for up to an epoch. The checker allowed 3 s past the cutoff. | No honest server [denies a final batch](freshness.md). One that has lost its quorum answers only while the next batch cannot yet exist, and the checker allows no more. |
 | voting after a lost disk | Five epochs, but the checker allowed six. | Five, in both. |
 | refusing without a quorum | 1.5 s, but the checker allowed 3 s. | 1.5 s and the transit, in both. |

@@ -36,8 +36,8 @@ const TRANSIT_MS = 500;
 const REFUSE_MS = 1500 + TRANSIT_MS;
 /** The wait of a request that states none. */
 const DEFAULT_WAIT_MS = 2400;
-/** A submission is packed or refused within 400 ms of its wait or its cutoff. */
-const OVERDUE_MS = 400 + TRANSIT_MS;
+/** A submission is packed or refused when its wait is over, or when its lane closes: within 160 ms of its cutoff. */
+const OVERDUE_MS = 160 + TRANSIT_MS;
 /** One that was packed at that last moment has this much longer for its certificate. */
 const FLIGHT_MS = 1500;
 /** All clocks are this machine's, so only rounding and the validators' own corrections can make a batch look early. */

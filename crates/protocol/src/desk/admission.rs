@@ -23,12 +23,10 @@ pub(super) struct Door {
 }
 
 impl Door {
-    /// When the wait of a submission of this epoch is over, which for a timely one is by its cutoff.
-    pub fn waits_until(&self, cx: &Context, epoch: Epoch) -> u64 {
-        let left_ms = cx.genesis.cutoff_ms(epoch).checked_sub(cx.unix_ms);
+    /// When the request's wait is over.
+    pub fn waits_until(&self, cx: &Context) -> u64 {
         let wait_ms = self.wait_ms.unwrap_or(DEFAULT_WAIT_MS);
-        cx.now
-            .saturating_add(wait_ms.min(left_ms.unwrap_or(u64::MAX)))
+        cx.now.saturating_add(wait_ms)
     }
 
     /// The refusal for a submission of this epoch, if the queue will not clear in time for it. A late one
@@ -96,15 +94,22 @@ impl Desk {
             }
         }
         let (retry_ms, requests) = (self.retry_ms(cx), &mut self.requests);
-        (self.room).retain(|it| stays(cx, requests, it, ended, retry_ms));
+        (self.room).retain(|it| {
+            let is_cut_off = Some(it.bundle.epoch()) <= ended || it.has_missed_cutoff(cx);
+            stays(cx, requests, it, is_cut_off, retry_ms)
+        });
         self.check(cx, &called);
     }
 
     /// Holds those that our lane has just had no room for to the same deadline as those in the room.
-    /// The few that a closing parcel leaves out have a moment to be packed in the next epoch.
-    pub(super) fn expire_leftovers(&mut self, cx: &mut Context) {
+    /// But a cutoff takes effect only once our lane has closed, since the closing parcel may take them.
+    /// `packing` is the epochs in which the lane was open as this beat began.
+    pub(super) fn expire_leftovers(&mut self, cx: &mut Context, packing: &[Epoch]) {
         let (retry_ms, requests) = (self.retry_ms(cx), &mut self.requests);
-        (self.queue).retain(|it| it.deferred || stays(cx, requests, it, None, retry_ms));
+        (self.queue).retain(|it| {
+            let is_cut_off = it.has_missed_cutoff(cx) && !packing.contains(&it.bundle.epoch());
+            it.deferred || stays(cx, requests, it, is_cut_off, retry_ms)
+        });
     }
 
     /// Those that wait for another lane are left out, since they cost the mesh nothing more, and a
@@ -144,15 +149,15 @@ impl Desk {
     }
 }
 
-/// Refuses a waiter that is overdue. Returns whether it may go on waiting.
+/// Refuses a waiter whose wait is over, or that a cutoff has overtaken. Returns whether it may go on waiting.
 fn stays(
     cx: &mut Context,
     requests: &mut Requests,
     waiter: &Waiter,
-    closed: Option<Epoch>,
+    is_cut_off: bool,
     retry_ms: u64,
 ) -> bool {
-    let is_overdue = waiter.is_overdue(cx, closed);
+    let is_overdue = (waiter.waits_until).is_some_and(|until| is_cut_off || until < cx.now);
     if is_overdue {
         requests.refuse(
             cx,

@@ -116,10 +116,15 @@ fn a_vote_that_the_lane_has_no_room_for_is_refused_soon_after_its_wait_or_its_cu
     for (submitter, wait_ms) in [(2, Some(0)), (3, None), (4, Some(60_000))] {
         assert_eq!(scene.offer(submitter, 1, wait_ms), None);
     }
-    for (ms, overdue) in [(360, 0), (80, 1), (2_320, 1), (80, 2), (9_000, 2), (600, 3)] {
+    for (ms, overdue) in [(40, 1), (2_360, 1), (40, 2), (9_440, 2)] {
         scene.pass(ms);
-        assert_eq!(scene.overdue(), [2, 3, 4].map(Ticket)[..overdue]);
+        assert_eq!(scene.overdue(), [2, 3].map(Ticket)[..overdue]);
     }
+    assert_eq!(scene.cx.out.replies.len(), 2);
+    scene.pass(40);
+    assert_eq!(scene.cx.unix_ms, scene.cx.genesis.cutoff_ms(Epoch(0)));
+    let reply = &scene.cx.out.replies[2];
+    assert!(reply.ticket == Ticket(4) && matches!(reply.answers[0], Err(it) if it.busy.is_some()));
 }
 
 #[test]

@@ -219,9 +219,9 @@ fn an_open_window_takes_no_more_of_a_wave_while_a_parcel_is_overdue() {
 fn a_request_that_states_no_wait_leaves_the_room_when_the_default_is_over() {
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, 1, None), None);
-    scene.pass(2_700);
+    scene.pass(2_400);
     assert_eq!(scene.overdue(), []);
-    scene.pass(200);
+    scene.pass(40);
     assert_eq!(scene.overdue(), [Ticket(2)]);
 }
 
@@ -238,9 +238,7 @@ fn a_late_vote_passes_a_queue_neither_in_the_other_line_nor_beside_a_timely_one(
     assert_eq!(scene.desk.waiting(), before + 1);
 }
 
-// Open bug: journal/bugs/load/wait-is-overrun.md
 #[test]
-#[should_panic(expected = "it is still queueing")]
 fn a_request_leaves_the_room_at_the_first_beat_after_its_wait() {
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, 1, Some(1_000)), None);
