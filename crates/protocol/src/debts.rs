@@ -64,15 +64,17 @@ impl Debts {
 
     /// The first epoch in which a submitter's key is served again, if that is later than `now`. A small
     /// debt is ignored, since after an outage an honest submitter sends a whole late window's
-    /// submissions at once.
+    /// submissions at once. `allowance` is its present one, which may have grown since the last batch.
     pub(crate) fn refused_until(
         &self,
         (submitter, key): (SubmitterId, PublicKey),
+        allowance: u32,
         now: Epoch,
         limits: &Limits,
     ) -> Option<Epoch> {
         let debt = self.0.get(&submitter).filter(|it| it.key == Some(key))?;
-        let paid = Epoch(debt.since.0 + debt.owed.div_ceil(debt.allowance));
+        let allowance = debt.allowance.max(allowance.into());
+        let paid = Epoch(debt.since.0 + debt.owed.div_ceil(allowance));
         Some(paid.minus(limits.late_window + 1)).filter(|until| *until > now)
     }
 }
@@ -97,13 +99,25 @@ mod tests {
             Self(Debts::default(), Network::new().genesis.registry().clone())
         }
 
+        fn assign_one_project(&mut self) {
+            let narrower = Registration {
+                submitter: WHO,
+                key: Some(submitter_key(0).public()),
+                projects: [ProjectId(0)].into(),
+            };
+            Arc::make_mut(&mut self.1).put_submitter(narrower).unwrap();
+        }
+
         /// Gets so many entries into an epoch's batch, unless it is refused. Returns how many it got.
         fn spend(&mut self, epoch: u64, wanted: usize) -> usize {
             let (key, limits) = (
                 self.1.submitter(WHO).unwrap().key.unwrap(),
                 Limits::for_submitters(0),
             );
-            let refused = self.0.refused_until((WHO, key), Epoch(epoch), &limits);
+            let allowance = self.1.allowance(WHO, &limits);
+            let refused = self
+                .0
+                .refused_until((WHO, key), allowance, Epoch(epoch), &limits);
             let taken = refused.map_or(wanted, |_| 0);
             self.0.add(&Overspending::new(
                 Epoch(epoch),
@@ -155,15 +169,19 @@ mod tests {
     fn a_tolerated_debt_stays_so_when_the_key_is_assigned_fewer_projects() {
         let mut account = Account::new();
         account.spend(0, 4 * ALLOWANCE);
-        let narrower = Registration {
-            submitter: WHO,
-            key: Some(submitter_key(0).public()),
-            projects: [ProjectId(0)].into(),
-        };
-        Arc::make_mut(&mut account.1)
-            .put_submitter(narrower)
-            .unwrap();
+        account.assign_one_project();
         assert_eq!([1, 2, 3].map(|epoch| account.spend(epoch, 1)), [1; 3]);
+    }
+
+    #[test]
+    fn a_debt_is_tolerated_as_soon_as_a_larger_allowance_makes_it_small() {
+        let mut account = Account::new();
+        let wide = account.1.clone();
+        account.assign_one_project();
+        account.spend(0, ALLOWANCE);
+        assert_eq!(account.spend(1, 1), 0);
+        account.1 = wide;
+        assert_eq!(account.spend(2, 1), 1);
     }
 
     #[test]

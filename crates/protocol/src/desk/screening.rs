@@ -68,9 +68,10 @@ impl Desk {
         if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
             return Err(RefusalCode::TooEarly.retry_after(early_ms));
         }
-        if let Some(paid) = self
-            .debts
-            .refused_until((claim.submitter, key), now, &cx.limits())
+        let allowance = registry.allowance(claim.submitter, &cx.limits());
+        if let Some(paid) =
+            self.debts
+                .refused_until((claim.submitter, key), allowance, now, &cx.limits())
         {
             cx.mark(Mark::InDebt);
             return Err(RefusalCode::OverQuota.retry_after(until(cx, paid)));
