@@ -335,10 +335,13 @@ impl Amendments {
         }
     }
 
-    /// Whether a valid amendment of this kind and with this hash would become pending.
+    /// Whether a valid amendment of this kind and with this hash would become pending. Every change of
+    /// committee does, since the one that we back may yet be withheld.
     fn prefers(&self, kind: AmendmentKind, hash: Hash) -> bool {
-        let backed = self.backed_of(kind);
-        backed.is_none_or(|it| hash < it.proposal.to.of(kind).hash)
+        let rival = self
+            .backed_of(kind)
+            .filter(|_| kind == AmendmentKind::Registry);
+        rival.is_none_or(|it| hash < it.proposal.to.of(kind).hash)
             && !self.pending.contains_key(&(kind, hash))
     }
 
@@ -465,6 +468,7 @@ mod tests {
 
     use super::*;
     use crate::fixtures::Network;
+    use crate::job::JobResult;
 
     #[test]
     fn amendments_that_expire_unapplied_fill_only_so_much_and_never_keep_out_the_committees() {
@@ -505,6 +509,31 @@ mod tests {
         let mut council = base.council().clone();
         council.registrar = Some(network.validators[0].public().into());
         assert!(is_kept(&Change::Committee(council), Epoch(most + 3)));
+    }
+
+    #[test]
+    fn competing_changes_of_committee_are_both_written_down_in_either_order() {
+        for expiries in [[8, 9], [9, 8]] {
+            let network = Network::new();
+            let cx = &mut network.context();
+            let base = Membership::clone(&cx.genesis);
+            let mut amendments = Amendments::new(base.clone(), AmendmentLog::default());
+            let mut council = base.council().clone();
+            council.limits.bar_epochs += 1;
+            let both = expiries.map(|it| base.draft(Change::Committee(council.clone()), Epoch(it)));
+            for amendment in &both {
+                let signed = amendment.clone().sign(&base, &network.validators);
+                amendments.on_handed(cx, Arc::new(signed));
+                for job in std::mem::take(&mut cx.out.jobs) {
+                    if let JobResult::Judged(judged) = job.run().0 {
+                        amendments.on_judged(cx, *judged, Epoch(0));
+                    }
+                }
+                assert!(amendments.log.get(&amendment.hash()).is_some());
+            }
+            let backed = amendments.backed().map(|it| it.proposal.to.committee.hash);
+            assert!(backed.eq(both.iter().map(Amendment::hash).min()));
+        }
     }
 
     #[test]
