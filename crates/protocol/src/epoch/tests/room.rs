@@ -86,6 +86,15 @@ impl Scene {
         self.cx.out.replies.pop()?.answers[0].as_ref().err()?.busy
     }
 
+    fn fill_with_forgeries(&mut self, wait_ms: Option<u64>) {
+        let mut flood = self.votes(2, 4 * WINDOW, wait_ms);
+        flood
+            .submissions
+            .iter_mut()
+            .for_each(|it| it.claim.hash.0[0] ^= 1);
+        assert_eq!(self.offer_request(flood), None);
+    }
+
     /// Certifies one of our parcels. Returns whose submissions are packed next.
     pub(super) fn land(&mut self, height: u32) -> Vec<Ticket> {
         self.cx.out.packed.clear();
@@ -146,15 +155,20 @@ fn in_an_overload_one_more_window_is_packed_at_the_cutoff_and_the_room_is_emptie
 #[test]
 fn forgeries_that_fill_the_room_are_gone_in_a_few_beats() {
     let mut scene = Scene::overloaded();
-    let mut flood = scene.votes(2, 4 * WINDOW, PATIENT);
-    flood
-        .submissions
-        .iter_mut()
-        .for_each(|it| it.claim.hash.0[0] ^= 1);
-    assert_eq!(scene.offer_request(flood), None);
+    scene.fill_with_forgeries(PATIENT);
     scene.land(1);
     (0..4).for_each(|_| scene.pass(80));
     assert_eq!(scene.offer(3, 1, Some(0)), None);
+}
+
+// Open bug: journal/bugs/load/forgeries-pass-for-a-queue.md
+#[test]
+#[should_panic(expected = "it was refused for a queue of forgeries")]
+fn nor_do_they_keep_out_a_request_meanwhile() {
+    let mut scene = Scene::overloaded();
+    scene.fill_with_forgeries(None);
+    let refusal = scene.offer(3, 1, None);
+    assert_eq!(refusal, None, "it was refused for a queue of forgeries");
 }
 
 #[test]
