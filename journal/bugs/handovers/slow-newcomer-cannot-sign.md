@@ -10,7 +10,7 @@ The status lists the last 50 epochs, and was much larger than the batches themse
 
 We first blamed [an observer's further request](../freshness/ready-observer-refuses.md), in `bb829eb7`, but that is made only while a read waits.
 
-**Fix.** Servers that poll each other ask for `/v1/status?brief=true`, which leaves out the epochs and the peers.
+**Fix.** Servers that poll each other ask for [a brief status](../operating/seatless-cannot-follow-the-last-release.md), which leaves out the epochs and the peers.
 
 **Cost.** One more parameter. An older server ignores it, and sends everything.
 

@@ -9,8 +9,8 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
-    Deposit, NumbersReply, NumbersRequest, Offer, Piece, RequestCode, RollCallAnswer, Status,
-    WAIT_HEADER, Wanted,
+    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, Piece, RequestCode,
+    RollCallAnswer, Status, WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
@@ -45,8 +45,10 @@ impl Server {
 
     /// The same without its peers and recent epochs, which are nine tenths of it.
     pub async fn brief_status(&self) -> Result<Status, Error> {
-        self.get_within("status?brief=true", MAX_HEADERS_BYTES)
-            .await
+        let mut request = self.get_request("status")?;
+        let minimal = hyper::header::HeaderValue::from_static(PREFER_MINIMAL.1);
+        request.headers_mut().insert(PREFER_MINIMAL.0, minimal);
+        parse(&self.fetch(request, MAX_HEADERS_BYTES).await?)
     }
 
     /// A validator's or an observer's proofs of forks.

@@ -45,6 +45,8 @@ pub const CROWD_HEADER: &str = "tidemark-crowd";
 /// The header in which a request for receipts says how many milliseconds it will queue. It is refused
 /// as `busy` at once if the validator's queue is longer.
 pub const WAIT_HEADER: &str = "tidemark-wait";
+/// The header, and its value, that ask for a status without its peers and recent epochs.
+pub const PREFER_MINIMAL: (&str, &str) = ("prefer", "return=minimal");
 
 /// How long a request will queue if it has no [`WAIT_HEADER`].
 pub const DEFAULT_WAIT_MS: u64 = 2400;

@@ -47,3 +47,26 @@ async fn learning_that_a_server_has_no_new_batch_takes_under_two_kilobytes() {
     assert_eq!(newcomer.turn().await.news.len(), 1);
     assert!((1..2000).contains(&bytes.load(SeqCst)), "{bytes:?}");
 }
+
+/// Every release refuses a parameter that it does not know.
+#[tokio::test]
+async fn a_server_that_knows_of_no_brief_status_gives_its_whole_one() {
+    let status = serde_json::to_string(&Fixture::start().handle.status()).unwrap();
+    let reply = async move |uri: axum::http::Uri| match uri.query() {
+        Some(_) => Err(axum::http::StatusCode::BAD_REQUEST),
+        None => Ok(status),
+    };
+    let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().route("/v1/status", axum::routing::get(reply));
+    let stop = std::future::pending();
+    tokio::spawn(tidemark_http::serve(
+        listener,
+        router,
+        Default::default(),
+        |_| (),
+        stop,
+    ));
+    let server = tidemark_client::Server::at(&url).unwrap();
+    assert_eq!(server.brief_status().await.unwrap().next, Epoch(0));
+}
