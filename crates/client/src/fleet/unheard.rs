@@ -135,7 +135,10 @@ impl Shared {
             return match Box::pin(self.listing(claim)).await {
                 Ok(Some(receipt)) => Finding::Listed(receipt.into()),
                 Ok(None) => Finding::Absent,
-                Err(why) if why.is_not_kept() => Finding::Gone(why),
+                // A server that is down may keep what the others have deleted.
+                Err(why) if why.is_not_kept() && !matches!(why, Error::Unproved(_)) => {
+                    Finding::Gone(why)
+                }
                 Err(why @ Error::NoEntries(_)) if is_anchored => Finding::Gone(why),
                 // Validators also cannot tell while they have no quorum. So their word counts only if
                 // the batches were anchored before we asked.

@@ -391,3 +391,27 @@ async fn a_vote_whose_key_is_revoked_in_its_late_window_waits_for_the_batch_that
     let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
     resumed.all().await.remove(0).receipt.unwrap();
 }
+
+#[tokio::test]
+async fn a_vote_whose_batch_most_have_deleted_waits_for_the_validator_that_is_down() {
+    static IS_BACK: AtomicBool = AtomicBool::new(false);
+    let mesh = Mesh::start(
+        Network::new(4, 300_000),
+        &[],
+        |network, asked| match &*asked.route {
+            _ if asked.server == 0 && !IS_BACK.load(SeqCst) => silence(network),
+            "submissions" => Reply::answers([Err(RefusalCode::TooLate.into())]),
+            route if !route.starts_with("submissions/") => news(network, asked, 5),
+            _ if asked.server == 0 => backed(network),
+            _ => not_kept(network),
+        },
+    );
+    let folder = tempdir().unwrap();
+    leave_unanswered(&mesh, &folder, [(vote(0, 1).key, OLD)]).await;
+    for is_back in [false, true] {
+        IS_BACK.store(is_back, SeqCst);
+        let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
+        let have_receipts = resumed.all().await.into_iter().map(|it| it.receipt.is_ok());
+        assert_eq!(Vec::from_iter(have_receipts), [is_back]);
+    }
+}
