@@ -25,12 +25,8 @@ impl Client {
         subjects.sort_unstable();
         subjects.dedup();
         let asking = subjects.chunks(NumbersRequest::MOST);
-        // Every validator is asked, so a look-up that is slow has been deserted.
-        let (era, is_deserted) = (self.roster().era.number(), true.into());
-        let numbers = tokio::select! {
-            numbers = join_all(asking.map(|it| self.witnessed(it))) => numbers,
-            () = Box::pin(self.turns_out_to_be_gone(era, &is_deserted)) => return None,
-        };
+        let asking = join_all(asking.map(|it| self.witnessed(it)));
+        let numbers = self.unless_gone(self.roster().era.number(), asking).await?;
         let numbers = Option::<Vec<_>>::from_iter(numbers)?.concat();
         Some(subjects.iter().map(|it| it.route()).zip(numbers).collect())
     }

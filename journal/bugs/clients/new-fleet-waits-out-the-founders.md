@@ -6,7 +6,8 @@
 
 **Cause.** [A slow vote asks the log for news](quiet-fleet-misses-handover.md), but a slow look-up did not.
 
-**Fix.** After 700 ms it does too, and moves on if that committee has left.
+**Fix.** After 700 ms it does too, and moves on if that committee has left. That covers a fleet's look-ups and a single submitter's.
+A new client whose first call is `fate` or `wait` still waits for the leavers, which costs time but no vote.
 
 **Cost.** A client whose look-ups are slow asks the log once in 20 s.
 

@@ -219,12 +219,12 @@ async fn a_first_start_from_a_url_does_not_wait_for_the_whole_genesis() {
 async fn a_look_up_stops_waiting_for_the_leavers_once_a_server_tells_of_their_handover() {
     let (_running, ended) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || ended.recv());
-    for teller in [3, ANCHOR] {
-        look_up_among_leavers(teller).await;
+    for (teller, is_fleet) in [(3, true), (ANCHOR, true), (ANCHOR, false)] {
+        look_up_among_leavers(teller, is_fleet).await;
     }
 }
 
-async fn look_up_among_leavers(teller: usize) {
+async fn look_up_among_leavers(teller: usize, is_fleet: bool) {
     let mut network = Network::new(4, 300_000);
     let founding = network.genesis.clone();
     network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
@@ -248,19 +248,27 @@ async fn look_up_among_leavers(teller: usize) {
         project: "eth".into(),
         ..crate::fleet::vote(0, 1)
     };
-    let _voting = fleet.vote_in(NOW, &[vote]).await.unwrap();
-    let until_asked = async |route| {
+    match is_fleet {
+        true => _ = fleet.vote_in(NOW, &[vote]).await.unwrap(),
+        false => {
+            let client = client.clone();
+            tokio::spawn(async move { client.project("eth").await });
+        }
+    }
+    let is_question = |it: &&Asked| it.server == teller && it.route.starts_with("batches");
+    let until = async |holds: &dyn Fn(&[Asked]) -> bool| {
         let began = Instant::now();
-        while !mesh.log().iter().any(|it| it.route.starts_with(route)) {
+        while !holds(&mesh.log()) {
             assert!(began.elapsed() < Duration::from_mins(2), "it still waits");
             let moment = || std::thread::sleep(Duration::from_millis(10));
             tokio::task::spawn_blocking(moment).await.unwrap();
         }
     };
-    until_asked("numbers").await;
+    until(&|log| !log.is_empty()).await;
     if teller == ANCHOR {
         tokio::time::advance(Duration::from_secs(1)).await;
     }
-    until_asked("batches").await;
+    // It goes on by asking for a header. A single look-up has begun with that too.
+    until(&|log| log.iter().filter(is_question).count() > usize::from(!is_fleet)).await;
     assert_eq!(client.roster().committee().size(), 7);
 }
