@@ -135,9 +135,11 @@ export class Client {
     const lookUp = (epoch?: number) => this.project(project, { signal: options.signal, epoch });
     const number = await lookUp(options.from);
     const verify = (json: unknown) => this.network.verifyResult(number, json);
+    const lookUpAgain = (epoch: number): Promise<number> =>
+      lookUp(epoch).catch((error) => (error?.code === "unavailable" ? lookUpAgain(epoch) : Promise.reject(error)));
     let { eras } = this.network;
     for await (const result of follow(this.#mesh, number, verify, options)) {
-      if (eras !== this.network.eras && (await lookUp(result.epoch)) !== number) {
+      if (eras !== this.network.eras && (await lookUpAgain(result.epoch)) !== number) {
         throw new TidemarkError("replaced", `A rescue has given ${project} another number.`, { epoch: result.epoch });
       }
       eras = this.network.eras;

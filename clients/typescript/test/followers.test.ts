@@ -3,7 +3,7 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Client } from "../src/index.js";
 import { charter, HASH, History } from "./forge.js";
-import { serve, telling } from "./servers.js";
+import { refusing, serve, telling } from "./servers.js";
 
 async function served() {
   const history = new History(charter({ now: 2 })).agree(HASH).agree(HASH);
@@ -33,4 +33,29 @@ test.each([
     }
     expect(log.asked.filter((it) => it.path.startsWith("stream"))).toHaveLength(round * most);
   }
+});
+
+test("a follower by name outwaits an outage that begins at a handover", async () => {
+  const history = new History(charter({ now: 5 }))
+    .amend({ projects: [{ project: 3, name: "new", access: "open" }] })
+    .agree(HASH, HASH, HASH, HASH)
+    .handOver(["", "", "", ""]);
+  vi.useFakeTimers({ toFake: ["Date"] });
+  onTestFinished(() => void vi.useRealTimers());
+  let outage = "to come";
+  const server = await serve((request, response) => {
+    response.setHeader("tidemark-era", 0);
+    if (request.path.startsWith("handovers")) return response.end("[]");
+    if (request.path.startsWith("batches/4") && outage === "to come") {
+      // The client's timer, which comes before ours, finds that its patience is over.
+      outage = "on";
+      vi.setSystemTime(Date.now() + 60_000);
+      setTimeout(() => (outage = "over"), 1500);
+    }
+    const refuses = outage === "on" || request.path.startsWith("batches/latest");
+    return (refuses ? refusing("recovering") : telling(history))(request, response);
+  });
+  const [client, epochs] = [new Client({ genesis: history.network.genesis, anchor: server.url, patienceMs: 1000 }), []];
+  for await (const { epoch } of client.followProject("new", { from: 0, to: 4 })) epochs.push(epoch);
+  expect([epochs, outage]).toEqual([[0, 1, 2, 3, 4], "over"]);
 });
