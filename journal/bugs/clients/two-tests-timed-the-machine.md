@@ -14,3 +14,6 @@
 - TypeScript's test waits for twelve failures, which must all be `busy`. A second test has no socket and no running timer, and demands those within one turn of the event loop. It fails if the refusal waits 5 ms, which the old test allowed.
 
 **Cost.** 20 s, on a machine that is so starved.
+
+**Two more,** in Rust, failed among twenty copies on a machine with a load of 400. `a_long_list_is_cut_into_requests_only_between_bundles` counts requests, of which a slow machine sets off copies, so its clock now stands still.
+`an_epoch_whose_batch_was_out_of_reach_is_tidied_after_the_outage` gave the vote that it starts from only 500 ms, and now gets that receipt beforehand. Their assertions are the same.

@@ -59,8 +59,11 @@ fn refusals(answers: Vec<Result<Receipt, Failure>>) -> Vec<Option<RefusalCode>> 
     answers.into_iter().map(|it| it.err().map(code)).collect()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_long_list_is_cut_into_requests_only_between_bundles() {
+    // While blocking work is under way a paused clock stands still, so a slow machine sets off no copy.
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
     let mesh = mesh(|_| ());
     let submitter = mesh.submitter();
     let submissions = [signed(&submitter, 0..3), signed(&submitter, 3..300)].concat();

@@ -359,6 +359,8 @@ async fn an_epoch_whose_batch_was_out_of_reach_is_tidied_after_the_outage() {
         _ => serve(&batches, asked),
     });
     let (folder, patience) = (tempdir().unwrap(), Duration::from_millis(500));
+    // A fleet with no room would tidy the vote away if its first try timed out.
+    get_receipt(&keeping(&mesh, &folder, u64::MAX).await, 5, 0).await;
     let (client, store) = (
         mesh.client.with_patience(patience),
         folder.path().join("store"),
@@ -366,7 +368,6 @@ async fn an_epoch_whose_batch_was_out_of_reach_is_tidied_after_the_outage() {
     let (fleet, _) = Fleet::open_keeping(&client, &store, [submitter_key()], 0)
         .await
         .unwrap();
-    get_receipt(&fleet, 5, 0).await;
     tokio::time::sleep(4 * patience).await;
     assert_eq!(fleet.saved(NOW).await.unwrap().len(), 1);
     is_up.store(true, SeqCst);
