@@ -16,5 +16,4 @@ No option was measured, since they differ in what they get right.
 | reopen the file after a failed write | its descriptor would change under Python's handler for `fork()` |
 | **one outbox, cleared after the report** | chosen |
 
-**Cost.** A crash may repeat a report. A resumed vote whose key or name came after the genesis waits for a look-up. A program that never reads its
-resumed votes keeps them in the store. The format is still `fleet 1`: opening moves the rows of the table `unanswered` into the outbox.
+**Cost.** A crash may repeat a report. A resumed vote whose key or name came after the genesis waits for a look-up. The format is still `fleet 1`: opening moves the rows of the table `unanswered` into the outbox.

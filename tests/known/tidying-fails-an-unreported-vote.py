@@ -4,6 +4,7 @@ reports that counted vote as failed. With --control the store has room. With --f
 
 import sys
 import time
+from contextlib import suppress
 
 from rigs.small_mesh import CONTROL, CannotJudge, Mesh, judge, sha
 from tidemark import Client
@@ -16,7 +17,8 @@ def main() -> tuple[bool, str]:
         mesh.start().register(1)
         keys = mesh.dir / "keys"
         with Client.open(mesh.dir / "mesh.json") as client:
-            with client.fleet(keys, keep_votes=1000 if CONTROL or FORGETS else 2) as fleet:
+            room = 1000 if CONTROL or FORGETS else 2
+            with suppress(KeyboardInterrupt), client.fleet(keys, keep_votes=room) as fleet:
                 fleet.vote([("0", 1, sha(1))], block_time=time.time()).wait()
                 mesh.next_epoch()
                 epoch = mesh.epoch()
@@ -28,6 +30,7 @@ def main() -> tuple[bool, str]:
                     fleet.vote([("0", 1, sha(1))], block_time=time.time()).wait()
                 if FORGETS and not CONTROL:
                     fleet.forget_before(mesh.epoch())
+                raise KeyboardInterrupt
             del unreported
             with client.fleet(keys) as fleet:
                 errors = [it.error for it in fleet.resumed.wait() if it.epoch == epoch]

@@ -134,6 +134,15 @@ impl Voting {
         Ok(())
     }
 
+    fn abandon(&self) {
+        // If another thread is waiting, the next run owes it the reports.
+        if !self.0.is_inherited()
+            && let Ok(mut state) = self.0.try_lock()
+        {
+            state.0.abandon();
+        }
+    }
+
     fn all(&self, client: &Client) -> PyResult<Call> {
         let state = ours(&self.0)?;
         client.call(|_| async move {

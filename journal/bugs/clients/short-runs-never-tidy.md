@@ -1,6 +1,6 @@
 # `submit --keys`, run once for each block, never tidied its store
 
-**Status:** fixed.  **Found by:** a tester, by reading.
+**Status:** fixed.  **Found by:** a tester, by reading, and then another on real processes.
 
 **How it showed.** The store grew past `--keep-votes` without end.
 

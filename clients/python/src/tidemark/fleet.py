@@ -53,7 +53,8 @@ class _BaseFleet:
         if store is None:
             raise TypeError("keys that are not in a folder need a store")
         self._client, self._store, self._secrets = client, store, [*keys.values()]
-        self._keep_votes = keep_votes
+        self._keep_votes, self._has_voted = keep_votes, False
+        self._votings: WeakSet[Voting | AsyncVoting] = WeakSet()
         self.keys: Mapping[str, bytes] = {name: key.public for name, key in keys.items()}
         """Its public keys, by name."""
         self._names = {key: name for name, key in self.keys.items()}
@@ -70,8 +71,14 @@ class _BaseFleet:
         _OPENING.pop(self, None)
         return self
 
-    def _close(self) -> None:
+    def _close(self, has_failed: bool = False) -> None:
         _OPEN.discard(self)
+        # A run that has voted and ends as planned never wanted the reports that it left unread.
+        if self._has_voted and not has_failed:
+            self._resumed.abandon()
+            with suppress(KeyError):
+                while True:
+                    self._votings.pop()._voting.abandon()
         self._fleet.close()
 
     def _usable(self) -> _native.Client:
@@ -84,6 +91,7 @@ class _BaseFleet:
     ) -> "_native.Call[_native.Voting]":
         epoch = self._client._epoch(epoch, block_time)
         rows = [(self._key(name), project, content_hash) for name, project, content_hash in votes]
+        self._has_voted = True
         return self._fleet.vote(self._usable(), epoch, rows)
 
     def _key(self, name: str) -> bytes:
@@ -145,8 +153,8 @@ class Fleet(_BaseFleet):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, failure: object, *_: object) -> None:
+        self._close(failure is not None)
 
     @property
     def resumed(self) -> "Voting":
@@ -161,7 +169,9 @@ class Fleet(_BaseFleet):
         block_time: BlockTime | None = None,
     ) -> "Voting":
         """Returns once the votes are on the disk. Each is then sent while a batch may list it."""
-        return Voting(self, blocking(self._vote(votes, epoch, block_time)))
+        voting = Voting(self, blocking(self._vote(votes, epoch, block_time)))
+        self._votings.add(voting)
+        return voting
 
     def receipts(self, epoch: int) -> list[Receipt]:
         """The receipts that are saved for an epoch."""
@@ -186,8 +196,8 @@ class AsyncFleet(_BaseFleet):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, failure: object, *_: object) -> None:
+        self._close(failure is not None)
 
     @property
     def resumed(self) -> "AsyncVoting":
@@ -202,7 +212,9 @@ class AsyncFleet(_BaseFleet):
         block_time: BlockTime | None = None,
     ) -> "AsyncVoting":
         """Returns once the votes are on the disk. Each is then sent while a batch may list it."""
-        return AsyncVoting(self, await awaiting(self._vote(votes, epoch, block_time)))
+        voting = AsyncVoting(self, await awaiting(self._vote(votes, epoch, block_time)))
+        self._votings.add(voting)
+        return voting
 
     async def receipts(self, epoch: int) -> list[Receipt]:
         """The receipts that are saved for an epoch."""

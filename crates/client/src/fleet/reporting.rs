@@ -116,6 +116,11 @@ impl Voting {
         self.in_hand.clear();
     }
 
+    /// Does what dropping it does, although others may still refer to it.
+    pub fn abandon(&mut self) {
+        *self = Self::new().1;
+    }
+
     async fn receive(&mut self) -> Option<Voted> {
         let (voted, ticket) = self.reports.recv().await?;
         self.in_hand.extend(ticket);
