@@ -11,8 +11,15 @@ A validator, a log, a reader or a contract acts on its **view**: its disk, its c
 It does the same in both, or if it tosses coins, with the same odds. Say that in the first run a promise makes it act within some time, and that in the second
 the same act is wrong. Then every program breaks that promise, or is wrong in the second run. Another format, key or record does not help, since the two runs can be built for that program too.
 
-We use only these promises. A quorum that is back in touch resumes within two epochs, whoever else is down. A quorum's signatures make a batch final, and a submission saved.
-An epoch has one batch, and batches come in order. Messages can be delayed for any time.
+We use only these requirements, which are the problem's own and none of our choosing:
+
+1. Once a quorum is back in touch, epochs resume within two. Nothing else, such as a log that is down, excuses a pause.
+2. Each batch that a quorum has signed is anchored. A submission is saved once its submitter holds a quorum's receipt.
+3. An epoch has one batch, and batches come in order.
+4. All that can be checked from outside, while servers crash, pause or are cut off.
+
+Nothing requires rescues, changes of committee or a contract. An argument that involves one holds for **every program that has that feature**, however it is built.
+A program without them has none of those bugs. It stops for good once more than f disks are lost, and can never replace a validator.
 
 The argument covers only what is out of reach. Wherever the view did show the difference, we had a bug:
 [a server that proved an earlier rescue](bugs/rescues/rescue-repeated-beside-its-proof.md), [a flag that was left in place, an unchecked link](bugs/rescues/log-anchors-another-history.md),
@@ -25,13 +32,14 @@ and [signers who had only fetched what they vouched for](bugs/rescues/started-di
 | A restored quorum makes second batches and void receipts. | All lose power at noon. A quorum is back at one, with the log still down, and must resume. | The mesh went on. At one that quorum is put back to its snapshots of noon, and cut off from the rest. |
 | [Snapshots revive an era that is over.](bugs/disks/snapshots-revive-an-era.md) | The same. | The same, and the mesh has changed its committee meanwhile. |
 | One rescue happens twice. | The mesh has been stopped since noon, and is rescued at one. | It was rescued earlier. At one the log and a quorum are put back to noon, and cut off from the rest. |
-| [Retired keys fill an emptied log.](bugs/handovers/retired-keys-answer-the-roll-call.md) | The log has lost all that it had, and the founders, still in office, refill it. | They have retired. A thief sends the same bytes, and the present committee's are delayed. |
+| [Retired keys fill an emptied log.](bugs/handovers/retired-keys-answer-the-roll-call.md) | The log has been cut off since the genesis. The founders, still in office, now reach it, and it must anchor their batches. | They have retired meanwhile. A thief sends the same bytes, and the present committee's are delayed. |
 
 **The true condition** for the first two is a quorum of one committee, each of whom is restored with its key folder, or has been down since, or lies. Of 25, that can be
 8 who slept, 8 liars and **one** restored machine. It is still f + 1 faults of that committee, but after a handover the liars may have left, and only one is the present committee's.
 
-In the last two, no promise forces the act: a program could refuse every rescue, and never refill a log. Asking a person does not change the view, unless that person
-knows more. One who does can already say so, with `--handovers`. A `--trust-folder` that is given for a snapshot is the same case.
+The third holds for any program that would allow the first rescue. The fourth needs no lost disk, so it holds whether or not a log can be refilled.
+Asking a person does not change the view, unless that person knows more. One who does can already say so, with `--handovers`.
+[A `--trust-folder` that is left in place for a snapshot](bugs/rescues/log-anchors-another-history.md) is not covered: a flag that named its date would tell the runs apart, and we have not built one.
 
 ## A rescue is a choice
 
@@ -40,10 +48,13 @@ epoch is a second one. Skipping the epoch breaks the order, and its receipts too
 But it may last for ever. So the mesh waits, and only its operators can choose otherwise, with `--give-up-before`. Two things follow from that choice:
 
 - **Amendments go with their batches.** If no copy is left, a run in which a key was revoked looks like one in which it was not, and must be served. So the key works again, and a number can pass to another.
+  The registrar [is told of success once its change is final](bugs/registry/applied-before-anchored.md), with a warning if it is not yet anchored.
 - **The contract keeps a batch that was given up.** To it the rescued mesh's batch looks just like a rival from stolen shares, and taking it would give one epoch two answers. Before either is
   posted, the old attestation looks as it would if there had been no rescue.
 
 ## Readers
+
+A reader could wait for a quorum before it believes anything, but then nothing could be checked during a partition, and a receipt would not be enough.
 
 | | the run in which it must believe | the run that looks the same |
 |---|---|---|
@@ -52,8 +63,8 @@ But it may last for ever. So the mesh waits, and only its operators can choose o
 | A reader with one URL misses a rescue. | That server is honest, and so are those that it names. | It lies, and plays all of those. |
 | Retired keys forge their own era. | The batch is real. | The real one is another, and whoever has that is delayed. |
 
-A log that shows a rescue which was called off looks like one that has just taken it, before any validator has heard. So a reader may not accept those batches. It could say "cannot tell" in place of
-`REPLACED`, as [one does that doubts its log](bugs/rescues/named-log-tells-of-a-called-off-rescue.md). But [we promise](../docs/promises.md) that verdict (D73), and so trust the log with this one decision.
+A log that shows a rescue which was called off looks like one that has just taken it, before any validator has heard. So a reader may not accept those batches. That it calls them `REPLACED`, and does not
+say "cannot tell", is our choice. No argument forces it.
 
 Retired keys can also pause a validator while the log is down. It sees what it would if a real rescue had undone its handover, and then [its receipts would be void](bugs/rescues/replaced-committee-ignores-the-old-one.md).
 
@@ -65,8 +76,12 @@ shares are erased already, and leavers are told to destroy their keys.
 
 ## What we tried
 
-Two parts are not covered by the argument, since the view does differ. We built a fix for each, and kept neither:
-[reviving an amendment that a signer still holds](bugs/rescues/rescue-undoes-amendments.md), and [asking the log before every answer](bugs/rescues/liar-passes-off-a-replaced-batch.md).
+Four parts are not covered by the argument. We built a fix for each, and kept none:
+
+- [Reviving an amendment that a signer still holds](bugs/rescues/rescue-undoes-amendments.md).
+- [Asking the log before every answer](bugs/rescues/liar-passes-off-a-replaced-batch.md).
+- [Saying "cannot tell" until the rescued mesh has made a batch](bugs/rescues/log-hides-a-rescue.md).
+- [Starting an empty log only on its operator's word](bugs/handovers/retired-keys-answer-the-roll-call.md).
 
 ## Tests
 

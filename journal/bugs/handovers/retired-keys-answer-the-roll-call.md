@@ -6,7 +6,7 @@
 roll call first, and says that there was never a handover. The log is then ready, and takes his batches.
 
 **Cause.** The log cannot tell two networks apart. In one the founders are in office, and answer truthfully. In the other they have retired, the
-forger sends the same bytes with their keys, and the real validators' messages are delayed. In the first the log must go on, so it does in the second.
+forger sends the same bytes with their keys, and the real validators' messages are delayed. In the first the log must anchor their batches, so it does in the second.
 The folder need not be empty. The same holds for a backup from before the handover.
 
 **Fix.** The log keeps [spare handovers](../../spare-handovers.md) apart from its data folder. A lost or old data folder then needs no option.
@@ -20,9 +20,7 @@ The difference has to come from outside its disks and the network, and only the 
 - [Keys for each era](../../what-cannot-be-known.md#readers) would make a leak less likely, but a quorum can keep those too.
 - A wait only makes the forger cut the validators off for that long.
 - The log could ask the validators itself, but it knows only the founders' addresses and keys.
-- Telling a new network's first start from a lost disk does not help. Both networks above have lost a disk.
-- The log could refuse to start on an empty folder without `--handovers`. The forger would still fool a log that has any older folder, and the
-  validators could no longer refill a log by themselves, which [is promised](../../../docs/promises.md) (D38).
+- Telling a new network's first start from a lost disk does not help. The log may only have been cut off, and have lost nothing.
 - To close it for every folder, the operator would have to vouch at every start and after every partition. A log that is killed and restarted
   would then anchor nothing until a person came, though the whole mesh is well.
 
@@ -31,6 +29,10 @@ It takes a quorum of one committee's keys, which is beyond the f that [the promi
 **What was tried.** [One honest answer](retired-keys-fill-the-log.md) now keeps the founders from being counted, and rival
 handovers stop the log with an error. A log that starts with the handover, on its disk or from `--handovers`, takes nothing from the forger, even if
 [it is a snapshot](snapshot-of-the-log-takes-forged-last-batches.md), unless the new committee has yet to begin or `--trust-folder` was given in error.
+
+On the branch `attempt/empty-log-needs-its-operator` (`9a2ea523`), a log with no batch and no handover refuses to start without `--handovers`. The emptied log then takes nothing, even from honest validators, until
+a person comes. But one that was started with a list that was true, and was then cut off, still took the forged batch: `nor_do_they_in_a_log_that_has_heard_nobody_else_since_before_the_handover`, on that branch.
+And every new network's log needs the flag, against the released manual. Our first version excused a new network by the clock, and so was fooled whenever its clock called the network new.
 
 **Cost.** After a change of validators, start a log that has lost both folders with `--handovers`.
 

@@ -6,7 +6,13 @@
 
 **Cause.** The log decides whether a signed rescue happens. Until the rescued mesh has made a batch, nobody else can show that it did, and nobody can ever show that it did not.
 
-**Why it stays open.** A lying log [looks like an honest one](../../what-cannot-be-known.md#readers) while those who know better are out of reach. Calling a good batch replaced is the price of the promise that `verify` says `REPLACED` on the log's word.
+**Why it stays open.** A lying log [looks like an honest one](../../what-cannot-be-known.md#readers) while those who know better are out of reach.
+
+**What was tried.** On the branch `attempt/doubt-every-log` (`00a02638`), the Rust client and `verify` say "cannot tell" until some server shows a batch of the rescued mesh.
+The good batch was no longer called replaced, but it was still refused, as it must be. And after a real rescue, a reader whose honest log proved it got "cannot tell" as well:
+`a_new_client_is_not_fooled_by_validators_that_keep_quiet_about_a_rescue` failed. Looking for that proof on every read would mend the test, but there is none until the rescued mesh has started.
+Those may be hours, in which the released manual has `verify` say `REPLACED` (D73), so that a submitter knows to send again. We would lose that in every real rescue, to change one refusal's
+wording when the log lies. Such a log can also make its lie true, by showing the same rescue to the validators.
 
 **What to do.** Reach the log over TLS, and hear of rescues from the operators.
 
