@@ -89,12 +89,14 @@ async fn assert_fetching_makes_no_witness(has_old_data: bool) {
         rig.mesh.disk(*node).restore(backup).unwrap();
     }
     lost.iter().for_each(|it| rig.forget_final_batches(*it));
-    rig.launch(lost);
+    // One at a time, since a quorum would go on to vote, and then they would be witnesses.
     for &node in lost {
+        rig.launch(&[node]);
         let next_at = async |node| Some(rig.status(node).await?.next);
         let has_all =
             async || (next_at(node).await? == next_at(VALIDATORS[3]).await?).then_some(());
         until("the fourth's batches", has_all).await;
+        rig.mesh.kill(&[node]);
     }
     rig.mesh.kill(&VALIDATORS);
     for node in [VALIDATORS; 2].concat() {

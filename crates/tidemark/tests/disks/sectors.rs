@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use tidemark_lab::mesh::Node;
+use tidemark_types::Epoch;
 use tidemark_types::api::{State, Status};
 
 use crate::attestations::change_the_coin;
@@ -175,6 +176,8 @@ async fn a_bad_sector_in_what_can_be_recomputed_stops_no_start() {
 async fn in_need_of_a_rescue() -> Rig {
     let rig = Rig::start().await;
     rig.expect_kept(&rig.save().await).await;
+    // The last batch must not be the only one.
+    rig.until_final(0, Epoch(3)).await;
     rig.wipe(&VALIDATORS[2..]);
     let are_level = async || {
         let next = rig.client.anchor().anchor_status().await.ok()?.next;
