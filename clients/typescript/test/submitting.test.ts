@@ -191,6 +191,18 @@ test("votes come back only in the first epoch of a long outage", async () => {
   expect(postedAt.filter((ms) => ms >= 24_000)).toHaveLength(10 * 9);
 });
 
+// Open bug: journal/bugs/clients/ts-gives-up-as-an-outage-ends.md
+test("expected to fail: a vote counts if a long outage ends in its epoch", async () => {
+  const { client, cast } = modelMesh((_, ms) => (ms < 28_000 ? "down" : "up"));
+  const [submitter, ends] = [client.submitter(SEED), []];
+  for (let epoch = 0; epoch < 2; epoch++) {
+    for (let turn = 0; turn < 10; turn++) ends.push(cast(submitter));
+    await vi.advanceTimersByTimeAsync(24_000);
+  }
+  const last = await ends.at(-1);
+  expect(() => expect(last, "it was given up").not.toBe("unavailable")).toThrow("it was given up");
+});
+
 test("votes that could still count do not come back to a mesh that is busy", async () => {
   const { client, cast, postedAt } = modelMesh(() => "busy");
   const submitter = client.submitter(SEED);
