@@ -167,7 +167,8 @@ impl Shared {
                 }
                 break;
             };
-            let claims = Vec::from_iter(votes.iter().map(|it| it.claim));
+            // A repeat would use up the key's allowance.
+            let claims = Vec::from_iter(BTreeSet::from_iter(votes.iter().map(|it| it.claim)));
             let submitter = self.client.numbered_submitter(submitter, secret.clone());
             // The last try begins after the late window, so that it learns of any listing.
             let is_in_time = self.is_open(epoch);
@@ -175,8 +176,9 @@ impl Shared {
                 .submit(&sign_bundles(&claims, genesis, secret))
                 .await;
             let is_renumbered = rescue != self.client.last_rescue();
-            for (vote, answer) in std::mem::take(&mut votes).into_iter().zip(said) {
-                match answer {
+            let said = BTreeMap::from_iter(claims.into_iter().zip(said));
+            for vote in std::mem::take(&mut votes) {
+                match said[&vote.claim].clone() {
                     Err(why)
                         if is_renumbered || is_in_time && self.is_worth_another_try(epoch, why) =>
                     {

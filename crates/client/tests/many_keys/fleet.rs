@@ -91,6 +91,19 @@ async fn the_next_run_sends_what_had_no_receipt_and_signs_no_second_hash() {
 }
 
 #[tokio::test]
+async fn a_repeated_vote_is_signed_once_and_reported_each_time() {
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], honest);
+    let folder = tempdir().unwrap();
+    let (fleet, _) = open(&mesh, &folder).await.unwrap();
+    let projects = [1, 0, 1, 1, 0];
+    let voting = fleet.vote_in(NOW, &projects.map(|it| vote(it, 1))).await;
+    let ended = voting.unwrap().all().await.into_iter();
+    let receipted = ended.map(|it| it.receipt.unwrap().claim().project.0);
+    assert_eq!(Vec::from_iter(receipted), projects);
+    assert!(mesh.log().iter().all(|it| it.submit.submissions.len() <= 2));
+}
+
+#[tokio::test]
 async fn each_bad_vote_fails_alone() {
     let mesh = Mesh::start(Network::new(4, 300_000), &[], honest);
     let folder = tempdir().unwrap();
