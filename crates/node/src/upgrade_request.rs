@@ -12,7 +12,7 @@ use crate::identity::Identity;
 use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::upgrade::plan::{Plan, Stage};
 use crate::upgrade::programs::{Shelf, this_release};
-use crate::{Config, preflight};
+use crate::{Config, disk, preflight};
 
 /// Checks that this program can use a validator's settings, keys and data folder. It changes
 /// nothing, so the validator may be running.
@@ -89,8 +89,12 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
 
 /// Withdraws the plan, and returns its epoch if there was one.
 pub fn cancel(config: &Config) -> Result<Option<Epoch>> {
-    Identity::read(config)?;
-    Shelf::of(config).change(|programs| {
+    let (identity, shelf) = (Identity::read(config)?, Shelf::of(config));
+    // A change deletes the copies that are left over. A new disk has neither those nor a label.
+    if shelf.has_copies() {
+        disk::check(config, &identity.genesis, identity.key.public())?;
+    }
+    shelf.change(|programs| {
         let Some(plan) = &mut programs.next else {
             return Ok(None);
         };

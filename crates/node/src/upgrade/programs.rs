@@ -88,6 +88,10 @@ impl Shelf {
         outcome
     }
 
+    pub fn has_copies(&self) -> bool {
+        self.copies.exists()
+    }
+
     /// Copies the running program, unless a sound copy is there. Call it within a
     /// [`change`](Self::change) that names it.
     pub fn keep(&self, release: Release) -> Result<Program> {

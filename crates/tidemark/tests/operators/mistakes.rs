@@ -283,3 +283,14 @@ fn a_variable_that_says_false_overrides_the_settings_file() {
     let _with_the_flag = start("validator --keep-program");
     eventually("ash keeps its program", keeps_program);
 }
+
+#[test]
+fn cancelling_an_upgrade_deletes_nothing_in_a_folder_that_is_not_the_validators() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    fs::create_dir_all(ash.folder.join("other/programs")).unwrap();
+    ash.write("other/programs/mine", "precious");
+    error_of(&mut ash.command("upgrade --cancel --data-dir other"));
+    assert_eq!(ash.read("other/programs/mine"), "precious");
+    ash.run("upgrade --cancel --data-dir new");
+}
