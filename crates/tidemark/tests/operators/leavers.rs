@@ -1,8 +1,8 @@
-//! What a validator leaves behind can still be read.
+//! What an era leaves behind: its batches can still be read, and its shares cannot.
 
 use crate::committee::{prepare_newcomer, share_the_directory};
 use crate::desk::{error_of, eventually};
-use crate::key_folder::{SIGN, draft_for_a_newcomer, pass_round, put_in_force};
+use crate::key_folder::{SIGN, draft_a_new_coin, draft_for_a_newcomer, pass_round, put_in_force};
 use crate::network::{Network, get, terminate};
 
 #[test]
@@ -32,4 +32,23 @@ fn an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators() {
     });
     terminate(&mut observer);
     assert!(error_of(&mut elm.command("validator")).contains("belongs to another key"));
+}
+
+#[test]
+fn a_retired_share_is_erased_although_it_lies_behind_a_link() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ash = &network.operators[0];
+    let (link, real) = (
+        ash.folder.join("coin.share"),
+        ash.folder.with_extension("secret"),
+    );
+    std::fs::rename(&link, &real).unwrap();
+    std::os::unix::fs::symlink(&real, &link).unwrap();
+    let _processes = network.start();
+    draft_a_new_coin(&network);
+    pass_round(&network, &network.operators, SIGN);
+    put_in_force(&network, "");
+    eventually("the link is gone", || !link.is_symlink());
+    assert!(!real.exists());
 }
