@@ -1,6 +1,6 @@
 # A new fleet's first vote by name was late, if the founders had left
 
-**Status:** fixed.  **Found by:** a tester on real processes.
+**Status:** fixed for votes.  **Found by:** a tester on real processes.
 
 **How it showed.** The founders' machines were silent, and the look-up of a name took 9 s, although the anchor log was up.
 
@@ -11,4 +11,4 @@ A new client whose first call is `fate` or `wait` still waits for the leavers, w
 
 **Cost.** A client whose look-ups are slow asks the log once in 20 s.
 
-**Test.** `a_look_up_stops_waiting_for_the_leavers_once_a_server_tells_of_their_handover`.
+**Test.** `a_look_up_stops_waiting_for_the_leavers_once_a_server_tells_of_their_handover`. For the rest, `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly` is expected to fail.

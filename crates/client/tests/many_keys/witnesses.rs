@@ -272,3 +272,21 @@ async fn look_up_among_leavers(teller: usize, is_fleet: bool) {
     until(&|log| log.iter().filter(is_question).count() > usize::from(!is_fleet)).await;
     assert_eq!(client.roster().committee().size(), 7);
 }
+
+// Open bug: journal/bugs/clients/new-fleet-waits-out-the-founders.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has not asked the anchor log")]
+async fn a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly() {
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], |_, _| Reply::Hang);
+    let client = mesh.client.clone();
+    tokio::spawn(async move { client.fate(&crate::fates::OLD).await });
+    for _ in 0..9 {
+        tokio::time::advance(Duration::from_millis(100)).await;
+        let moment = || std::thread::sleep(Duration::from_millis(200));
+        tokio::task::spawn_blocking(moment).await.unwrap();
+    }
+    let has_asked = mesh.log().iter().any(|it| it.server == ANCHOR);
+    assert!(has_asked, "it has not asked the anchor log");
+}
