@@ -511,6 +511,69 @@ mod tests {
         assert!(is_kept(&Change::Committee(council), Epoch(most + 3)));
     }
 
+    fn hand_in(
+        network: &Network,
+        cx: &mut Context,
+        amendments: &mut Amendments,
+        amendment: &Amendment,
+    ) {
+        let signed = amendment
+            .clone()
+            .sign(&network.genesis, &network.validators);
+        amendments.on_handed(cx, Arc::new(signed));
+        for job in std::mem::take(&mut cx.out.jobs) {
+            if let JobResult::Judged(judged) = job.run().0 {
+                amendments.on_judged(cx, *judged, Epoch(0));
+            }
+        }
+    }
+
+    /// Two validators of four find the next committee ready for the change with the lower hash, and all
+    /// find it ready for the other.
+    // Open bug: journal/bugs/handovers/half-held-change-still-blocks.md
+    #[test]
+    #[should_panic(expected = "nobody proposes either change")]
+    fn a_change_of_committee_that_only_some_withhold_keeps_out_no_other() {
+        let network = Network::of(4);
+        let base = Membership::clone(&network.genesis);
+        let mut council = base.council().clone();
+        council.version += 1;
+        let mut both = [8, 9].map(|it| base.draft(Change::Committee(council.clone()), Epoch(it)));
+        both.sort_by_key(Amendment::hash);
+        let ready = || Survey {
+            ready: council.validators.iter().map(|it| it.key).collect(),
+            ..Survey::default()
+        };
+        let mut mesh = Vec::from_iter(base.committee().members().map(|me| {
+            let mut cx = network.context();
+            (cx.me, cx.tuning.awaits_surveys) = (me, true);
+            let mut amendments = Amendments::new(base.clone(), AmendmentLog::default());
+            for amendment in &both {
+                hand_in(&network, &mut cx, &mut amendments, amendment);
+            }
+            (Peers::new(&cx, 0), cx, amendments)
+        }));
+        let mut announced = BTreeMap::<_, Vec<_>>::new();
+        for _ in 0..60 {
+            for (peers, cx, amendments) in &mut mesh {
+                cx.now += 1000;
+                for amendment in &both[cx.me.index() % 2..] {
+                    amendments.on_survey(cx, amendment.hash(), ready());
+                }
+                for (peer, proposals) in announced.iter().filter(|(it, _)| **it != cx.me) {
+                    amendments.on_announced(cx, *peer, proposals.clone());
+                }
+                amendments.tick(cx, peers, Epoch(0));
+                announced.insert(cx.me, amendments.backed().map(|it| it.proposal).collect());
+            }
+        }
+        assert!(announced.values().all(|it| !it.is_empty()));
+        let mut proposals = mesh
+            .iter()
+            .filter_map(|(_, cx, it)| it.proposal(cx, Epoch(0)));
+        assert!(proposals.next().is_some(), "nobody proposes either change");
+    }
+
     #[test]
     fn competing_changes_of_committee_are_both_written_down_in_either_order() {
         for expiries in [[8, 9], [9, 8]] {
@@ -522,13 +585,7 @@ mod tests {
             council.limits.bar_epochs += 1;
             let both = expiries.map(|it| base.draft(Change::Committee(council.clone()), Epoch(it)));
             for amendment in &both {
-                let signed = amendment.clone().sign(&base, &network.validators);
-                amendments.on_handed(cx, Arc::new(signed));
-                for job in std::mem::take(&mut cx.out.jobs) {
-                    if let JobResult::Judged(judged) = job.run().0 {
-                        amendments.on_judged(cx, *judged, Epoch(0));
-                    }
-                }
+                hand_in(&network, cx, &mut amendments, amendment);
                 assert!(amendments.log.get(&amendment.hash()).is_some());
             }
             let backed = amendments.backed().map(|it| it.proposal.to.committee.hash);

@@ -10,6 +10,6 @@
 
 **Cost.** The loser stays on disk. Only a quorum can sign one.
 
-**What is left.** By reading: if surveys disagree, so that over f validators but no quorum back the first change, neither passes until the surveys agree or the first expires. We have not shown that.
+**What is left.** If over f validators but no quorum back the first change, [neither passes](half-held-change-still-blocks.md).
 
 **Test.** `competing_changes_of_committee_are_both_written_down_in_either_order`, in `crates/protocol/src/amendments.rs`.
