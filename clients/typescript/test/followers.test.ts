@@ -59,3 +59,20 @@ test("a follower by name outwaits an outage that begins at a handover", async ()
   for await (const { epoch } of client.followProject("new", { from: 0, to: 4 })) epochs.push(epoch);
   expect([epochs, outage]).toEqual([[0, 1, 2, 3, 4], "over"]);
 });
+
+// Open bug: journal/bugs/clients/followers-block-a-pages-reads.md
+test("expected to fail: two tabs leave one of a server's six connections free", async () => {
+  vi.stubGlobal("location", {});
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const [{ log, client }, followers] = [await served(), []];
+  for (let tab = 0; tab < 2; tab++) {
+    vi.resetModules();
+    const library = await import("../src/index.js");
+    const own = new library.Client({ genesis: client.network.genesis, anchor: log.url, patienceMs: 100_000 });
+    for (const project of [0, 1, 2]) followers.push(own.followProject(project, { from: 0 }));
+  }
+  await Promise.all(followers.map((it) => it.next()));
+  const streams = log.asked.filter((it) => it.path.startsWith("stream")).length;
+  await Promise.all(followers.map((it) => it.return()));
+  expect(() => expect(streams, "none is free").toBeLessThan(6)).toThrow("none is free");
+});

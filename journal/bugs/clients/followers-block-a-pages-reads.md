@@ -1,6 +1,6 @@
 # A web page that followed a dozen projects could read nothing more
 
-**Status:** fixed.  **Found by:** a tester on real processes, in Chromium.
+**Status:** fixed for one page.  **Found by:** a tester on real processes, in Chromium.
 
 **How it showed.** With two servers over plain HTTP and twelve followers, every other call failed, and blamed the servers.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Those followers poll, so they hear of a batch a little later. Pages do not know of each other, so two tabs with three followers each can still use up one server's connections.
 
-**Test.** "twelve followers in a page…", in `clients/typescript/test/followers.test.ts`.
+**Test.** "twelve followers in a page…", in `clients/typescript/test/followers.test.ts`. For two tabs it has an expected failure.
