@@ -5,6 +5,7 @@
 //! The log is asked first. If it fails, the other validators may have the last copies.
 
 mod filling;
+mod losses;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -12,14 +13,15 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tidemark_client::Server;
 use tidemark_protocol::HistorySetup;
-use tidemark_types::{Committee, Epoch};
+use tidemark_types::Epoch;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::filling::{AT_A_VALIDATOR, AT_THE_LOG, Filling, Trails};
+use self::losses::{Denials, Judge};
 use crate::Handle;
-use crate::timers::OUTLINE_POLL;
-use crate::urls::validator_urls;
+use crate::timers::{OUT_OF_REACH, OUTLINE_POLL};
+use crate::urls::{named_urls, validator_urls};
 
 /// How long one validator is asked before the log is tried again, since it may be slow on purpose.
 const TURN: Duration = Duration::from_secs(30);
@@ -42,6 +44,7 @@ pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
             let within = |it: &Range<Epoch>| history.missing_outlines(it.start.0..it.end.0);
             Vec::from_iter(wanted.iter().flat_map(within))
         };
+        let mut stuck = history.missing_outlines(0..u64::MAX);
         let ends = Vec::from_iter(holes().iter().map(|it| it.end));
         trails.retain(|end, _| ends.contains(end));
         // Mending an outline reads its neighbours, and would condemn them too while the disk is away.
@@ -62,7 +65,7 @@ pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
         urls.sort();
         urls.dedup();
         urls.shuffle(&mut rand::rng());
-        let mut denials = Vec::new();
+        let mut denials = Denials::default();
         for url in urls {
             let (false, Ok(validator)) = (holes().is_empty(), Server::at(&url)) else {
                 continue;
@@ -78,23 +81,36 @@ pub async fn fetch_outlines(handle: Handle, log: Server, setup: HistorySetup) {
                         .await)
                         .is_some()
                 {}
-                denials.extend(filling.is_denied.then_some(filling.hole));
+                if filling.is_denied {
+                    let is_member = is_another_member(&handle, &setup, &url);
+                    denials
+                        .by_validators
+                        .insert((filling.hole.end, url.clone()), is_member);
+                }
             }
         }
-        let committee = history.genesis().newest().membership.committee();
-        handle.report.refill.lock().lost_outlines =
-            lost(committee, &denials, history.missing_outlines(0..u64::MAX));
+        let missing = history.missing_outlines(0..u64::MAX);
+        // Only a hole that this whole round has left as it was can be lost.
+        stuck.retain(|it| missing.contains(it));
+        if !stuck.is_empty()
+            && let Ok(Ok(status)) = timeout(OUT_OF_REACH, log.anchor_status()).await
+        {
+            denials.by_the_log = status.damaged;
+        }
+        let eras = history.genesis();
+        let judge = Judge {
+            committee: eras.newest().membership.committee(),
+            rescued_at: eras.last_restart().map_or(0, |it| it.epoch.0),
+            does_without: setup.without_entries,
+        };
+        stuck.retain(|it| judge.is_lost(it, &denials));
+        history.give_up_outlines(stuck.iter().filter(|it| denials.is_by_the_log(it)));
+        handle.report.refill.lock().lost_outlines = stuck;
     }
 }
 
-/// The holes that cannot be filled, since a quorum of the others lacks their last outlines. One of the
-/// denials may be our own.
-fn lost(
-    committee: Committee,
-    denials: &[Range<u64>],
-    mut holes: Vec<Range<u64>>,
-) -> Vec<Range<u64>> {
-    let enough = committee.size().min(committee.quorum() + 1);
-    holes.retain(|hole| denials.iter().filter(|it| it.end == hole.end).count() >= enough);
-    holes
+/// Whether this is the URL of a member of the newest committee, other than us.
+fn is_another_member(handle: &Handle, setup: &HistorySetup, url: &str) -> bool {
+    let (eras, us) = (handle.history.genesis(), handle.report.status().name);
+    named_urls(&eras, eras.newest(), &setup.founders).any(|(name, it)| it == url && *name != us)
 }

@@ -1,5 +1,7 @@
 //! `tidemark status`: asks every validator and the anchor log for its status, and prints a table.
 
+mod copies;
+
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
@@ -10,6 +12,7 @@ use tidemark_client::{Client, Server, printable};
 use tidemark_types::api::{self, AnchorState, AnchorStatus, HistoryStatus, State};
 use tidemark_types::{Council, Hash, Member};
 
+use self::copies::{Keeper, has_scarce_history};
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, PENDING};
 
@@ -126,7 +129,14 @@ impl StatusCommand {
                 StatusOrError::Given(status) => (&*member.name, Some(status)),
                 StatusOrError::Failed { .. } => (&*member.name, None),
             });
+        let keepers = Vec::from_iter(statuses.clone().map(|it| it.1.map(Keeper::from)));
         lines.extend(crate::upgrade::summary(&Vec::from_iter(statuses), quorum));
+        let is_scarce = has_scarce_history(&keepers, faults);
+        if is_scarce && voting == 0 {
+            lines.push(
+                "Few validators are known to have the whole history. Replace no disk.".into(),
+            );
+        }
         let (era, known) = (roster.era.number(), client.eras());
         if era > 0 {
             lines.push(format!(
@@ -151,30 +161,12 @@ impl StatusCommand {
         self.output.show(&report, lines.join("\n"))?;
         Ok(if ready + voting + count(State::Barred) < quorum {
             ExitCode::FAILURE
-        } else if has_scarce_history(&validators, faults) {
+        } else if is_scarce {
             ExitCode::from(PENDING)
         } else {
             ExitCode::SUCCESS
         })
     }
-}
-
-/// Whether a voter lacks history that at most f are known to hold. Those who keep less do not count.
-fn has_scarce_history(validators: &[StatusOrError<api::Status>], faults: usize) -> bool {
-    // Validators with the same setting do not prune at the same instant.
-    const SLACK: u32 = 2;
-    let kept_from = |state| {
-        validators.iter().filter_map(move |it| match it {
-            StatusOrError::Given(it) if it.voting_state() == state => Some(it.history.kept_from),
-            _ => None,
-        })
-    };
-    let holders = |from: tidemark_types::Epoch| {
-        kept_from(State::Ready)
-            .filter(|it| *it <= from.plus(SLACK))
-            .count()
-    };
-    kept_from(State::Voting).any(|from| holders(from) <= faults)
 }
 
 impl<T> StatusOrError<T> {

@@ -61,6 +61,11 @@ impl History {
         !without(self.missing_outlines(epochs), except).is_empty()
     }
 
+    /// Lets the history count as complete without these runs of outlines, until the next start.
+    pub fn give_up_outlines<'a>(&self, holes: impl Iterator<Item = &'a Range<u64>>) {
+        self.given_up.lock().extend(holes.cloned());
+    }
+
     /// Stores consecutive outlines that have been verified, if they are linked by hash to each other and
     /// to their neighbours here. Returns whether they are. It blocks.
     pub fn restore_outlines(&self, run: &[Offer]) -> bool {

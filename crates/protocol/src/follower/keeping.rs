@@ -79,19 +79,23 @@ impl Follower {
     /// Our history is complete without the batches before this epoch. Until the anchor log has them we
     /// delete none, but those that are gone already are not missed: it needs only their outlines.
     pub fn kept_from(&self) -> Epoch {
-        self.holds_from().min(self.unneeded_before)
+        self.holds_from().min(self.unneeded_before())
+    }
+
+    /// Neither the operator nor a peer wants the batches before this one.
+    fn unneeded_before(&self) -> Epoch {
+        let unwanted = |keep| Epoch(self.ledger.next_epoch().0.saturating_sub(keep));
+        let unwanted = self.keep_epochs.map_or(Epoch(0), unwanted);
+        let unneeded = unwanted.min(self.ledger.schedule().floor);
+        let mut old = self.ledger.old_batches_for(self.ledger.next_epoch());
+        old.next().map_or(unneeded, |it| it.min(unneeded))
     }
 
     /// Lets go of the batches that the operator does not want, once neither a peer nor the anchor
     /// log can need them. Returns the first batch to fetch if it is missing. Until the log has
     /// answered we delete nothing, but nor do we fetch again all that we had deleted.
     pub(super) fn raise_keep_from(&mut self) -> Epoch {
-        let unwanted = |keep| Epoch(self.ledger.next_epoch().0.saturating_sub(keep));
-        let unwanted = self.keep_epochs.map_or(Epoch(0), unwanted);
-        let unneeded = unwanted.min(self.ledger.schedule().floor);
-        let mut old = self.ledger.old_batches_for(self.ledger.next_epoch());
-        let unneeded = old.next().map_or(unneeded, |it| it.min(unneeded));
-        self.unneeded_before = unneeded;
+        let unneeded = self.unneeded_before();
         self.anchored.map_or(unneeded, |anchored| {
             self.keep_from = self
                 .keep_from
