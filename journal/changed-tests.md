@@ -1,11 +1,11 @@
 # Tests that changed with their fixes
 
 When a test fails, we fix the system. A test may change only if it was wrong, and its successor must be as strict.
-A review that wrote none of these changes read each one since `30db6329`. It compared the code, and did not run the old tests.
+Each change since `30db6329` was checked by a reviewer who did not write the change. That reviewer is a model. It compared the code, and ran an old test only where a row says so.
 
 ## Tests
 
-| test | change | why | checked by: a review |
+| test | change | why | checked by a reviewer who did not write the change |
 |---|---|---|---|
 | `a_vote_outlasts_the_clients_patience_until_its_cutoff` | Now `…_until_its_late_window_ends`, at four ages. | It demanded [the bug](bugs/clients/fleet-gives-up-at-the-cutoff.md). | Stricter: it tries both sides of the limit. |
 | `nothing_is_signed_for_a_forgotten_epoch_and_open_epochs_are_not_forgotten` | Its log serves headers. | The store's floor now needs one. | The same assertions. |
@@ -43,8 +43,8 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `each_folder_of_format_3_serves_what_it_did_after_its_upgrade_and_after_a_restart`, `an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it`, `a_network_of_format_3_goes_on_and_honours_every_receipt`, and `stored` | Each of the three is now a pair of tests, `format_3` and `format_4`. The label is `validator 5`. | Outlines are a new file. | Stricter. |
 | `nor_may_it_replace_a_key_with_a_new_one_and_revoke_that` | Now `nor_may_it_replace_a_key_with_a_new_one_and_take_that_away`. | [Replacing it again](bugs/registry/replaced-key-registers-again.md) did the same harm. | Stricter: its old case, and three more. |
 | The outside checks *not_refused*, *kept_waiting*, *turned_away*, *slow_recovery*, and those of stale answers | 2 s for 3; 0.9 s, or 2.4 for a receipt, for 3; five epochs for six. They cover requests that state no wait, and servers that were not harmed. | They allowed [more than the documents](contradictions.md). | Stricter. |
-| The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. **Weaker** in that a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. |
-| The benchmark, and the tests that run it | After a start that outlasts the open epochs, the load waits for their batches. | On slow links it measured a mesh that was still starting. | **Weaker:** it no longer meets [an open bug](bugs/load/epoch-opens-too-late.md). An expected failure now shows that. |
+| The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. That move was **weaker,** since a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. The part still waits. But `cb542e48` has since made receipts resume sooner, and the unchanged check then passed four runs of four on a busy machine. |
+| The benchmark, and the tests that run it | None any more. For a while, the load waited for a slow start's batches. | On slow links it measured a mesh that was still starting. | That wait was **weaker,** since it hid [an open bug](bugs/load/epoch-opens-too-late.md). `04665b97` took it out. |
 | `nor_can_links_that_all_slow_down_at_once`, `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue` | No longer expected to fail. | They are fixed. | Stricter. |
 | `patient_keys_that_fill_the_room_leave_half_the_window_to_clients_that_state_no_wait`, and its fixture | 278 are packed, not 298. The scripted peers' silence does not count as a slow link. | The window [widens less](bugs/load/queue-lengthens-the-flight.md). | As exact, and still half. |
 | `a_rival_history_that_follows_a_damaged_last_batch_is_recorded_and_mends_nothing` | The rival's next batch must be refused. | It demanded [the bug](bugs/rescues/log-anchors-another-history.md). | Stricter. |
@@ -62,12 +62,30 @@ A review that wrote none of these changes read each one since `30db6329`. It com
 | `a_lane_that_falls_quiet_near_the_cutoff_still_shows_the_certificates…`, `no_parcel_near_the_cutoff_is_more_than_peers_accept_while_a_liar_denies_having_it` | The scripted peer has its own copy of the lane, and hears lone certificates. | [Real ones do](bugs/load/quiet-lane-without-quota.md). | The same assertions. |
 | `twenty_five_resume_in_time_although_each_liars_digest_listed_new_forks` | No longer ignored. | It passes. | Stricter. |
 | `signers_whose_key_folders_are_older_than_the_log_must_give_up_what_they_cannot_know`, `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | More assertions. | They cover a new fix too. | Stricter. |
-| Python's `test_a_liars_words_cannot_steer_a_terminal_or_fill_a_log`, and TypeScript's "one server's unfinished replies share a budget…" | The first asks again, for 4 s and 16 s, if it read no reply in 1 s. The second has 120 s for 10. | Both ran out of time in a whole run. Nobody reproduced that. | **Longer limits,** on a time that is not promised. As strict about the replies: every error is checked, and the first 12 must be `busy`. |
+| Python's `test_a_liars_words_cannot_steer_a_terminal_or_fill_a_log`, and TypeScript's "one server's unfinished replies share a budget…" | If the first read no reply in its 1 s, it asks once more while every timer stands still. The second has 120 s for 10, and a twin with no socket and no timer. | Both [timed the machine](bugs/clients/two-tests-timed-the-machine.md). | As strict about the replies, and a client that waits for a timer fails again, which longer limits alone had excused. One that only computes slowly has more time than it had, and no such time is promised. |
 | `an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock` | A vote must be signed while batches lag. The case of two epochs ahead became `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early`, an expected failure. | Refusing that one [lost good votes](bugs/clients/early-vote-bars-its-epoch.md). | No case is lost, and two are added. The bug is listed as open. |
-| `it_decides_again_after_a_slow_check_and_does_not_repeat_that`, `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log` | Expected to fail. | Each came with a fix that was taken back. | The same demands. The bugs are listed as open. |
+| `it_decides_again_after_a_slow_check_and_does_not_repeat_that`, `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have` | Expected to fail. | Each came with a fix that was taken back. | The same demands. The bugs are listed as open. |
 | The tests in `contracts/test/relay.test.js` | Their relays reach back to the first batch, and the longest runs last. | Their mesh [outlived the default `--catch-up`](bugs/tests/relay-tests-outlive-the-catch-up.md). | The old ones were wrong. The same assertions and deadlines. |
 | `pieces_cannot_pile_up_behind_one_gap_or_many_although_a_little_is_read`, `a_sender_that_keeps_a_slow_readers_window_full_is_admitted` | Both are renamed. The first also refuses pieces in order. The second has no losses, and no pieces of 30 bytes. | Sparing pieces in order [let a liar take 300 MB](bugs/bounds/liars-link-pins-gigabytes.md). | The first is stricter. The second is **weaker:** a slow reader of very many small messages now loses its link, which is that fix's cost. |
-| Other fixtures and callers | New fields, arguments and `await`s. | Signatures changed. | Mechanical. |
+| `key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log` | No longer expected to fail. It also deletes `started`, starts on the empty disks, and does not wait for a listing. | [It is fixed](bugs/rescues/blank-key-folders-vouch-for-an-empty-log.md), and the ceremony's backup has no such file. | Stricter. A twin keeps the file. |
+| `a_request_leaves_the_room_at_the_first_beat_after_its_wait`, `a_request_that_states_no_wait_leaves_the_room_when_the_default_is_over`, and the outside check *kept_waiting* | The first is no longer expected to fail. The second allows 40 ms past the wait, and the check 160 ms and the transit. | They allowed or demanded [400 ms more](bugs/load/wait-is-overrun.md). | Stricter. |
+| `a_vote_that_the_lane_has_no_room_for_is_refused_soon_after_its_wait_or_its_cutoff` | Each refusal must come within 40 ms. That at the cutoff may have any reason for `busy`. | The same. | Stricter about the times. **Weaker** about that reason, which had to be `waited_too_long`. |
+| `a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out`, `a_bad_sector_in_the_index_stops_no_start` | Both were expected to fail. Their cases must now pass, and the expected failures have 20 such parcels, and a sector among the handovers. | Both bugs are partly fixed. | Stricter. |
+| `a_share_that_its_validator_cannot_read_is_named…`, `shares_that_root_writes_take_validators…` | The first demands status 1 of `amend show`, not 0. The second waits for 0. | They demanded [the bug](bugs/handovers/show-passes-what-submit-refuses.md). | The old ones were wrong. As exact. |
+| `nor_for_one_that_a_running_validator_proves_to_have_happened` | The witness cannot reach the log, which must still lack the rescue at the end. | It [raced that witness](bugs/tests/test-races-a-validator-that-refills-the-log.md). | The old one failed on a right refusal. Stricter. |
+| Three tests of rescues in `disks/rewinds.rs` | They stop the others only once the survivor has every batch. | They [assumed that](bugs/tests/tests-assume-who-was-furthest.md). | The old set-up was wrong. The same assertions. Only the set-up is repeated, before any verdict. |
+| `signers_pool_the_parcels_of_an_anchored_batch…` | It begins after epoch 2, and the key folders remember what their disks keep. | It [passed only in the first epochs](bugs/tests/test-passes-only-in-the-first-epochs.md). | The old set-up was wrong. The same assertions. |
+| `assert_fetching_makes_no_witness`, `one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes` | The first runs the restored validators one at a time. The second saves the handovers before it stops the others. | [A quorum could vote](bugs/tests/test-lets-restored-validators-vote.md), and [a lone validator rightly refuses](bugs/tests/test-asks-a-validator-that-is-alone.md). | The old set-ups were wrong. The same assertions. |
+| `in_need_of_a_rescue`, in `disks/sectors.rs` | It waits for batch 3. | It could [damage the log's only batch](bugs/tests/test-damages-the-only-batch.md). | The same assertions. No test has that other case, in which the log still does not start. |
+| `a_new_disk_that_reaches_no_copy_of_the_outlines…`, `with_every_disk_lost_a_rescue_gives_up_old_entries_only_when_told_to` | They judge the first state that is not `behind`. | [One slow sync](bugs/tests/tests-read-a-passing-state.md) makes a validator that. | As strict: a wrong state fails at once, and a lasting `behind` at the deadline. |
+| `Rig::listing` | It waits until each running validator has the anchored batches, where it slept for an epoch. | [A sleep is a race](bugs/tests/test-asks-before-the-batch-has-spread.md). | As strict: `pending` still fails then. |
+| `a_long_list_is_cut_into_requests_only_between_bundles`, `an_epoch_whose_batch_was_out_of_reach_is_tidied_after_the_outage` | The first one's clock stands still. The second gets its receipt beforehand. | Both [failed on a starved machine](bugs/clients/two-tests-timed-the-machine.md). The causes were found by reading. | The same assertions. |
+| `get_receipt`, in the fleet's tests | It tries again on `Undecided`. | That is [the new error](bugs/clients/cut-off-fleet-fails-a-counted-vote.md) for an unanswered vote. | Only the set-up. It also covers a refusal, but still ends only with a receipt. |
+| The simulator's watch of recoveries | A validator whose loss had gone unnoticed counts as forgetful once it says `recovering`. | It [blamed a right recovery](bugs/tests/watch-misses-a-late-recovery.md). | The old one was wrong. Only a validator that really lost something is excused, until it next votes. |
+| The planted bug of a rescue's late wait | It is planted in another line. | That code changed. | The same fault. Its author saw the same tests catch it. |
+| The outside scene `followers` | Its last 800 followers come one at a time. | It [flagged a cut that D93 allows](bugs/tests/followers-race-for-the-last-places.md). | The old one was wrong. The check is the same, but no scene now has a few addresses racing for the last places. |
+| `a_cached_header_is_noticed_after_any_other_fields` | Two more kinds of field. | [They were misread](bugs/bounds/pollers-age.md). | Stricter. |
+| Other fixtures and callers | New fields, arguments and `await`s, shared set-ups, and logs on a failure. | Signatures changed, or new tests use them. | Mechanical. |
 
 Other fixes were taken back, with their own tests, and the older tests restored. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted
 `no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`. One had [changed an exit status](bugs/registry/applied-before-anchored.md), and one
@@ -78,7 +96,7 @@ Other fixes were taken back, with their own tests, and the older tests restored.
 Those in `tests/known` were compared with the scripts that first showed each bug. No verdict's condition changed.
 They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over them.
 
-| script | change | why | checked by: a review |
+| script | change | why | checked by a reviewer who did not write the change |
 |---|---|---|---|
 | `collector-skips-the-check-of-copies`, `ts-follow-hangs-on-large-batch` | Epochs of 6 s. | The set-up must fit in one on a busy machine. | The same trigger. |
 | Five scripts of upgrades | The switch is six epochs ahead, not three or four. | The same. | The same trigger. |
@@ -89,7 +107,10 @@ They run under `eatmydata` unless their row has `syncs`, and `mypy` passes over 
 | `unreadable-sector-stops-the-start` | Replaced by `disks/sectors.rs`. | Its cases are fixed. | Stricter. What is left has an expected failure. |
 | `authority-file-is-misread` | One more case. | [A new bug](bugs/operating/empty-cert-file-hides-dir.md). | Stricter. |
 | `new-disk-settles-alone` | Replaced by `one_whose_disk_is_replaced_during_an_upgrade_can_still_go_back_with_the_rest`. | It is fixed. | Stricter: CI runs it. |
-| The four `relay-…` scripts in JavaScript, and the rigs in Python | They share their set-up and their verdict. | Each had a copy. | The same waits and limits. |
+| The four `relay-…` scripts, the two of a liar's link, the two `passing-read-errors-…`, and the rigs in Python | They share their set-up and their verdict. | Each had a copy. | The same waits and limits. |
+| `longer-cut-still-fails-a-counted-vote`, `counted-vote-fails-without-a-quorum`, `old-rescue-keeps-a-new-disk-voting`, `quiet-fleet-is-still-late-by-name` | They must now pass. | They are fixed. | Stricter. |
+| `tidying-fails-an-unreported-vote` | Its first run ends by an exception. | A planned close now [drops unread reports](bugs/clients/unwaited-votes-fill-the-store.md), which would leave nothing to judge. | The same trigger and verdict. |
+| `pollers-still-age`, `bad-sector-blocks-a-rescue`, `status-fails-after-a-restart-without-the-log` | Replaced by tests in `hidden_costs.rs`, `disks/sectors.rs` and `disks/unwanted.rs`. | They are fixed. | Stricter, since those must pass. The three old scripts were also run at `4e85bc73`, and passed. |
 
 Two scripts could no longer reach their verdicts, and were rerun from adapted copies. `rescue-with-old-key-folders-is-silent` now demands the refusal, and then
 consents, which is stricter. `join-says-expired-then-applied` changes a limit, since validators now hold its handover back. It judges the same answer, but a member's, and no longer a newcomer's.
@@ -97,8 +118,8 @@ A copy of `new-disk-settles-alone` allows 8 epochs for 4. The original still fai
 
 ## The promises
 
-The same review found no promise dropped or narrowed in [promises.md](../docs/promises.md). One of its limits, beyond f faults, is now stated more widely:
-[restored machines](bugs/disks/restored-quorum-signs-again.md) can make second batches in any era. That stays an open bug. These statements in the guides gave way to a fix:
+The same review found no promise dropped or narrowed in [promises.md](../docs/promises.md). Where we fall short, it names an open bug and makes no exception.
+These statements in the guides gave way to a fix:
 
 | what the guides said | now |
 |---|---|
@@ -109,4 +130,5 @@ The same review found no promise dropped or narrowed in [promises.md](../docs/pr
 | A new disk says `recovering` while a silent peer may hold a scarce batch. | [For 15 s](bugs/history/new-disk-unready-while-a-peer-is-down.md), and again if that peer returns with one. |
 | The first batch with a new program completes an upgrade. | [Three batches with every validator](reversible-upgrades.md#cost) do. Until then, a repair can take an epoch longer. |
 | After a rescue, those who lost their disks are `voting` at once. | They vote at once, but [say `recovering`](bugs/rescues/readyz-hides-the-last-copy.md) while the history is scarce. |
+| A rescued mesh waits at least 3 s for what absent disks kept. | [2 s](bugs/tests/rescue-check-measures-its-neighbours.md), if nobody in touch can add to it. It still waits for a whole epoch. |
 | A TypeScript read tries for 30 s. | [Up to five times that](bugs/clients/ts-hedging-floods-slow-link.md) while a long reply keeps arriving. |
