@@ -136,9 +136,6 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | bug | a fix | expected failure |
 |---|---|---|
 | [Without its block's time, a slow run votes in the next epoch](bugs/clients/clock-moves-a-vote.md) | tried | `a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time` |
-| [A fleet that is cut off for over 90 s or so fails a counted vote, and says only that it "may have been counted"](bugs/clients/cut-off-fleet-fails-a-counted-vote.md) | partial | `tests/known/run longer-cut-still-fails-a-counted-vote` |
-| [A fleet fails a counted vote if the mesh has no quorum at its last try](bugs/clients/cut-off-fleet-fails-a-counted-vote.md) | not tried | `tests/known/run counted-vote-fails-without-a-quorum` |
-| [`status` doubts a sound mesh, if a pruning validator restarts without the log](bugs/history/status-fails-after-a-restart-without-the-log.md) | not tried | `tests/known/run status-fails-after-a-restart-without-the-log` |
 
 ### Lost data and wrong answers, after more than 8 have failed
 
@@ -147,20 +144,18 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A rescue replaces final batches whose copies are merely out of reach](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | none is possible | `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach` |
 | [A rescue undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | tried | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left`, `a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch` |
 | [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | partial | `a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out` |
-| [A rescue from an empty log replaces the whole history unasked](bugs/rescues/blank-key-folders-vouch-for-an-empty-log.md) | tried | `key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log` |
-| [Rescued validators can say `voting` while one disk has the only attestations of a retired key](bugs/rescues/rescued-vote-without-outlines.md) | partial | none |
 | [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bugs/rescues/absent-disk-returns-too-late.md) | tried | `and_also_if_that_disk_returns_after_its_window` |
 | [After a rescue, a receipted vote on an intact disk is lost with its bundle](bugs/rescues/orphan-is-lost-with-its-bundle.md) | tried | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
 | [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bugs/rescues/replaced-committee-gives-void-receipts.md) | tried | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
 | [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | tried | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |
 | [A liar can pass off a batch or a receipt that a rescue replaced](bugs/rescues/liar-passes-off-a-replaced-batch.md) | tried | `a_liar_cannot_pass_off_a_replaced_batch_to_a_reader_who_hears_nobody_else`, `a_liar_cannot_pass_off_a_batch_that_was_replaced_a_moment_ago` |
-| [The anchor log can hide a rescue, or show one that was called off](bugs/rescues/log-hides-a-rescue.md) | none is possible | `the_log_cannot_hide_a_rescue`, `the_log_cannot_show_a_rescue_that_was_called_off` |
+| [The anchor log can hide a rescue, or show one that was called off](bugs/rescues/log-hides-a-rescue.md) | tried | `the_log_cannot_hide_a_rescue`, `the_log_cannot_show_a_rescue_that_was_called_off` |
 | [A reader with one URL cannot tell whether there was a rescue](bugs/rescues/one-url-hides-a-rescue.md) | none is possible | `a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue` |
 | [The contract keeps a batch that a rescue gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | none is possible | `restored_machines_make_no_rival_although_the_log_is_down` |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | none is possible | `nor_does_it_together_with_an_old_data_folder` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
-| [A log on an old snapshot can anchor a replaced history, if `--trust-folder` was left on](bugs/rescues/log-anchors-another-history.md) | none is possible | `nor_on_a_snapshot_from_before_it_was_given` |
+| [A log on an old snapshot can anchor a replaced history, if `--trust-folder` was left on](bugs/rescues/log-anchors-another-history.md) | partial | `nor_on_a_snapshot_from_before_it_was_given` |
 | [A quorum of retired keys can forge its own era](bugs/handovers/retired-keys-forge-their-era.md) | none is possible | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
 | [A retired committee's keys can fill an emptied log with forgeries](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` |
 | [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible | "retired shares cannot name another successor before their handover is posted" |
@@ -171,21 +166,20 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 |---|---|---|
 | [Liars can leave a few validators in the new format after an upgrade has gone back](bugs/operating/liars-strand-a-few-upgraders.md) | not tried | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` |
 | [`30db6329` can give an upgrade up just after another validator has completed it](bugs/operating/old-rule-gives-up.md) | none is possible | `the_earlier_rule_never_gives_up_after_an_adoption` |
-| [SIGHUP at the instant of a switch from or to `30db6329` kills a validator](bugs/operating/old-rule-gives-up.md) | none is possible | none |
+| [SIGHUP at the instant of a switch from or to `30db6329` kills a validator](bugs/operating/sighup-during-a-switch.md) | partial | `nor_does_one_during_a_switch_to_a_release_with_long_turns` |
 | [After a slow check, a validator left a program that had begun to work again](bugs/operating/slow-check-leaves-a-working-program.md) | tried | `it_decides_again_after_a_slow_check_and_does_not_repeat_that` |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
-| [One unreadable sector can keep a server from starting, unless it is among the batches or in the write-ahead log](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_in_the_index_stops_no_start` |
+| [One unreadable sector can keep a server from starting, if it is among the amendments, the handovers, or the log's records of rivals and rescues](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_among_the_handovers_stops_no_start` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
-| [One unreadable sector can keep a rescue from being signed](bugs/rescues/bad-sector-blocks-a-rescue.md) | not tried | `tests/known/run bad-sector-blocks-a-rescue` |
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
 | [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
-| [Once a rescue has lost attestations, a new disk needs every member](bugs/history/old-rescue-keeps-a-new-disk-voting.md) | not tried | `tests/known/run old-rescue-keeps-a-new-disk-voting` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
 | [On slow links or with long leads, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
-| [A connection that polls over HTTP/2, or always has a request open, is charged more and more memory, until the server closes it](bugs/bounds/pollers-age.md) | partial | `nor_does_one_that_always_has_a_request_open`, `tests/known/run pollers-still-age` |
+| [A change of committee that only some validators hold back keeps out another](bugs/handovers/half-held-change-still-blocks.md) | not tried | `a_change_of_committee_that_only_some_withhold_keeps_out_no_other` |
+| [A connection that always has a request open is charged more and more memory, until the server closes it](bugs/bounds/pollers-age.md) | partial | `nor_does_one_that_always_has_a_request_open` |
 
 ### Timely votes that do not count
 
@@ -193,7 +187,6 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 |---|---|---|
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if queues are long or links slow](bugs/clients/silent-validators-make-a-vote-late.md) | tried | `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` |
-| [A request can queue 400 ms past its wait](bugs/load/wait-is-overrun.md) | not tried | `a_request_leaves_the_room_at_the_first_beat_after_its_wait` |
 | [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
 | [Votes for the epochs that a rescue reopens are late](bugs/rescues/votes-for-reopened-epochs-are-late.md) | not tried | `a_vote_for_an_epoch_that_a_rescue_has_reopened_is_on_time` |
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
@@ -202,11 +195,12 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | partial | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
 | [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |
 | [Thousands of registered keys can crowd honest votes out](bugs/load/many-keys-crowd-out-votes.md) | not tried | `nor_does_a_stranger_with_twenty_thousand_keys` |
+| [On a slow validator, a burst of forgeries gets honest requests refused](bugs/load/forgeries-pass-for-a-queue.md) | not tried | `nor_do_they_keep_out_a_request_meanwhile` |
 | [At ten times the size, liars with long tails delay a batch by seconds](bugs/load/gluts-outgrow-the-uplink.md) | not tried | `liars_that_have_earned_long_tails_keep_the_lag_under_three_seconds_on_half_the_uplink` |
 | [After an outage, a key's timely vote is refused if its late ones use its allowance at every live validator at once](bugs/load/late-votes-fill-every-lane.md) | partial | `so_do_those_that_go_to_them_all_at_once` |
-| [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | none |
+| [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | `votes_that_were_saved_under_swapped_numbers_get_their_receipts` |
 | [A client's first vote can be late on a slow link](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
-| [A fleet that was quiet through a handover can still vote late](bugs/clients/quiet-fleet-is-still-late-by-name.md) | not tried | none |
+| [A TypeScript submitter loses the votes of the epoch in which a long outage ends](bugs/clients/ts-gives-up-as-an-outage-ends.md) | not tried | "a vote counts if a long outage ends in its epoch" |
 | [A vote that is signed by mistake for an epoch two ahead bars the true one](bugs/clients/early-vote-bars-its-epoch.md) | tried | `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early` |
 
 ### The rest
@@ -218,27 +212,28 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
 | [Submitters' connections take memory outside the budget](bugs/bounds/submitters-pass-the-budget.md) | not tried | `submitters_connections_count_in_the_budget` |
 | [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
+| [A full server can end an address's only stream](bugs/bounds/a-full-server-refuses-followers.md) | tried | `an_address_keeps_its_only_stream_however_long_the_server_is_full` |
+| [Over plain HTTP, two tabs can use up a browser's connections to a server](bugs/clients/followers-block-a-pages-reads.md) | partial | "two tabs leave one of a server's six connections free" |
 | [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
 | [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
-| [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | none |
+| [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | `nor_is_it_if_unmarked_keys_are_accepted` |
 | [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | tried | "it refuses the right code from a constructor that has stored a second key" |
-| [`pip install tidemark` fetches a stranger's package](bugs/clients/python-name-is-a-strangers.md) | not tried | none |
+| [`pip install tidemark` fetches a stranger's package](bugs/clients/python-name-is-a-strangers.md) | none is possible | `test_whoever_asks_pip_for_the_name_that_they_import_asks_for_this_package` |
 | [A later name cannot be looked up while every server is down](bugs/clients/no-names-without-servers.md) | none is possible | `a_new_client_finds_a_later_name_while_every_server_refuses` |
 | [A restarted validator, or a newcomer, knows of no submitter's debt](bugs/bounds/restart-forgives-debts.md) | not tried | `nor_does_a_restart` |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
 | [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | tried | `in_a_lasting_overload_a_new_client_comes_back_no_more_often` |
-| [A lying proposer can make single epochs take over 3 s](bugs/load/lying-favourite-slows-an-epoch.md) | not tried | none |
 | [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | `that_liar_cannot_have_every_lane_pack_its_replays` |
-| [Liars' forks can cost each validator 190 MB and 6 s once a day](bugs/load/forks-cost-memory-once-a-day.md) | not tried | none |
-| [The first wave after a start is slow](bugs/load/first-wave-is-slow.md) | not tried | none |
-| [400,000 votes a second are too many](bugs/load/forty-times-is-too-much.md) | not tried | none |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
 | [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
+| [A new client's first `fate` or `wait` waits for founders who have left](bugs/clients/new-fleet-waits-out-the-founders.md) | partial | `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly` |
 | [A fleet with a full store downloads 4 GB a day, however few keys it has](bugs/clients/full-fleet-downloads-every-batch.md) | not tried | `a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch` |
+| [A Python fleet that is closed straight after each vote may never delete old ones](bugs/clients/short-runs-never-tidy.md) | partial | none |
 
 Receipts can also [resume late after many faults at once](bugs/stalls/receipts-resume-just-too-late.md), for the same reason as after a rescue.
 One gap is in the tests alone: [the simulated anchor log never lies](bugs/rescues/simulator-excuses-too-much.md).
+[Some reports](bugs/unconfirmed.md) have not been repeated or looked into.
 
 ## Fixed bugs
 

@@ -6,10 +6,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
-| [A server with 3,500 to 5,000 followers refuses more, or ends some streams (not a bug)](a-full-server-refuses-followers.md) | a review |
 | [A few hundred followers who were catching up evicted each other without end](catching-up-followers-evict.md) | a tester on real processes |
 | [A stranger who kept asking for a damaged batch filled the anchor log's standard error](damaged-batch-fills-the-log.md) | a review |
 | [One vote over the allowance cost every second epoch](debt-is-rounded-up.md) | a tester on real processes, and a review |
+| [A key was refused for a debt that its new allowance should have tolerated](debt-outlasts-a-larger-allowance.md) | the simulator |
 | [A tolerated debt locked a key out once it was assigned fewer projects](fewer-projects-multiply-a-debt.md) | a tester on real processes |
 | [Liars that filled their lanes and then flooded the links made resuming take 30 s](flooded-links-slow-resuming.md) | the simulator |
 | [Followers that merely stayed were evicted, because their pings added up](followers-age-into-eviction.md) | a tester on real processes |

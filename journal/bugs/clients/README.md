@@ -6,9 +6,11 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 
 | bug | found by |
 |---|---|
+| [A fleet gave a counted vote up while its batch's only keeper was down](absent-keeper-ends-a-counted-vote.md) | a tester on real processes |
 | [From one URL, `agreed` was unconfirmed in each epoch's last 2 s](agreed-from-a-url-is-unconfirmed.md) | a tester on real processes |
 | [`tidemark batch --project` showed a result for a project that does not exist](batch-invents-a-project.md) | a tester on real processes |
 | [One liar could crash the Python client with a reply that broke half way](broken-reply-crashes-python.md) | a tester on real processes |
+| [Without its block's time, a slow run votes in the next epoch](clock-moves-a-vote.md) | a review |
 | [A vote that was given to a closed fleet aborted the program](closed-fleet-panics.md) | a tester on real processes |
 | [A fleet called a vote that had counted too late](counted-vote-is-reported-too-late.md) | a tester on real processes |
 | [Validators that were not yet upgraded refused every request that named its crowd](crowd-refused-by-older-validators.md) | a tester on real processes |
@@ -29,6 +31,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`batch --follow` skipped batches if it was started during an outage](follow-begun-in-an-outage-skips-batches.md) | a tester on real processes |
 | [`batch --follow` ended if every server was down for a moment](follow-ends-in-an-outage.md) | a tester on real processes |
 | [`batch --follow` skipped batches if the anchor log was down too](follow-skips-if-the-log-is-down-too.md) | a tester on real processes |
+| [A web page that followed a dozen projects could read nothing more](followers-block-a-pages-reads.md) | a tester on real processes, in Chromium |
 | [A Python child hung if it was forked while a host's name was being looked up](fork-during-a-lookup-hangs-the-child.md) | a tester on real processes |
 | [A child that was forked while a fleet opened kept its store locked](fork-while-opening-locks-store.md) | a tester on real processes |
 | [An anchor log that hung made votes late](hung-log-makes-votes-late.md) | a tester on real processes |
@@ -37,7 +40,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After an outage, a fleet's late votes kept its timely ones from counting](late-backlog-displaces-timely-votes.md) | a tester on real processes |
 | [One liar could crash the Python client](liar-crashes-python.md) | a review |
 | [A large fleet failed counted votes after a crash](many-counted-votes-are-too-late.md) | a tester on real processes |
+| [With the log down, a `mesh.json` that named the newcomers could not find them](mesh-json-ignores-newcomers.md) | two testers on real processes, each alone |
 | [A name could not be looked up in the first epochs of an outage](names-fail-in-a-short-outage.md) | a tester on real processes |
+| [A new fleet's first vote by name was late, if the founders had left](new-fleet-waits-out-the-founders.md) | a tester on real processes |
+| [A fleet died if it shared its log's pipe with a Node.js program](node-worker-kills-its-fleet.md) | a tester on real processes |
 | [A client that started from an observer's URL did not ask it for batches](observer-is-not-asked-for-batches.md) | a tester on real processes |
 | [A fleet sent again, all at once, every vote that an outage had failed](old-store-resends-an-outage.md) | a tester on real processes |
 | [One validator that was down kept a fleet from ever deleting a vote](one-absentee-stops-tidying.md) | a tester on real processes |
@@ -57,6 +63,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [In Python one unknown name lost every vote of a `submit_many`](python-unknown-name-loses-votes.md) | a tester on real processes |
 | [Python's fleet forgot votes before `wait` had reported them](python-wait-loses-reports.md) | a tester on real processes |
 | [Python's `result` waited 15 s for silent validators before it asked the anchor log](python-waits-before-asking-the-log.md) | a tester on real processes |
+| [A fleet that was quiet through a handover could still vote late](quiet-fleet-is-still-late-by-name.md) | a tester on real processes |
 | [A fleet that was quiet during a handover made its next vote late](quiet-fleet-misses-handover.md) | a tester on real processes |
 | [A fleet reported counted votes as failed](receipted-vote-is-reported-failed.md) | a tester on real processes |
 | [One retired project cost a fleet its other votes, if it started from a URL](refusals-stall-a-url-client.md) | a tester on real processes |
@@ -74,11 +81,13 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A relay's tip froze far below its limit](relay-tip-frozen-at-cap.md) | a tester on real processes |
 | [A relay pays its whole limit after an endpoint has swallowed its transactions](relay-tips-its-whole-cap.md) | a tester on real processes |
 | [After a rescue swapped two keys' numbers, a quiet fleet refused their votes](renumbered-keys-lose-votes.md) | a tester, by reading, and then shown on real processes |
+| [Repeated lines used up a key's allowance](repeated-lines-make-votes-late.md) | a tester on real processes |
 | [A replaced key overwrote the saved vote of the key in force](replaced-key-overwrites-a-saved-vote.md) | a tester on real processes |
 | [After a rescue, a fleet reported another key's receipts](rescue-gives-anothers-receipt.md) | a tester on real processes |
 | [Python's `result("latest", …)` hung](result-of-latest-hangs.md) | a review |
 | [A client signed a second hash for a vote that its fleet had resumed](resumed-vote-gets-a-second-hash.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](rust-keeps-a-replaced-number.md) | a review |
+| [`submit --keys`, run once for each block, never tidied its store](short-runs-never-tidy.md) | a tester, by reading, and then another on real processes |
 | [Silent name servers stopped a fleet from saving votes](silent-dns-stops-saving.md) | a tester on real processes |
 | [A silent validator made a vote late that was sent 5 s early](silent-validators-make-a-vote-late.md) | the model of failover |
 | [A fleet that restarted with its clock behind deleted its saved votes](slow-clock-drops-saved-votes.md) | a tester on real processes |
@@ -89,15 +98,20 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A counted vote failed if the store was tidied before its report](tidying-fails-an-unreported-vote.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
 | [Hundreds of TypeScript votes at once were late](ts-burst-is-late.md) | [a benchmark](../../building-on-it.md) |
+| [A TypeScript burst failed every vote that began at a hung validator](ts-burst-never-fails-over.md) | a tester on real processes |
 | [A liar's reply could still cost a TypeScript client 450 MB, or seconds](ts-flat-lie.md) | a review |
+| [TypeScript's `followProject` ended in an outage at a handover](ts-follow-by-name-ends-in-an-outage.md) | a tester on real processes |
 | [TypeScript's `follow` hung at a batch that it could never get](ts-follow-hangs-on-large-batch.md) | a tester on real processes |
+| [TypeScript's `follow(2)` began at the present](ts-follow-ignores-a-bare-epoch.md) | a tester on real processes |
 | [One reply could freeze a TypeScript client for over a minute](ts-frozen-by-one-reply.md) | a tester on real processes |
 | [A TypeScript submitter on a slow link could never vote](ts-hedging-floods-slow-link.md) | a tester on real processes |
 | [TypeScript's `lastAgreed` confirmed an old hash once `maxLagMs` was raised](ts-stale-hash-confirmed.md) | a tester on real processes |
 | [The TypeScript client stayed with a liar that made every vote late](ts-stays-with-a-liar.md) | a review |
 | [The TypeScript client trusted its clock too far](ts-trusts-its-clock.md) | a review, after the same bugs in Rust |
+| [Two tests of the clients timed the machine](two-tests-timed-the-machine.md) | CI on a starved machine |
 | [A program that wrote many lines before reading hung its fleet](unread-output-stops-a-fleet.md) | a tester on real processes |
 | [Replies that were left unread stalled all of a client's other requests to that server](unread-replies-stall-a-client.md) | a review |
+| [A Python fleet that never called `wait` grew without end](unwaited-votes-fill-the-store.md) | a tester on real processes |
 | [`verify` spoke of a bad proof when no validator could tell, and `--wait` gave up in an outage](verify-blames-the-proof.md) | a tester on real processes |
 | [`verify` exited with 1 on a good receipt when no validator answered](verify-fails-when-no-validator-answers.md) | a tester on real processes |
 | [After a rescue, a fleet answered with a void receipt](void-receipt-is-reported.md) | a tester on real processes |

@@ -1,6 +1,6 @@
 # With the log down, a `mesh.json` that named the newcomers could not find them
 
-**Status:** fixed.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** two testers on real processes, each alone.
 
 **How it showed.** Three of four founders had been replaced, and the fourth and the anchor log were down. The file had the present committee's URLs, and that committee gave receipts. Yet `submit` failed, and `status` said that 0 of 4 were ready.
 

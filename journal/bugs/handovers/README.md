@@ -8,6 +8,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A benched validator stopped following the chain](benched-falls-behind.md) | a tester on real processes |
 | [A client believed the URLs of validators that had just left](clients-believe-leavers-for-twenty-seconds.md) | a review |
+| [An idle validator refused a competing change of committee as `busy`](competing-change-is-told-busy.md) | a tester on real processes |
 | [A proposed council could outgrow its limit once it had its coin](council-outgrows-its-limit.md) | a review |
 | [A validator that had been away refused good submissions for good, by its old registry](final-refusal-by-old-registry.md) | the outside check |
 | [A client that started from a newcomer's URL could not find the committee without the log](first-url-is-not-asked-for-handovers.md) | a tester on real processes |
@@ -21,6 +22,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`join` halted a mesh by counting a cut-off validator as ready](join-counts-a-cut-off-validator.md) | a tester on real processes |
 | [A change of committee was called expired, and then took effect](join-says-expired-then-applied.md) | a tester on real processes |
 | [Whoever has the URLs of validators that have just left is believed for 20 s](leavers-are-believed-for-twenty-seconds.md) | a review |
+| [No program would open the folder that a leaver had been told to keep](leavers-kept-folder-cannot-be-opened.md) | a tester on real processes |
 | [Once every founder had left, their URLs could refuse a new client's vote while the anchor log was down](leavers-refuse-while-the-log-is-down.md) | a review |
 | [Whoever had the URLs of validators that had just left could give a name to another project](leavers-rename-a-project.md) | a review |
 | [Leavers took an earlier handover's attestation with them](leavers-take-attestations.md) | a tester on real processes |
@@ -50,9 +52,12 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A retired committee's keys could plant a batch in an archive](retired-keys-plant-a-batch.md) | a review |
 | [A retired validator on a new disk cannot be added again (not a bug)](retired-on-a-new-disk.md) | a tester on real processes |
 | [The Rust follower waited for ever on validators that had left](rust-follower-waits-on-leavers.md) | a tester on real processes |
+| [`amend show` passed a change that `amend submit` refused](show-passes-what-submit-refuses.md) | a tester on real processes |
 | [A newcomer on a very slow link could not sign its handover](slow-newcomer-cannot-sign.md) | a tester's script, on real processes |
+| [In a committee that had shrunk, a restarted validator warned for ever that it had no quorum](smaller-committee-warns-for-ever.md) | a tester on real processes |
 | [An anchor log that was put back to the middle of a handover took forged last batches of the old committee](snapshot-of-the-log-takes-forged-last-batches.md) | a review |
 | [A stranger who read the mailbox could halt a sound mesh for good](stranger-submits-held-back-handover.md) | a tester on real processes |
 | [The validators' check of the next committee misjudged those who stay](survey-misjudges-those-who-stay.md) | a tester on real processes |
 | [Epochs that can never be attested were asked for every 2 s, for ever](unattestable-epochs-are-polled.md) | a review |
 | [A newcomer whose address was wrong could not be reached, and two such stopped the mesh](unreachable-newcomer.md) | a tester on real processes |
+| [An amendment with URLs that led nowhere locked every client out](wrong-urls-lock-everyone-out.md) | a tester on real processes |

@@ -12,6 +12,6 @@ We first blamed [an observer's further request](../freshness/ready-observer-refu
 
 **Fix.** Servers that poll each other ask for [a brief status](../operating/seatless-cannot-follow-the-last-release.md), which leaves out the epochs and the peers.
 
-**Cost.** One more parameter. An older server ignores it, and sends everything.
+**Cost.** One more header. An older server ignores it, and sends everything.
 
 **Test.** `learning_that_a_server_has_no_new_batch_takes_under_two_kilobytes`, in `crates/node/src/api/tests/polling.rs`.

@@ -19,11 +19,13 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Many holes that nobody could fill kept a validator from fetching older batches](lost-holes-starve-older-ones.md) | a review |
 | [A server that had a batch's entries back could list them as wanted](mended-hollow-batch-hides-its-entries.md) | a tester on real processes |
 | [Batches that survived only in the middle of a hole were never fetched, or had their entries given up](middle-of-a-hole.md) | a review |
+| [A new disk could take over five short epochs to pass `/readyz`](new-disk-takes-over-five-epochs.md) | the outside checker, once it allowed five epochs and not six |
 | [A new disk failed `/readyz` for as long as any peer was down](new-disk-unready-while-a-peer-is-down.md) | a review, and then a tester on real processes |
 | [An observer that began with a URL could not start while that server was down, and so ended at every rescue](observer-needs-its-first-server.md) | a tester on real processes |
 | [A short restart of an observer made the validators give up the entries that only it had](observer-restart-loses-entries.md) | a tester on real processes |
 | [Validators never took back entries that they gave up while the observer that had them was away](observer-returns-too-late.md) | a tester on real processes |
 | [A validator could go on lacking an old batch that a peer had](old-batch-is-not-fetched-after-a-storm.md) | the simulator, in one seed of 200,000 |
+| [Once a rescue had lost attestations, a new disk needed every member](old-rescue-keeps-a-new-disk-voting.md) | a tester on real processes |
 | [One hollow batch at an honest peer let a liar have the entries of others given up](one-hollow-batch-excuses-others.md) | a review |
 | [On a narrow link, a new disk never got its outlines](outlines-never-arrive.md) | a tester on real processes |
 | [Validators that had been paused gave up entries that an observer was offering](pause-counts-as-the-wait-for-entries.md) | a tester on real processes |
@@ -33,6 +35,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Validators deleted the last sound copies of a batch that had rotted in the log](rot-in-the-log-outlasts-the-copies.md) | a review, and then a tester on real processes |
 | [A short `keep_epochs` slowed the return from a long outage](short-keep-slows-resuming.md) | a tester on real processes |
 | [Validators gave entries up while the observer that had them was sending them over a narrow link](slow-observer-loses-its-entries.md) | a tester on real processes |
+| [`status` doubted a sound mesh, if a pruning validator restarted without the log](status-fails-after-a-restart-without-the-log.md) | a tester on real processes |
 | [A stranger could keep an observer's copy from a validator until the entries were given up](strangers-crowd-out-offers.md) | a review |
 | [A new disk that reached no copy of the old headers said `voting`](voting-with-no-holder.md) | a review of [an earlier fix](voting-without-the-outlines.md) |
 | [A new disk could not get outlines from the peers that had the last ones](voting-without-the-outlines.md) | a tester on real processes |

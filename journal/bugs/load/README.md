@@ -11,11 +11,15 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Liars slowed receipts by faking crowds for their clients](faked-crowds.md) | the simulator |
 | [Clients that always asked nine validators had each submission delivered over 100 times](fanout-multiplies-copies.md) | a tester on real processes |
 | [The first submissions of a client that asked nine validators were sent round many times](first-fanout-multiplies-copies.md) | the simulator |
+| [The first wave after a start is slow (not a bug)](first-wave-is-slow.md) | the benchmark |
 | [A fleet that fired through one validator was refused although the mesh could carry it](fleet-is-refused-at-one-validator.md) | a tester on real processes |
+| [Liars' forks can cost each validator 190 MB and 6 s once a day (not a bug)](forks-cost-memory-once-a-day.md) | a review |
+| [400,000 votes a second are too many (not a bug)](forty-times-is-too-much.md) | the benchmark |
 | [The gate took a wave before the cutoff for an overload, and refused votes that the mesh could carry](gate-refuses-a-late-wave.md) | a tester on real processes |
 | [An idle validator said `busy` on a connection that was opened ahead of time](idle-server-says-busy.md) | a tester on real processes |
 | [A key's late votes left no room for its timely one](late-votes-fill-every-lane.md) | a review of [an earlier fix](../clients/late-backlog-displaces-timely-votes.md) |
 | [Late votes were taken while timely ones queued](late-votes-ride-along.md) | a tester on real processes |
+| [A lying proposer can make single epochs take over 3 s (not a bug)](lying-favourite-slows-an-epoch.md) | the simulator |
 | [A few submissions from each of many keys made honest votes late](many-keys-make-votes-late.md) | the simulator |
 | [Reads of old batches delayed the newest batch on a stream of one project](old-reads-delay-a-projects-stream.md) | a tester on real processes |
 | [An overload came back a few seconds after the flood had gone](overload-comes-back.md) | the project's independent checker |
@@ -32,3 +36,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One short pause made a crowd's votes go round twice, for good](suspect-for-ever.md) | a tester on real processes |
 | [A client that asked nine validators without naming them had its first submissions sent round many times](unnamed-crowd-multiplies-copies.md) | the simulator |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](vote-does-not-come-back.md) | a review |
+| [A request could queue 400 ms past its wait](wait-is-overrun.md) | a review of the documents |

@@ -11,6 +11,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator without a seat completed an upgrade that found no quorum](benched-adopts-a-failed-upgrade.md) | a tester on real processes |
 | [A reload swapped a good certificate for a broken chain](broken-chain-replaces-good-one.md) | a tester on real processes |
 | [`upgrade --cancel` completed the upgrade that it said was withdrawn](cancel-completes-an-upgrade.md) | a tester on real processes |
+| [`upgrade --cancel` deleted files in a folder that was not the validator's](cancel-empties-another-folder.md) | a tester on real processes |
 | [The ceremony's hints sent an operator to the founding folder](ceremony-hint-names-wrong-folder.md) | a review |
 | [The upgrade's check passed settings with which no program could start](check-passes-what-cannot-start.md) | a tester on real processes |
 | [In a container, a validator that was still starting ignored SIGTERM](container-misses-sigterm.md) | a review |
@@ -20,6 +21,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A ceremony published URLs that could not work, and one that was listed twice counted twice](enrolment-takes-unusable-urls.md) | a tester on real processes |
 | [A failed write of the program's copy was only a warning](failed-copy-is-only-a-warning.md) | a tester on real processes |
 | [After a failed `exec`, any reader who hung up killed the validator](failed-handover-lets-clients-kill.md) | a tester on real processes |
+| [A variable that said `false` did not override the settings file](false-does-not-override-the-file.md) | a tester on real processes |
 | [A validator hung if nobody read its standard error, and said that it was ready](full-standard-error.md) | a tester on real processes |
 | [One crash after a partial upgrade halted the mesh](half-upgrade-halts-the-mesh.md) | a review, and then a tester on real processes |
 | [`join` kept a rehearsal's files, or failed on them at its very end](join-keeps-a-rehearsals-mesh.md) | a tester on real processes and a review |
@@ -44,6 +46,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A process that is starting afresh after a rescue could die of a broken pipe](restart-dies-of-a-broken-pipe.md) | a review |
 | [A validator that was restored after an upgrade ran the old release](restore-brings-back-the-old-release.md) | a tester on real processes |
 | [A validator that was restored from before an upgrade, and started while cut off, stayed on the old release](restored-while-cut-off.md) | a review of an earlier fix |
+| [A process with no seat could not follow validators that ran `30db6329`](seatless-cannot-follow-the-last-release.md) | a tester on real processes |
 | [A setting at the end of the file was ignored](setting-below-peers.md) | a tester on real processes |
 | [Settings that could never work were taken, and ordinary ones were not](settings-that-never-work.md) | a tester on real processes |
 | [SIGHUP killed a validator that was replacing its program](sighup-during-a-switch.md) | a tester on real processes |

@@ -1,6 +1,6 @@
 # SIGHUP killed a validator that was replacing its program
 
-**Status:** fixed.  **Found by:** a tester on real processes.
+**Status:** fixed, but for a switch from or to `30db6329`.  **Found by:** a tester on real processes.
 
 **How it showed.** A reload of the certificate, during an upgrade's switch, ended the validator.
 

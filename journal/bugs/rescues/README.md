@@ -9,7 +9,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator that came back soon after a rescue dropped the submissions that only its disk held](absent-disk-breaks-receipts.md) | the outside check |
 | [A disk that was away for two rescues dropped its submissions, although it came back within their window](absent-disk-misses-two-rescues.md) | a review |
 | [A backup copied over the data folder still brought replaced batches back](backup-hides-replaced-batches.md) | a tester on real processes |
+| [One unreadable sector could keep a rescue from being signed](bad-sector-blocks-a-rescue.md) | a tester on real processes |
 | [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
+| [A rescue from an empty log replaced the whole history unasked](blank-key-folders-vouch-for-an-empty-log.md) | a tester, by reading |
 | [A rescue that was called off could be given to an anchor log that was being refilled](called-off-rescue.md) | a review |
 | [Whoever collected a rescue could skip the check of copies](collector-skips-the-check-of-copies.md) | a review, and then a tester on real processes |
 | [Whoever collected a rescue could skip its other checks](collector-skips-the-rest.md) | a review |
@@ -56,6 +58,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescue replaced final batches unasked, and an observer erased the last copy](rescue-with-old-key-folders-is-silent.md) | a review, and then a tester on real processes |
 | [The log anchored a batch before it had the amendment](rescue-without-the-amendment-halts.md) | a review, and then a tester on real processes |
 | [Rescued validators said `ready` while an absent disk had the only attestations](rescued-are-ready-without-attestations.md) | a tester on real processes |
+| [Rescued validators said `voting` while one disk had the only attestations](rescued-vote-without-attestations.md) | a review of [the fix for old headers](rescued-vote-without-outlines.md) |
 | [Rescued validators said `voting` while one disk had the only old headers](rescued-vote-without-outlines.md) | a tester on real processes |
 | [A submission that was sent again after a rescue was listed twice](resent-after-a-rescue.md) | the outside check |
 | [Just after a rescue, each restart waited an epoch for an anchor log that was down](restart-waits-for-the-logs-parcels.md) | a tester on real processes |

@@ -10,6 +10,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A core dump held the key](core-dump-holds-the-key.md) | a review |
 | [An error printed the password of a URL that was in the wrong setting](error-quotes-a-password.md) | a review, and then a tester on real processes |
 | [A second process with the last validator's key raised no alert](last-validators-key-raises-no-alert.md) | a review |
+| [A share behind a symbolic link was logged as erased, and stayed](linked-share-is-not-erased.md) | a tester on real processes |
 | [One in sixteen old key files passed for a public key](old-key-file-passes-for-a-public-key.md) | a review |
 | [A password in a URL was shown everywhere, and sent nowhere](password-in-a-url.md) | a review, with the anchor log behind a proxy that wanted a password |
 | [A key could be registered although its secret had been published by mistake](published-secret-is-registered.md) | a review |

@@ -1,6 +1,6 @@
 # One in sixteen old key files passed for a public key
 
-**Status:** fixed.  **Found by:** a review.
+**Status:** fixed, but for `--unmarked-keys`.  **Found by:** a review.
 
 **How it showed.** A key file from before secrets had a mark is bare hex. If its owner sends that to the registrar by
 mistake, it may be published.
