@@ -29,6 +29,7 @@ mod verify;
 use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tidemark_types::files::{holds_a_secret, without_secrets};
@@ -152,9 +153,17 @@ fn without_empty_variables(command: clap::Command) -> clap::Command {
 fn parse() -> Command {
     let matches = without_empty_variables(discreet(Command::command())).try_get_matches();
     let command = matches.and_then(|it| Command::from_arg_matches(&it));
-    command.unwrap_or_else(|error| {
+    command.unwrap_or_else(|mut error| {
         if !error.use_stderr() {
             error.exit();
+        }
+        // The path of a chain's endpoint is a secret too.
+        if let Some(ContextValue::String(stray)) = error.get(ContextKind::InvalidArg)
+            && let Some((scheme, rest)) = stray.split_once("://")
+            && let Some((host, _)) = rest.rsplit('@').next().and_then(|it| it.split_once('/'))
+        {
+            let shown = ContextValue::String(format!("{scheme}://{host}/..."));
+            error.insert(ContextKind::InvalidArg, shown);
         }
         eprint!("{}", without_secrets(&error.to_string()));
         std::process::exit(error.exit_code())

@@ -106,6 +106,7 @@ fn no_command_prints_a_password_even_one_in_the_wrong_place() {
         ),
         format!("amend draft change.json --address ash=127.0.0.1:1,{url}"),
         format!("status {url}"),
+        "relay https://chain.invalid/v3/sesame".into(),
         format!("status {}", url.replace("http://", "")),
         "validator --config spaced.toml".into(),
         format!(
