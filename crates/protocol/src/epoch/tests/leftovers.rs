@@ -1,6 +1,6 @@
 //! Tests of votes that have left the waiting room, and that our lane cannot carry at once.
 
-use tidemark_types::BusyReason::WaitedTooLong;
+use tidemark_types::BusyReason::{LaneFull, WaitedTooLong};
 use tidemark_types::{Claim, Submission};
 
 use super::*;
@@ -124,7 +124,9 @@ fn a_vote_that_the_lane_has_no_room_for_is_refused_soon_after_its_wait_or_its_cu
     scene.pass(40);
     assert_eq!(scene.cx.unix_ms, scene.cx.genesis.cutoff_ms(Epoch(0)));
     let reply = &scene.cx.out.replies[2];
-    assert!(reply.ticket == Ticket(4) && matches!(reply.answers[0], Err(it) if it.busy.is_some()));
+    // No later epoch is open here, so the closed lane is the reason.
+    let reason = reply.answers[0].as_ref().unwrap_err().busy;
+    assert_eq!((reply.ticket, reason), (Ticket(4), Some(LaneFull)));
 }
 
 #[test]
