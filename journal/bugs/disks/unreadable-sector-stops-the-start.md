@@ -19,7 +19,7 @@ damage.
 - An index is built again, in a new file, from the records whose marks were lost. That is done only if each damaged one leads to a sound one, since a mark may be the only way past it.
 - Patches, checks, refills, landmarks and stamps go on in a second file, such as `patches.2.records`. Each start tries the first again. Lost notes are taken at their worst: a validator reads its archive back, and the log waits for a quorum.
 
-**Cost.** One small write for each of the log's appends. A validator needs a `directory`. The server still stops if nobody has a copy, if a crash came just before the count was noted,
+**Cost.** One small write for each of the log's appends. A validator needs a `directory`. The server still stops if nobody has a copy, if the log can read none of its last 32 batches, if a crash came just before the count was noted,
 or if an index is lost together with the last record, or the length of one. A disk may also refuse to append to a page that it cannot read.
 
 **What remains.** A bad sector still stops a start if it is among the amendments, the handovers, or the log's records of rivals and rescues. A server that went on without those would have forgotten

@@ -154,6 +154,11 @@ impl Filling {
                     .then_some(epochs[0] + 1)?,
                 false => problem.next_held?.0.max(epochs[0] + 1),
             };
+            // A validator names its next whole batch, and may have the outlines before that one.
+            let floor = match floor >= self.hole.end && self.floor.is_none() {
+                true => epochs[0] + 1,
+                false => floor,
+            };
             self.is_denied = floor >= self.hole.end && route != AT_THE_LOG;
             (!self.is_denied && self.floor.replace(floor).is_none()).then_some(())?;
         }

@@ -72,3 +72,15 @@ async fn after_a_rescue_a_batch_that_the_log_has_lost_holds_back_neither_the_lat
         until(&route, async || rig.mesh.get(present[0], &route).await.ok()).await;
     }
 }
+
+#[tokio::test]
+async fn a_new_disk_gets_the_outlines_after_one_that_its_holders_have_lost() {
+    let ((rig, _), node) = (pruned().await, VALIDATORS[0]);
+    rig.wipe(&[Node::Anchor, node]);
+    for &holder in &VALIDATORS[1..] {
+        spoil_the_first_record(&rig.mesh.network.disk(holder).join("outlines.records"));
+    }
+    launch_keeping_less(&rig, node);
+    let has_it = async || rig.mesh.get(node, "/v1/outlines/1").await.ok();
+    until("the second outline", has_it).await;
+}
