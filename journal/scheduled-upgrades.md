@@ -78,6 +78,10 @@ Later we ran each once more, two at a time, with the other work mostly at idle p
 
 The second then stayed out although it passed, since one slow restart of 17 would fail it. It has since joined the suite as `so_do_17_while_8_liars_stay_behind`, with epochs of 12 s in place of 6. The last two are the cases in which neither format has a quorum, and the pause makes votes late.
 
+`eae16860`, on the branch `attempt/seventeen-at-six-seconds`, gives that test its 6 s again. It passed 10 runs of 10 on a machine with some processor time to spare, with no receipt slower than 2.3 s.
+On a saturated one it failed 12 of 15. In those whose logs we read, some restarts took 3 s or more before the new program had even begun, or the 17 met too late for some votes, or not before they were due to go back.
+So the suite keeps the default epoch, and its test allows a restart twice the time that the run which first failed did.
+
 ## What is left
 
 - The last release's client still retries one validator at a time.
