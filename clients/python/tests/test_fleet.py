@@ -8,8 +8,9 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -153,16 +154,17 @@ def test_the_guide_for_snapshotters_runs_as_printed(client: Client, devnet: Path
     assert len(re.findall(r"^\d+: \d+ backed.*missed \d+", scores, re.MULTILINE)) == 20
 
 
+@pytest.mark.parametrize("closer", [lambda fleet: fleet, closing], ids=["with", "finally"])
 @pytest.mark.parametrize("failures", [[False], [True], [True, False]])
 def test_only_a_run_that_fails_leaves_the_reports_that_it_did_not_wait_for_to_the_next(
-    devnet: Path, keys: dict[str, SecretKey], tmp_path: Path, failures: list[bool]
+    devnet: Path, keys: dict[str, SecretKey], tmp_path: Path, failures: list[bool], closer: Any
 ) -> None:
     silent = socket.create_server(("127.0.0.1", 0))
     nowhere = f"http://127.0.0.1:{silent.getsockname()[1]}"
     with silent, Client(Genesis.read(devnet / "genesis.json"), 4 * [nowhere], nowhere) as client:
         epoch, store = client.genesis.current_epoch() + 1, tmp_path / "store"
         for fails in failures:
-            with suppress(KeyboardInterrupt), client.fleet(keys, store) as fleet:
+            with suppress(KeyboardInterrupt), closer(client.fleet(keys, store)) as fleet:
                 # The second hash has its report as soon as the votes are saved.
                 _held = fleet.vote([("1", 4321, A), ("1", 4321, B)], epoch)
                 if fails:

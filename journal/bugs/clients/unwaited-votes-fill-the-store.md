@@ -6,7 +6,7 @@
 
 **Cause.** A vote leaves [the outbox](../../fleet-outbox.md) when its report is taken or dropped. A `Voting` that a variable still held was dropped only after the store had closed, so every run looked like a crash.
 
-**Fix.** Closing a fleet that has voted first drops its unread reports. It keeps them if an exception ends its `with`, or if a wait for them was interrupted.
+**Fix.** Closing a fleet that has voted first drops its unread reports. It keeps them if it is closed while an exception is handled, or if a wait for them was interrupted.
 
 **What we got wrong at first.** We spared the reports in `resumed`. On a starved machine the store then still grew, we think since votes that were under way at one close stayed for ever.
 

@@ -1,6 +1,7 @@
 """Votes with many keys, and loses no vote to a crash. A client's `fleet` opens one."""
 
 import os
+import sys
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -71,10 +72,10 @@ class _BaseFleet:
         _OPENING.pop(self, None)
         return self
 
-    def _close(self, has_failed: bool = False) -> None:
+    def _close(self) -> None:
         _OPEN.discard(self)
         # A run that has voted and ends as planned never wanted the reports that it left unread.
-        if self._has_voted and not has_failed:
+        if self._has_voted and sys.exception() is None:
             self._resumed.abandon()
             with suppress(KeyError):
                 while True:
@@ -153,8 +154,8 @@ class Fleet(_BaseFleet):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, failure: object, *_: object) -> None:
-        self._close(failure is not None)
+    def __exit__(self, *_: object) -> None:
+        self.close()
 
     @property
     def resumed(self) -> "Voting":
@@ -196,8 +197,8 @@ class AsyncFleet(_BaseFleet):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, failure: object, *_: object) -> None:
-        self._close(failure is not None)
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
     @property
     def resumed(self) -> "AsyncVoting":

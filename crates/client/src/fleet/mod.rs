@@ -20,6 +20,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, Invalid, Project, ProjectId, PublicKey, Receipt, SecretKey,
@@ -68,7 +69,7 @@ pub enum VoteError {
     NotOurKey,
     #[error("epoch {0} is more than one ahead of this machine's clock: check the block's time")]
     Early(Epoch),
-    #[error("it may have a receipt, which the next run would then report: {0}")]
+    #[error("it may have a receipt, which a later run would then report: {0}")]
     Undecided(Box<VoteError>),
     #[error("it may have been counted, but no server proves whether it was: {0}")]
     Unprovable(Box<VoteError>),
@@ -121,6 +122,8 @@ struct Shared {
     /// Some votes have ended, so the store is probably idle.
     has_delivered: Notify,
     has_tidied: Notify,
+    /// Locked while the votes that earlier runs left undecided are settled in the background.
+    backlog: Arc<tokio::sync::Mutex<()>>,
     expired_senders: Semaphore,
     fate_reads: Semaphore,
     /// Takes the votes that were reported as undecided.
@@ -157,6 +160,7 @@ impl Fleet {
             store: Store::open(store, client.genesis().clone()).await?,
             has_delivered: Notify::new(),
             has_tidied: Notify::new(),
+            backlog: Arc::default(),
             expired_senders: Semaphore::new(sending::EXPIRED_AT_ONCE),
             fate_reads: Semaphore::new(unheard::FATES_AT_ONCE),
             expiry: Default::default(),
@@ -174,8 +178,10 @@ impl Fleet {
         }
 
         let ((ended, voting), mut resumed) = (Voting::new(), Vec::new());
+        let ((settled, backlog), left) = (Voting::new(), shared.store.undecided().await?);
         for (row, epoch, vote) in shared.store.outbox().await? {
-            let ended = ended.clone();
+            let is_backlog = left.len() > unheard::MOST_AWAITED && left.contains(&row);
+            let ended = if is_backlog { &settled } else { &ended }.clone();
             resumed.push((
                 row,
                 Given {
@@ -192,6 +198,8 @@ impl Fleet {
         fleet.spawn(shared.clone().deliver(allowed));
         fleet.spawn(shared.clone().keep_looking_up(arriving));
         fleet.spawn(shared.clone().keep_settling(undecided));
+        let has_backlog = shared.backlog.clone().lock_owned().await;
+        fleet.spawn(backlog.keep_only_receipts().map(|()| drop(has_backlog)));
         fleet.spawn(shared.store.clone().keep_clearing_outbox());
         fleet.spawn(shared.keep_tidying(keep_votes));
         Ok((fleet, voting))
@@ -305,6 +313,12 @@ impl Fleet {
         }
     }
 
+    /// Waits until it has asked about the votes that earlier runs left undecided, if those are so many that it
+    /// does that in the background.
+    pub async fn finish_settling(&self) {
+        drop(self.shared.backlog.lock().await);
+    }
+
     /// Does what dropping it does, although others may still refer to it.
     pub fn close(&self) {
         self.tasks.lock().abort_all();
@@ -359,9 +373,14 @@ impl Shared {
     /// the outbox, since this run may never have reached a server, or had the right time.
     fn give_up(&self, row: Row, given: Given, why: VoteError) {
         match given.is_resumed {
-            true => given.end(Err(VoteError::Undecided(why.into())), None),
+            true => self.report_undecided(row, given, why),
             false => self.end(row, given, Err(why)),
         }
+    }
+
+    fn report_undecided(&self, row: Row, given: Given, why: VoteError) {
+        let ticket = self.store.undecided_ticket(row);
+        given.end(Err(VoteError::Undecided(why.into())), Some(ticket));
     }
 
     /// Reports a saved vote, which leaves the outbox once the caller has the report.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use tidemark_types::{Epoch, Receipt};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::store::Ticket;
+use super::store::{Ticket, Told};
 use super::{Vote, VoteError, Voted};
 
 /// How a vote ended, and its place in the outbox, if it is to leave that.
@@ -119,6 +119,15 @@ impl Voting {
     /// Does what dropping it does, although others may still refer to it.
     pub fn abandon(&mut self) {
         *self = Self::new().1;
+    }
+
+    /// Stands in for a caller who was told that these votes are undecided, and is owed only their receipts.
+    pub(super) async fn keep_only_receipts(mut self) {
+        while let Some((voted, held)) = self.reports.recv().await {
+            if let (Ok(_), Some(mut held)) = (voted.receipt, held) {
+                held.0.2 = Told::NotItsReceipt;
+            }
+        }
     }
 
     async fn receive(&mut self) -> Option<Voted> {

@@ -49,7 +49,9 @@ const SURE_FLOOR: TableDefinition<(), u64> = TableDefinition::new("sure floor");
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
 /// The votes whose end has not been reported.
 const OUTBOX: TableDefinition<Row, AsGiven> = TableDefinition::new("waiting");
-/// An earlier release kept some of those here, each with its project as it was given.
+/// Those of them that were reported as undecided.
+const UNDECIDED: TableDefinition<Row, ()> = TableDefinition::new("undecided");
+/// An earlier release kept some of the outbox here, each with its project as it was given.
 const UNANSWERED: TableDefinition<Place, &str> = TableDefinition::new("unanswered");
 /// Each is an [`Inclusion`] if the flag is set, and otherwise a whole receipt.
 const RECEIPTS: TableDefinition<Place, (bool, &[u8])> = TableDefinition::new("receipts");
@@ -98,13 +100,23 @@ pub(super) enum Before {
     Receipted(Box<Receipt>),
 }
 
+/// What the caller knows of a vote.
+#[derive(Clone, Copy)]
+pub(super) enum Told {
+    /// So it leaves the outbox.
+    ItsEnd,
+    Undecided,
+    /// It has a receipt, of which the next run must tell.
+    NotItsReceipt,
+}
+
 /// A vote's place in the outbox, which travels with its report.
-pub(super) struct Ticket(Row, Arc<Outbox>);
+pub(super) struct Ticket(Row, Arc<Outbox>, pub Told);
 
 impl Ticket {
-    /// Takes the vote out of the outbox, unless the store is closed.
+    /// Records what the caller knows, unless the store is closed.
     pub fn hand_in(&self) {
-        self.1.reported.lock().push(self.0);
+        self.1.reported.lock().push((self.0, self.2));
         self.1.has_reported.notify_one();
     }
 }
@@ -112,8 +124,8 @@ impl Ticket {
 #[derive(Default)]
 struct Outbox {
     next_row: AtomicU64,
-    /// The rows that the next write removes.
-    reported: Mutex<Vec<Row>>,
+    /// What the next write records.
+    reported: Mutex<Vec<(Row, Told)>>,
     has_reported: Notify,
 }
 
@@ -176,7 +188,11 @@ impl Store {
     }
 
     pub fn ticket(&self, row: Row) -> Ticket {
-        Ticket(row, self.outbox.clone())
+        Ticket(row, self.outbox.clone(), Told::ItsEnd)
+    }
+
+    pub fn undecided_ticket(&self, row: Row) -> Ticket {
+        Ticket(row, self.outbox.clone(), Told::Undecided)
     }
 
     fn has_reported(&self) -> bool {
@@ -332,6 +348,15 @@ impl Store {
         .await
     }
 
+    /// The rows of the outbox that were reported as undecided.
+    pub async fn undecided(&self) -> Result<BTreeSet<Row>, StoreError> {
+        self.with_database(|database| {
+            let table = database.begin_read()?.open_table(UNDECIDED)?;
+            table.iter()?.map(|row| Ok(row?.0.value())).collect()
+        })
+        .await
+    }
+
     /// Whether an epoch's votes have been deleted.
     pub async fn has_forgotten(&self, epoch: Epoch) -> Result<bool, StoreError> {
         self.with_database(move |it| Ok(epoch < floor(&it.begin_read()?.open_table(FLOOR)?)?))
@@ -404,10 +429,16 @@ impl Store {
         let result = change(&transaction)?;
         let reported = std::mem::take(&mut *self.outbox.reported.lock());
         let mut outbox = transaction.open_table(OUTBOX)?;
-        for row in reported {
-            outbox.remove(row)?;
+        let mut undecided = transaction.open_table(UNDECIDED)?;
+        for (row, told) in reported {
+            undecided.remove(row)?;
+            match told {
+                Told::ItsEnd => _ = outbox.remove(row)?,
+                Told::Undecided => _ = undecided.insert(row, ())?,
+                Told::NotItsReceipt => {}
+            }
         }
-        drop(outbox);
+        drop((outbox, undecided));
         transaction.commit()?;
         Ok(result)
     }
@@ -488,6 +519,8 @@ fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<Row> {
     let votes = transaction.open_table(VOTES)?;
     let mut outbox = transaction.open_table(OUTBOX)?;
     let mut next_row = outbox.last()?.map_or(0, |it| it.0.value() + 1);
+    // An earlier release may have removed rows, whose numbers will be used again.
+    (transaction.open_table(UNDECIDED)?).retain_in(next_row.., |_, ()| false)?;
     for row in transaction.open_table(UNANSWERED)?.iter()? {
         let (place, project) = row?;
         let (hash, key) = votes

@@ -21,6 +21,9 @@ pub(super) const FATES_AT_ONCE: usize = 128;
 /// The same for votes that were reported as undecided. Nobody waits for those, and an outage leaves every
 /// fleet with many.
 const SETTLED_AT_ONCE: usize = 8;
+/// If earlier runs left more of them than this, a run settles them in the background. One that is started for
+/// each block must not wait for them, since the next needs its store.
+pub(super) const MOST_AWAITED: usize = 16;
 /// How many of them a fleet remembers. It leaves any more to the next run.
 pub(super) const MOST_UNDECIDED: usize = 500_000;
 
@@ -80,7 +83,7 @@ impl Shared {
             claim: vote.claim,
             rescue: vote.rescue,
         });
-        vote.given.end(Err(VoteError::Undecided(why.into())), None);
+        self.report_undecided(vote.row, vote.given, why);
     }
 
     /// Goes on asking about the undecided votes, while servers still have their batches, and so that

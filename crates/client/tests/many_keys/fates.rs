@@ -186,7 +186,9 @@ pub async fn leave_unanswered(
     for (key, claim) in claims {
         let place = (claim.epoch.0, claim.submitter.0, claim.project.0);
         (votes.insert(place, (claim.hash.0, key.0))).unwrap();
-        unanswered.insert(place, "0").unwrap();
+        unanswered
+            .insert(place, &*claim.project.to_string())
+            .unwrap();
     }
     drop((votes, unanswered));
     change.commit().unwrap();
@@ -413,5 +415,45 @@ async fn a_vote_whose_batch_most_have_deleted_waits_for_the_validator_that_is_do
         let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
         let have_receipts = resumed.all().await.into_iter().map(|it| it.receipt.is_ok());
         assert_eq!(Vec::from_iter(have_receipts), [is_back]);
+    }
+}
+
+/// Of twenty votes, only the first was counted.
+#[tokio::test]
+async fn no_run_waits_for_many_undecided_votes_and_only_their_receipts_are_reported() {
+    static IS_UP: AtomicBool = AtomicBool::new(false);
+    let mesh = Mesh::start(Network::new(4, 300_000), &[], |network, asked| {
+        let too_late = (asked.submit.submissions.iter()).map(|_| Err(RefusalCode::TooLate.into()));
+        match Vec::from_iter(asked.route.split('/'))[..] {
+            _ if !IS_UP.load(SeqCst) => silence(network),
+            ["submissions"] => Reply::answers(too_late),
+            ["submissions", _, "0", ..] => backed(network),
+            ["submissions", _, project, ..] => {
+                let project = project.parse().unwrap();
+                let (claim, batches) = (Claim { project, ..OLD }, network.chain(&[&[][..]; 5]));
+                let proofs =
+                    Vec::from_iter(batches.iter().filter_map(|it| FateProof::new(it, &claim)));
+                Reply::json(&FateReply {
+                    claim,
+                    fate: Fate::Absent,
+                    held: false,
+                    proofs,
+                })
+            }
+            _ => news(network, asked, 5),
+        }
+    });
+    let (folder, key) = (tempdir().unwrap(), vote(0, 1).key);
+    let claims = (0..20)
+        .map(ProjectId)
+        .map(|project| (key, Claim { project, ..OLD }));
+    leave_unanswered(&mesh, &folder, claims).await;
+    for expected in [vec![false; 20], vec![], vec![true], vec![]] {
+        let (fleet, resumed) = open(&mesh, &folder).await.unwrap();
+        let have_receipts = resumed.all().await.into_iter().map(|it| it.receipt.is_ok());
+        assert_eq!(Vec::from_iter(have_receipts), expected);
+        fleet.finish_settling().await;
+        drop(fleet);
+        IS_UP.store(true, SeqCst);
     }
 }

@@ -16,12 +16,15 @@ use tidemark_client::{Client, Fleet, Vote, Voted, Voting, printable, read_keys};
 use tidemark_types::files::without_secrets;
 use tidemark_types::{Epoch, Fate, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::timeout;
 
 use super::intake::{Intake, Saved};
 use crate::output::OutputArgs;
 
 /// How long a run that has ended may go on deleting old votes. The next run needs the store.
-const TIDYING: Duration = Duration::from_secs(1);
+const TIDYING: Duration = Duration::from_secs(4);
+/// The same for asking about an outage's votes, which can take any time, and loses nothing by being cut short.
+const SETTLING: Duration = Duration::from_millis(500);
 
 struct FleetRun<'a> {
     fleet: Arc<Fleet>,
@@ -88,7 +91,10 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         }
     };
     let outcome = reporting.await;
-    _ = tokio::time::timeout(TIDYING, run.fleet.finish_tidying()).await;
+    _ = tokio::join!(
+        timeout(TIDYING, run.fleet.finish_tidying()),
+        timeout(SETTLING, run.fleet.finish_settling()),
+    );
     // It is closed before the reports are dropped, so that the next run makes those that we have not.
     run.fleet.close();
     outcome.map(|()| u8::from(run.has_failed.get()).into())
