@@ -4,7 +4,7 @@ use serde_json::Value;
 use tidemark_types::files::read_genesis;
 
 use crate::desk::{error_of, eventually};
-use crate::network::Network;
+use crate::network::{Network, get};
 
 #[test]
 fn a_read_that_no_server_answers_exits_with_3_and_a_mistake_with_1() {
@@ -34,6 +34,14 @@ fn a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1() {
     let (other, network) = (Network::founded(), Network::founded());
     let (_running, desk) = (network.start(), &network.outsider);
     eventually("a batch", || desk.attempt("batch 0").status.success());
+    // A server that has no batch yet says the same as one of any other network.
+    let validators = (0..4).map(|seat| network.ports.api(seat));
+    for server in validators.chain([network.ports.anchor()]) {
+        eventually("every server has it", || {
+            let status = get(server, "/v1/status").map_or(Value::Null, |it| it.parse().unwrap());
+            status["next"].as_u64() > Some(0)
+        });
+    }
     let hash = read_genesis(&desk.folder.join("genesis.json"))
         .unwrap()
         .hash();
