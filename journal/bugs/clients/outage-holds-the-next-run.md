@@ -3,12 +3,13 @@
 **Status:** fixed, and never released.  **Found by:** a tester on real processes.
 
 **How it showed.** An outage left 12,000 votes undecided. The next `submit --keys` proved each absent before it exited, so five of the ten runs after the outage found the store locked, and voted nothing.
+A Python program that was run for each block sent them all again each time, which doubled the time to its own receipts.
 
 **Cause.** [Our fix](cut-off-fleet-fails-a-counted-vote.md) kept such votes in the outbox, and a run waits for all that it resumes.
 
-**Fix.** The store notes which votes were reported as undecided. If those are more than 16, later runs settle them in the background, and report only their receipts.
+**Fix.** The store notes which votes were reported as undecided. If those are more than 16, later runs settle them in the background, 2,048 at a time, and report only their receipts.
 The command gives that half a second before it exits. A vote that was never reported is still waited for.
 
-**Cost.** A new table, in the same format `fleet 1`. Short runs clear a large backlog only bit by bit, and each reads all of it as it starts. A Python run that closes as soon as it has its receipts cleared about 200 in a tester's runs, and sent the rest again each time, which delayed its own receipts by 0.4 s with 20,000 left. A receipt that one run finds is reported by the next.
+**Cost.** A new table, in the same format `fleet 1`. Short runs clear a large backlog only bit by bit, and each reads all of it as it starts. A Python run that closes as soon as it has its receipts clears a few hundred at most. A receipt that one run finds is reported by the next.
 
 **Test.** `no_run_waits_for_many_undecided_votes_and_only_their_receipts_are_reported`.

@@ -32,7 +32,7 @@ use tokio::task::JoinSet;
 pub use self::keys::{STORE_NAME, read_keys};
 use self::reporting::Given;
 pub use self::reporting::Voting;
-use self::store::{Row, Store};
+use self::store::{OutboxRow, Row, Store};
 pub use self::store::{SavedVote, StoreError};
 use crate::{Client, Error, Failure, Server, SignError, may_be_of_a_later_era};
 
@@ -177,29 +177,23 @@ impl Fleet {
             _ = client.record(&claim);
         }
 
-        let ((ended, voting), mut resumed) = (Voting::new(), Vec::new());
-        let ((settled, backlog), left) = (Voting::new(), shared.store.undecided().await?);
-        for (row, epoch, vote) in shared.store.outbox().await? {
-            let is_backlog = left.len() > unheard::MOST_AWAITED && left.contains(&row);
-            let ended = if is_backlog { &settled } else { &ended }.clone();
-            resumed.push((
-                row,
-                Given {
-                    vote,
-                    epoch,
-                    is_resumed: true,
-                    ended,
-                },
-            ));
-        }
-        let (numbered, unnumbered) = shared.number(resumed);
-        let allowed = shared.save(Vec::new(), numbered).await?;
-        shared.look_up_later(unnumbered);
+        let (mut rows, left) = (
+            shared.store.outbox().await?,
+            shared.store.undecided().await?,
+        );
+        let is_backlog = |row| left.len() > unheard::MOST_AWAITED && left.contains(&row);
+        let backlog = Vec::from_iter(rows.extract_if(.., |it| is_backlog(it.0)));
+        let (allowed, voting) = shared.resume(rows).await?;
         fleet.spawn(shared.clone().deliver(allowed));
         fleet.spawn(shared.clone().keep_looking_up(arriving));
         fleet.spawn(shared.clone().keep_settling(undecided));
         let has_backlog = shared.backlog.clone().lock_owned().await;
-        fleet.spawn(backlog.keep_only_receipts().map(|()| drop(has_backlog)));
+        fleet.spawn(
+            shared
+                .clone()
+                .settle_backlog(backlog)
+                .map(|()| drop(has_backlog)),
+        );
         fleet.spawn(shared.store.clone().keep_clearing_outbox());
         fleet.spawn(shared.keep_tidying(keep_votes));
         Ok((fleet, voting))
@@ -346,6 +340,30 @@ impl Drop for Fleet {
 }
 
 impl Shared {
+    /// Takes up rows of the outbox again, and returns those votes that can be sent at once.
+    async fn resume(
+        &self,
+        rows: Vec<OutboxRow>,
+    ) -> Result<(Vec<sending::Allowed>, Voting), StoreError> {
+        let (ended, voting) = Voting::new();
+        let given = |(row, epoch, vote)| {
+            let (is_resumed, ended) = (true, ended.clone());
+            (
+                row,
+                Given {
+                    vote,
+                    epoch,
+                    is_resumed,
+                    ended,
+                },
+            )
+        };
+        let (numbered, unnumbered) = self.number(rows.into_iter().map(given).collect());
+        let allowed = self.save(Vec::new(), numbered).await?;
+        self.look_up_later(unnumbered);
+        Ok((allowed, voting))
+    }
+
     /// The oldest epoch whose votes a batch may still list, by this machine's clock.
     fn oldest_open(&self) -> Epoch {
         let late_window = self.client.genesis().limits().late_window;

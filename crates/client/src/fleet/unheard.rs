@@ -11,7 +11,7 @@ use tokio::sync::mpsc::{Receiver, UnboundedSender};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::sending::{Answer, Numbered, may_pass};
-use super::store::Row;
+use super::store::{OutboxRow, Row};
 use super::{Shared, VoteError};
 use crate::timers::{LONGEST_PAUSE, QUICK_LOOK};
 use crate::{Error, Failure};
@@ -24,6 +24,8 @@ const SETTLED_AT_ONCE: usize = 8;
 /// If earlier runs left more of them than this, a run settles them in the background. One that is started for
 /// each block must not wait for them, since the next needs its store.
 pub(super) const MOST_AWAITED: usize = 16;
+/// It takes them up so many at a time, so that they do not delay its own votes.
+const BACKLOG_AT_ONCE: usize = 2048;
 /// How many of them a fleet remembers. It leaves any more to the next run.
 pub(super) const MOST_UNDECIDED: usize = 500_000;
 
@@ -112,6 +114,17 @@ impl Shared {
             if must_rest {
                 sleep(LONGEST_PAUSE).await;
             }
+        }
+    }
+
+    /// Takes up the votes that earlier runs reported as undecided.
+    pub(super) async fn settle_backlog(self: Arc<Self>, rows: Vec<OutboxRow>) {
+        for rows in rows.chunks(BACKLOG_AT_ONCE) {
+            // A store that fails is reported by the next vote.
+            let Ok((allowed, voting)) = self.resume(rows.into()).await else {
+                return;
+            };
+            tokio::join!(self.clone().deliver(allowed), voting.keep_only_receipts());
         }
     }
 
