@@ -6,7 +6,7 @@
 
 **Cause.** Its label names the key, and an observer takes only a label that names none.
 
-**Fix.** An observer takes a validator's folder over if the folder's own handovers show that its key has left the committee. It takes the key out of the label first, so no validator can use what an observer has written.
+**Fix.** An observer takes a validator's folder over if the folder's own handovers and batches show that its key [has left the committee](observer-takes-a-sitting-leavers-folder.md). It takes the key out of the label first, so no validator can use what an observer has written.
 
 **Cost.** That cannot be undone. If a rescue brings the leaver's committee back, it signs on an empty folder. The folder of a validator that lost its key while in office is still refused, since it cannot be told from one that is only stopped.
 

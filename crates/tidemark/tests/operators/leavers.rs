@@ -15,8 +15,9 @@ fn an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators() {
     eventually("fir answers", || get(ports.api(4), "/v1/status").is_some());
     pass_round(&network, [ash, birch, cedar, fir], SIGN);
     put_in_force(&network, "");
-    eventually("elm has retired", || {
-        !elm.files_named("ended-before-1").is_empty()
+    let first = &network.outsider.json("amend submit 1.json")["in_force"];
+    eventually("elm has a batch of its successors", || {
+        get(ports.api(3), &format!("/v1/batches/{first}")).is_some()
     });
     let entries = || get(ports.api(3), "/v1/batches/0/entries");
     eventually("elm serves the first entries", || entries().is_some());
@@ -25,6 +26,19 @@ fn an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators() {
 
     let observe = format!("observer --data-dir data --api-listen {}", ports.api(3));
     assert!(error_of(&mut ash.command(&observe)).contains("belongs to another key"));
+    // This one knows of the handover, but not that it has happened.
+    std::fs::create_dir(elm.folder.join("early")).unwrap();
+    for file in std::fs::read_dir(elm.folder.join("data")).unwrap() {
+        let name = file.unwrap().file_name().into_string().unwrap();
+        if name == "LABEL" || name.starts_with("handovers") {
+            let [from, to] = ["data", "early"].map(|it| elm.folder.join(it).join(&name));
+            std::fs::copy(from, to).unwrap();
+        }
+    }
+    let mut early = network.spawn(elm, &observe.replace(" data ", " early "));
+    eventually("it is refused too", || early.ended().is_some());
+    assert!(network.log(elm).contains("belongs to another key"));
+
     let mut observer = network.spawn(elm, &observe);
     eventually("the observer serves them", || {
         assert!(observer.ended().is_none(), "{}", network.log(elm));
