@@ -7,6 +7,7 @@
 **Cause.** The check before submitting asked a sitting validator at its old URL.
 
 **Fix.** It also asks at each new URL. If more than f of those do not lead to their validators, `ceremony join` waits, and `amend submit` refuses and names them. Up to f may still move after the amendment.
+URLs from earlier amendments count too: at first they did not, and a tester on real processes moved all four wrongly, one at a time.
 Validators do not check this, since one of them may not reach a URL that clients can, and a quorum has signed for these.
 
 **Cost.** To move more than f at once, operators must open the new URLs first, or give `--allow-benching`.

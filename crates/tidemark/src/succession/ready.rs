@@ -190,14 +190,11 @@ impl Bench {
     }
 }
 
-/// The present validators that do not answer at the new URLs which the next council gives them.
+/// Those who stay, and do not answer at their URLs in the next council, if any of those URLs is new.
 async fn astray(client: &Client, present: &Council, next: &Council) -> Vec<(String, String)> {
     let roster = client.roster();
     let ask = async |member: &Member, old: &Server| {
-        let contact = next.contact(&member.name)?;
-        if present.contact(&member.name) == Some(contact) || !next.validators.contains(member) {
-            return None;
-        }
+        let contact = (next.contact(&member.name)).filter(|_| next.validators.contains(member))?;
         let url = old.given_url().lend_password_to((&contact.api).into());
         let answers = match Server::at(url.with_password()) {
             Ok(new) => (crate::status::validator(client, member, &new).await).is_ok(),
@@ -206,7 +203,12 @@ async fn astray(client: &Client, present: &Council, next: &Council) -> Vec<(Stri
         (!answers).then(|| (member.name.clone(), format!("does not answer at {url}")))
     };
     let asking = Vec::from_iter(roster.validators().map(|(member, old)| ask(member, old)));
-    join_all(asking).await.into_iter().flatten().collect()
+    let silent = Vec::from_iter(join_all(asking).await.into_iter().flatten());
+    let is_moved = |(name, _): &(String, _)| present.contact(name) != next.contact(name);
+    match silent.iter().any(is_moved) {
+        true => silent,
+        false => Vec::new(),
+    }
 }
 
 /// The status of a member of the next council, once any hiccup has had time to pass.

@@ -37,6 +37,7 @@ fn more_than_f_validators_are_not_moved_to_urls_that_lead_nowhere() {
     share_the_directory(&network);
     let (desk, ports, _processes) = (&network.outsider, &network.ports, network.start());
     let sign_with_slips = |slips| {
+        _ = std::fs::remove_file(desk.folder.join("1.json"));
         let mut draft = "amend draft 1.json".to_owned();
         for (seat, operator) in network.operators.iter().enumerate() {
             let (name, peer, port) = (&operator.name, ports.peer(seat), ports.api(seat).port());
@@ -46,11 +47,13 @@ fn more_than_f_validators_are_not_moved_to_urls_that_lead_nowhere() {
         desk.run(&draft);
         pass_round(&network, &network.operators, "amend sign 1.json");
     };
-    sign_with_slips(2);
-    let error = error_of(&mut desk.command("amend submit 1.json"));
-    assert!(error.contains("ash (does not answer at https:"), "{error}");
-
-    std::fs::remove_file(desk.folder.join("1.json")).unwrap();
+    let assert_two_are_refused = || {
+        sign_with_slips(2);
+        let error = error_of(&mut desk.command("amend submit 1.json"));
+        assert!(error.contains("ash (does not answer at https:"), "{error}");
+    };
+    assert_two_are_refused();
     sign_with_slips(1);
     put_in_force(&network, "");
+    assert_two_are_refused();
 }
