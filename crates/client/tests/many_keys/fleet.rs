@@ -480,3 +480,36 @@ async fn a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batc
         "it downloaded a whole batch"
     );
 }
+
+// Open bug: journal/bugs/clients/settled-receipt-is-tidied-unreported.md
+#[tokio::test]
+#[should_panic(expected = "the receipt was deleted unreported")]
+async fn a_receipt_that_was_found_in_the_background_is_reported_after_tidying_and_pruning() {
+    static STAGE: AtomicUsize = AtomicUsize::new(0);
+    let network = Network::new(4, 300_000);
+    let batches = Vec::from_iter((0..5).map(|it| batch(&network, it, both_listed(it)).to_bytes()));
+    let mesh = Mesh::start(network, &[], move |network, asked| {
+        match (STAGE.load(SeqCst), asked.route.starts_with("submissions/")) {
+            (1, true) => crate::fates::backed(network),
+            (2, true) => crate::fates::not_kept(network),
+            (2, false) => serve(&batches, asked),
+            _ => Reply::Body(502, String::new()),
+        }
+    });
+    let folder = tempdir().unwrap();
+    let fleet = keeping(&mesh, &folder, 0).await;
+    cast(&fleet, Epoch(0), vote(0, 1)).await.unwrap_err();
+    STAGE.store(1, SeqCst);
+    while fleet.saved(Epoch(0)).await.unwrap()[0].receipt.is_none() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    STAGE.store(2, SeqCst);
+    // A starved machine may miss its quick look at the anchor log.
+    for _ in 0..50 {
+        fleet.finish_tidying().await;
+    }
+    drop(fleet);
+    let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
+    let report = resumed.all().await.remove(0);
+    report.receipt.expect("the receipt was deleted unreported");
+}
