@@ -39,12 +39,21 @@ fn one_that_is_silent_or_must_recover_holds_up_the_first_batch_for_only_an_epoch
 
 #[test]
 fn one_that_starts_within_that_epoch_has_its_receipt_honoured() {
-    for late_ms in (0..=1_800).step_by(200) {
-        let (mut world, receipt) = rescued_without_the_fourth();
-        world.run_for_ms(late_ms);
-        world.start(&[3]);
-        world.assert_resumes(&FOUNDERS);
-        let batch = &world.hosts[0].data.archive[&receipt.deadline()];
-        assert!(batch.lists(receipt.claim()), "broken after {late_ms} ms");
-    }
+    (0..=1_800).step_by(200).for_each(assert_is_honoured_after);
+}
+
+// Open bug: journal/bugs/rescues/slow-starter-loses-its-receipts.md
+#[test]
+#[should_panic(expected = "broken after 3500 ms")]
+fn and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer() {
+    assert_is_honoured_after(3_500);
+}
+
+fn assert_is_honoured_after(late_ms: u64) {
+    let (mut world, receipt) = rescued_without_the_fourth();
+    world.run_for_ms(late_ms);
+    world.start(&[3]);
+    world.assert_resumes(&FOUNDERS);
+    let batch = &world.hosts[0].data.archive[&receipt.deadline()];
+    assert!(batch.lists(receipt.claim()), "broken after {late_ms} ms");
 }
