@@ -8,16 +8,16 @@
 use std::ops::Range;
 
 use tidemark_protocol::ProcessStatus;
-use tidemark_types::{Epoch, ValidatorSet};
+use tidemark_types::{Epoch, PublicKey};
 
 #[derive(Clone, Default)]
 pub struct Refill {
     lacks_scarce_batch: bool,
     has_sat_out: bool,
-    /// The members that seem to be down.
-    pub absentees: ValidatorSet,
-    /// If all but some members have been asked for every attestation that we lack, those members.
-    pub unasked: Option<ValidatorSet>,
+    /// The peers that we hear, once we have waited a while for the rest.
+    pub present: Option<Vec<PublicKey>>,
+    /// The members that have yet to be asked for some attestation from before a rescue, if that is known.
+    pub unasked: Option<Vec<PublicKey>>,
     /// Whether it has been found to lack no scarce outline.
     pub has_outlines: bool,
     /// Outlines from this epoch on are not scarce. While it is `None`, remains do not count.
@@ -32,7 +32,7 @@ impl Refill {
     pub fn update(&mut self, process: &ProcessStatus) {
         self.lacks_scarce_batch = process.lacks_scarce_batch;
         self.has_sat_out = process.has_sat_out;
-        self.absentees = process.absentees;
+        self.present.clone_from(&process.present);
         self.plentiful_from = process.plentiful_from;
     }
 
@@ -48,7 +48,9 @@ impl Refill {
     /// A member that is down counts among the f itself. Were the rescued to wait for it, the whole mesh
     /// could be unready.
     fn awaits_only_absentees(&self) -> bool {
-        let are_absent = |it| (it - self.absentees) == ValidatorSet::EMPTY;
-        !self.has_sat_out && self.has_outlines && self.unasked.is_some_and(are_absent)
+        let (Some(unasked), Some(present)) = (&self.unasked, &self.present) else {
+            return false;
+        };
+        !self.has_sat_out && self.has_outlines && !unasked.iter().any(|it| present.contains(it))
     }
 }

@@ -2,13 +2,13 @@
 //! disk lacks. A new, old or damaged disk's history is not complete until then, since the next disk to be
 //! replaced may have the last copy.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures_util::StreamExt;
 use tidemark_client::SignatureParts;
 use tidemark_store::Error;
-use tidemark_types::{Epoch, Genesis, PublicKey, ValidatorSet};
+use tidemark_types::{Epoch, Genesis, PublicKey};
 use tokio::time::sleep;
 
 use super::gathering::combine;
@@ -40,7 +40,7 @@ pub async fn inherit(
         servers: Servers::new(founders),
         does_without,
         complete: BTreeSet::new(),
-        ahead: (ValidatorSet::EMPTY, 0),
+        asked_before: BTreeMap::new(),
     };
     search.seek_all().await?;
     let (history, mut noted) = (&handle.history, Epoch(0));
@@ -61,8 +61,8 @@ struct Search<'a> {
     does_without: bool,
     /// The URLs of the members that said that their histories were complete, when we last got stuck.
     complete: BTreeSet<String>,
-    /// Every member but these has been asked for the epochs before this one.
-    ahead: (ValidatorSet, u64),
+    /// Each of these members has been asked for the epochs before this one.
+    asked_before: BTreeMap<PublicKey, u64>,
 }
 
 impl Search<'_> {
@@ -106,35 +106,50 @@ impl Search<'_> {
     async fn seek_ahead(&mut self, epochs: Range<u64>) -> Result<(), Error> {
         let refill = &self.handle.report.refill;
         let Refill {
-            absentees,
+            present,
             lost_outlines,
             ..
         } = refill.lock().clone();
-        let mut next = match self.ahead {
-            (unasked, next) if unasked - absentees == ValidatorSet::EMPTY => next.max(epochs.start),
-            _ => epochs.start,
-        };
+        let eras = self.handle.history.genesis();
+        let rescued_at = eras.last_restart().map_or(Epoch(0), |it| it.epoch);
+        let epochs = epochs.start..epochs.end.min(rescued_at.0);
+        let members = self.servers.members(&eras, self.us).into_iter();
+        let mut members = Vec::from_iter(members.map(|(key, _)| key));
+        members.retain(|it| eras.at(rescued_at).membership.validator_with(it).is_some());
+        let mut awaited = members.clone();
+        awaited.retain(|key| present.as_ref().is_none_or(|it| it.contains(key)));
+        let progress = |key| self.asked_before.get(key).copied().unwrap_or(0);
+        let mut next = awaited
+            .iter()
+            .map(progress)
+            .min()
+            .unwrap_or(0)
+            .max(epochs.start);
         while next < epochs.end {
             // No attestation can be checked without its header.
             let after = match lost_outlines.iter().find(|it| it.contains(&next)) {
                 Some(lost) => lost.end,
-                None => self.seek(next..epochs.end, Some(absentees)).await?,
+                None => self.seek(next..epochs.end, Some(&awaited)).await?,
             };
             if std::mem::replace(&mut next, after) == after {
                 break;
             }
         }
-        self.ahead = (absentees, next);
-        refill.lock().unasked = (next >= epochs.end).then_some(absentees);
+        for key in awaited {
+            let before = self.asked_before.entry(key).or_default();
+            *before = next.max(*before);
+        }
+        members.retain(|it| self.asked_before.get(it) < Some(&epochs.end));
+        refill.lock().unasked = Some(members);
         Ok(())
     }
 
     /// Asks for the first page of these epochs that we lack, and returns the epoch to go on from. If
-    /// `excused` is given, it is enough that all other members answer.
+    /// `awaited` is given, it is enough that those members answer.
     async fn seek(
         &mut self,
         epochs: Range<u64>,
-        excused: Option<ValidatorSet>,
+        awaited: Option<&[PublicKey]>,
     ) -> Result<u64, Error> {
         let (history, end) = (&self.handle.history, epochs.end.min(epochs.start + STRIDE));
         let mut epochs = at_leisure(history, move |it| lacking(it, epochs.start..end)).await;
@@ -150,7 +165,7 @@ impl Search<'_> {
             .servers
             .ask_the_living(&eras, first, Epoch(end - 1))
             .await;
-        let is_enough = self.is_enough(&eras, first, &parts, excused);
+        let is_enough = self.is_enough(&eras, first, &parts, awaited);
         let store = move |history: &History| {
             combine(history, &epochs, &mut parts)?;
             let is_settled = |epoch: &Epoch| {
@@ -176,7 +191,7 @@ impl Search<'_> {
         eras: &Genesis,
         first: Epoch,
         parts: &SignatureParts,
-        excused: Option<ValidatorSet>,
+        awaited: Option<&[PublicKey]>,
     ) -> bool {
         let (newest, known) = (
             &eras.newest().membership,
@@ -185,16 +200,9 @@ impl Search<'_> {
         let (committee, has_answered) = (newest.committee(), |url: &str| {
             parts.answers.contains_key(url)
         });
-        if let Some(excused) = excused {
-            let is_excused = |key| {
-                newest
-                    .validator_with(key)
-                    .is_some_and(|it| excused.contains(it))
-            };
-            return self.does_without
-                || known
-                    .iter()
-                    .all(|(key, it)| has_answered(it.url()) || is_excused(key));
+        if let Some(awaited) = awaited {
+            let mut asked = known.iter().filter(|(key, _)| awaited.contains(key));
+            return self.does_without || asked.all(|(_, it)| has_answered(it.url()));
         }
         let others = committee.size() - usize::from(newest.validator_with(&self.us).is_some());
         // By a slip, two members may have one URL.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidemark_types::{Claim, Epoch, Evidence, ValidatorSet};
+use tidemark_types::{Claim, Epoch, Evidence, PublicKey, ValidatorSet};
 
 use super::Seats;
 use super::setup::SeatObstacle;
@@ -31,8 +31,8 @@ pub struct ProcessStatus {
     pub has_sat_out: bool,
     /// If so, or if a rescue may have spared it that, the epoch from which over f peers hold every batch.
     pub plentiful_from: Option<Epoch>,
-    /// The members of the newest era that it does not hear, once it has waited for them for a while.
-    pub absentees: ValidatorSet,
+    /// The peers that it hears, once it has waited a while for the rest.
+    pub present: Option<Vec<PublicKey>>,
     /// Whether it may still lack a scarce batch. The shell keeps this on disk for the next start.
     pub is_refilling: bool,
     /// Some of the holes in the archive that no source has been able to fill.
@@ -83,11 +83,21 @@ impl<M: Machine> Seats<M> {
         let has_sat_out = self.seat_records.has_sat_out();
         let is_rescued = self.setup.key.is_some() && self.genesis().last_restart().is_some();
         let has_waited = !self.follower.awaits_the_silent(now.steady_ms);
-        let newest = self.genesis().newest().number();
-        let judged = seat.iter().filter(|it| has_waited && it.0 == newest);
-        let absentees = judged.flat_map(|it| &it.1.peers).filter(|it| !it.reachable);
+        let present = seat.iter().flat_map(|(era, it)| {
+            let era = self.genesis().numbered(*era);
+            let heard = it.peers.iter().filter(|it| it.reachable);
+            heard.filter_map(move |it| {
+                Some(
+                    era?.membership
+                        .council()
+                        .validators
+                        .get(it.validator.index())?
+                        .key,
+                )
+            })
+        });
         ProcessStatus {
-            absentees: absentees.map(|it| it.validator).collect(),
+            present: has_waited.then(|| present.collect()),
             seat,
             next_epoch: self.next_epoch(),
             freshness,

@@ -1,5 +1,7 @@
 //! After a rescue, one disk may have the only attestations of a retired key.
 
+use std::cell::OnceCell;
+
 use tidemark_types::Epoch;
 use tidemark_types::api::State;
 
@@ -50,4 +52,32 @@ async fn the_rescued_count_as_faulty_while_a_running_member_has_the_only_attesta
     rig.mesh.kill(&VALIDATORS[..1]);
     rig.resume(&VALIDATORS[..1]).await;
     assert!(attests_before(&rig, 1, end).await);
+}
+
+#[tokio::test]
+async fn a_change_of_committee_does_not_have_the_rescued_wait_for_an_absentee_again() {
+    let (rig, _) = rescued().await;
+    rig.launch(&VALIDATORS[1..]);
+    let votes = async || rig.state(1).await.filter(|it| *it == State::Voting);
+    until("it to stop waiting", votes).await;
+    let status = async || rig.status(VALIDATORS[1]).await;
+    let era = until("its status", status).await.era;
+    let scarce_at = OnceCell::new();
+    let change = async || {
+        rig.client.refresh().await;
+        let change = rig
+            .mesh
+            .amend(&[], &[], |it| it.limits.submitter_quota += 1);
+        change.await.unwrap();
+    };
+    let is_in_force = async || {
+        let status = status().await?;
+        if status.history.scarce {
+            scarce_at.get_or_init(|| status.next);
+        }
+        (status.era > era).then_some(status.era_from)
+    };
+    let ((), first) = tokio::join!(change(), until("the change", is_in_force));
+    // At the handover itself, it may not have heard yet which batches its new peers hold.
+    assert!(scarce_at.get().is_none_or(|it| it.next() >= first));
 }
