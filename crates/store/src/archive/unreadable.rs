@@ -53,9 +53,11 @@ impl Archive {
         // A disk may refuse to change part of a page that it cannot read, so this is a new file.
         let path = self.marks.path.clone();
         self.marks = File::open(path.with_extension("new-marks"))?;
+        self.marks.cut(0)?;
         self.write_marks(&index.marks, 0)?;
-        self.marks
-            .cut((index.marks.len() * super::MARK_BYTES) as u64)?;
+        // Without a seal, the next opening would take a damaged record for a torn append.
+        let end = (index.marks.len() * super::MARK_BYTES) as u64;
+        self.marks.append(end, &index.seal())?;
         file::rename(&self.marks.path, &path)?;
         self.marks = File::open(path)?;
         self.write_tally(&index)?;

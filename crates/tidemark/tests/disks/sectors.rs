@@ -219,6 +219,15 @@ async fn a_signer_that_cannot_read_its_last_batch_signs_once_another_has_left_it
     assert_succeeds(sign.output().unwrap());
 }
 
+#[tokio::test]
+async fn an_index_that_is_rebuilt_keeps_its_seal() {
+    let (rig, node) = (in_need_of_a_rescue().await, VALIDATORS[0]);
+    let before = restart_unable_to_read(&rig, node, "batches.marks");
+    until("its start", async || rig.state(0).await).await;
+    let after = fs::read(rig.mesh.network.disk(node).join("batches.marks"));
+    assert_eq!(after.unwrap(), before);
+}
+
 /// An open bug: see journal/bugs/disks/unreadable-sector-stops-the-start.md.
 #[tokio::test]
 #[should_panic(expected = "it cannot start")]
