@@ -69,7 +69,7 @@ Each change since `30db6329` was checked by a reviewer who did not write the cha
 | `pieces_cannot_pile_up_behind_one_gap_or_many_although_a_little_is_read`, `a_sender_that_keeps_a_slow_readers_window_full_is_admitted` | Both are renamed. The first also refuses pieces in order. The second has no losses, and no pieces of 30 bytes. | Sparing pieces in order [let a liar take 300 MB](bugs/bounds/liars-link-pins-gigabytes.md). | The first is stricter. The second is **weaker:** a slow reader of very many small messages now loses its link, which is that fix's cost. |
 | `key_folders_that_remember_nothing_cannot_vouch_for_an_empty_log` | No longer expected to fail. It also deletes `started`, starts on the empty disks, and does not wait for a listing. | [It is fixed](bugs/rescues/blank-key-folders-vouch-for-an-empty-log.md), and the ceremony's backup has no such file. | Stricter. A twin keeps the file. |
 | `a_request_leaves_the_room_at_the_first_beat_after_its_wait`, `a_request_that_states_no_wait_leaves_the_room_when_the_default_is_over`, and the outside check *kept_waiting* | The first is no longer expected to fail. The second allows 40 ms past the wait, and the check 160 ms and the transit. | They allowed or demanded [400 ms more](bugs/load/wait-is-overrun.md). | Stricter. |
-| `a_vote_that_the_lane_has_no_room_for_is_refused_soon_after_its_wait_or_its_cutoff` | Each refusal must come within 40 ms. That at the cutoff may have any reason for `busy`. | The same. | Stricter about the times. **Weaker** about that reason, which had to be `waited_too_long`. |
+| `a_vote_that_the_lane_has_no_room_for_is_refused_soon_after_its_wait_or_its_cutoff` | Each refusal must come within 40 ms. That at the cutoff is now `lane_full`, since no later epoch is open. | The same. | Stricter about the times. It was **weaker** while it took any reason. `413b2ddc` made it exact again. |
 | `a_batch_is_computed_again_from_its_parcels_and_one_that_it_left_out`, `a_bad_sector_in_the_index_stops_no_start` | Both were expected to fail. Their cases must now pass, and the expected failures have 20 such parcels, and a sector among the handovers. | Both bugs are partly fixed. | Stricter. |
 | `a_share_that_its_validator_cannot_read_is_named…`, `shares_that_root_writes_take_validators…` | The first demands status 1 of `amend show`, not 0. The second waits for 0. | They demanded [the bug](bugs/handovers/show-passes-what-submit-refuses.md). | The old ones were wrong. As exact. |
 | `nor_for_one_that_a_running_validator_proves_to_have_happened` | The witness cannot reach the log, which must still lack the rescue at the end. | It [raced that witness](bugs/tests/test-races-a-validator-that-refills-the-log.md). | The old one failed on a right refusal. Stricter. |
@@ -85,6 +85,8 @@ Each change since `30db6329` was checked by a reviewer who did not write the cha
 | The planted bug of a rescue's late wait | It is planted in another line. | That code changed. | The same fault. Its author saw the same tests catch it. |
 | The outside scene `followers` | Its last 800 followers come one at a time. | It [flagged a cut that D93 allows](bugs/tests/followers-race-for-the-last-places.md). | The old one was wrong. The check is the same, but no scene now has a few addresses racing for the last places. |
 | `a_cached_header_is_noticed_after_any_other_fields` | Two more kinds of field. | [They were misread](bugs/bounds/pollers-age.md). | Stricter. |
+| `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | It waits until every server has a batch. | [One with none](bugs/tests/test-asks-a-server-with-no-batch.md) answers alike in every network. | The old set-up was wrong. The same assertions. |
+| `no_command_prints_a_password_even_one_in_the_wrong_place`, `an_observer_serves_a_leavers_folder…`, `more_than_f_validators_are_not_moved…`, `test_only_a_run_that_fails_leaves_the_reports…` | One more case each. The second's leaver first gets a batch of its successors. | They cover a later fix too. | Stricter. |
 | Other fixtures and callers | New fields, arguments and `await`s, shared set-ups, and logs on a failure. | Signatures changed, or new tests use them. | Mechanical. |
 
 Other fixes were taken back, with their own tests, and the older tests restored. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted

@@ -24,8 +24,10 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [The example contract could be moved back to an older epoch](example-rolls-back.md) | a tester on real processes |
 | [Saved votes vanished after a minute's downtime](expired-vote-vanishes.md) | a tester on real processes |
 | [After one failed write, `outcomes` hung](failed-write-hangs-outcomes.md) | a tester on real processes |
+| [Far from the servers, a run for each block still never tidied](far-short-runs-still-never-tidy.md) | a tester on real processes |
 | [A clock that was briefly ahead locked a fleet's store](fast-clock-locks-the-store.md) | a tester on real processes |
 | [A fleet called a vote too late when it could not learn its fate](fate-unproved-is-too-late.md) | a review |
+| [A Python program that failed lost its votes' errors, if it closed its fleet in `finally`](finally-close-loses-errors.md) | a tester on real processes |
 | [A client that started from an observer's URL never read from it](first-observer-is-never-asked.md) | a tester on real processes |
 | [A fleet gave saved votes up at their cutoff](fleet-gives-up-at-the-cutoff.md) | a tester on real processes |
 | [`batch --follow` skipped batches if it was started during an outage](follow-begun-in-an-outage-skips-batches.md) | a tester on real processes |
@@ -50,6 +52,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One fate that could not be proved hid all those beside it](one-fate-fails-its-group.md) | a tester, by reading |
 | [One key decides an open project if nobody else votes (not a bug)](one-key-decides-a-quiet-epoch.md) | a review |
 | [Commands that read exited with 1 when every server was down](outage-exits-with-1.md) | a tester, by reading |
+| [After an outage, a fleet's next run held its store for many blocks](outage-holds-the-next-run.md) | a tester on real processes |
 | [The Rust client stopped waiting for a fate when every validator was `recovering` for a moment](outcomes-gives-up-at-once.md) | a test on a busy machine |
 | [One liar could freeze a fleet with a padded parcel](padded-parcel-stalls-a-fleet.md) | a tester on real processes |
 | [The status page called a sound validator unreachable, if its URL had a password](page-calls-a-sound-validator-unreachable.md) | a tester, in a browser against real processes |
@@ -60,6 +63,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After `connect`, Python called project "7" unknown](python-number-as-text.md) | a tester on real processes |
 | [One paused validator made Python's `outcomes` fail](python-reads-wait-for-a-paused-validator.md) | a tester on real processes |
 | [Python's `result` failed while the validators were down, although the anchor log had it](python-result-ignores-the-log.md) | a tester on real processes |
+| [A Python fleet that was run for each block sent an outage's votes again in every run](python-runs-carry-an-outage.md) | a tester on real processes |
 | [In Python one unknown name lost every vote of a `submit_many`](python-unknown-name-loses-votes.md) | a tester on real processes |
 | [Python's fleet forgot votes before `wait` had reported them](python-wait-loses-reports.md) | a tester on real processes |
 | [Python's `result` waited 15 s for silent validators before it asked the anchor log](python-waits-before-asking-the-log.md) | a tester on real processes |
@@ -116,4 +120,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`verify` exited with 1 on a good receipt when no validator answered](verify-fails-when-no-validator-answers.md) | a tester on real processes |
 | [After a rescue, a fleet answered with a void receipt](void-receipt-is-reported.md) | a tester on real processes |
 | [`--wait` failed on a kept receipt while validators had yet to fetch its batch](wait-gives-up-on-validators-that-lag.md) | a tester on real processes |
+| [A `mesh.json` that named the next committee too early made good votes fail](waiting-newcomers-fail-votes.md) | a tester on real processes |
 | [A client that awaited many fates could send no votes](waits-block-votes.md) | a tester on real processes |

@@ -1,6 +1,6 @@
 # `submit --keys`, run once for each block, never tidied its store
 
-**Status:** fixed.  **Found by:** a tester, by reading, and then another on real processes.
+**Status:** fixed, but for Python.  **Found by:** a tester, by reading, and then another on real processes.
 
 **How it showed.** The store grew past `--keep-votes` without end.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A run whose store is full ends up to 4 s later.
 
-**Test.** `a_run_that_ends_at_once_can_first_wait_for_its_store_to_be_tidied`.
+**Test.** `a_run_that_ends_at_once_can_first_wait_for_its_store_to_be_tidied`. Python's case has none, since it is a race with `close`.

@@ -36,6 +36,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A new key in an old key folder could never join](new-key-in-the-old-folder-never-joins.md) | a tester on real processes |
 | [The mesh stopped for good if the newcomers were down while the old committee finished](newcomers-down-at-handover.md) | a review |
 | [An observer that missed a handover believed whoever had the leavers' URLs](observer-believes-leavers.md) | a review |
+| [An observer took the folder of a leaver that was still in office](observer-takes-a-sitting-leavers-folder.md) | a tester on real processes |
 | [One character in a URL blocked every proposal, and the anchor log's recovery](odd-address-blocks-proposals.md) | a tester on real processes |
 | [One vote for the old era got a whole request refused at a newcomer](old-item-spoils-a-request.md) | a review |
 | [After a change of committee, an observer's status page accused an honest validator of forking](page-accuses-an-honest-validator.md) | a tester on real processes |
@@ -61,3 +62,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Epochs that can never be attested were asked for every 2 s, for ever](unattestable-epochs-are-polled.md) | a review |
 | [A newcomer whose address was wrong could not be reached, and two such stopped the mesh](unreachable-newcomer.md) | a tester on real processes |
 | [An amendment with URLs that led nowhere locked every client out](wrong-urls-lock-everyone-out.md) | a tester on real processes |
+| [Every validator could be moved to a wrong URL, by one amendment each](wrong-urls-pass-one-at-a-time.md) | a tester on real processes |

@@ -17,6 +17,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After a cut, a liar could hold the backfill to one batch at a time](liar-paces-backfill-after-a-cut.md) | a review |
 | [One liar could stop the backfill, or choose where the archive's volumes begin](liar-stops-backfill.md) | a review |
 | [Many holes that nobody could fill kept a validator from fetching older batches](lost-holes-starve-older-ones.md) | a review |
+| [One damaged header made a new disk give up the later ones](lost-outline-hides-the-later-ones.md) | a review |
+| [One header that nobody had kept every validator `voting`](lost-outline-keeps-all-voting.md) | a tester on real processes |
 | [A server that had a batch's entries back could list them as wanted](mended-hollow-batch-hides-its-entries.md) | a tester on real processes |
 | [Batches that survived only in the middle of a hole were never fetched, or had their entries given up](middle-of-a-hole.md) | a review |
 | [A new disk could take over five short epochs to pass `/readyz`](new-disk-takes-over-five-epochs.md) | the outside checker, once it allowed five epochs and not six |
@@ -36,6 +38,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A short `keep_epochs` slowed the return from a long outage](short-keep-slows-resuming.md) | a tester on real processes |
 | [Validators gave entries up while the observer that had them was sending them over a narrow link](slow-observer-loses-its-entries.md) | a tester on real processes |
 | [`status` doubted a sound mesh, if a pruning validator restarted without the log](status-fails-after-a-restart-without-the-log.md) | a tester on real processes |
+| [`status` succeeded while one of the few who keep everything was recovering](status-passes-a-recovering-keeper.md) | a tester on real processes |
 | [A stranger could keep an observer's copy from a validator until the entries were given up](strangers-crowd-out-offers.md) | a review |
 | [A new disk that reached no copy of the old headers said `voting`](voting-with-no-holder.md) | a review of [an earlier fix](voting-without-the-outlines.md) |
 | [A new disk could not get outlines from the peers that had the last ones](voting-without-the-outlines.md) | a tester on real processes |

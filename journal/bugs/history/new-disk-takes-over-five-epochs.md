@@ -1,6 +1,6 @@
 # A new disk could take over five short epochs to pass `/readyz`
 
-**Status:** fixed.  **Found by:** the outside checker, once it allowed five epochs and not six.
+**Status:** fixed, but for a start during a failed upgrade.  **Found by:** the outside checker, once it allowed five epochs and not six.
 
 **How it showed.** In the scene `far-behind`, with `--waves --seed 31902` at `81a12840`, a pruning validator and the anchor log lose their disks together.
 The validator took 7.9 s to recover, where five epochs are 7.5 s.
@@ -18,6 +18,6 @@ In the same scene the answers came within 0.6 s, and it recovered in 5.9 s, agai
 **Cost.** No format changes. The library sends one reset in 20 ms at most, so a flood of junk can still leave peers waiting for the silence. So can a validator that comes back at another address. Both are far less than an epoch of 12 s.
 
 **Another cause.** A new disk that [started during a failed upgrade](../operating/new-disk-settles-alone.md) took 5.05 epochs of 3 s. It spent the first 1.7 on the release that no peer ran,
-before it went back, and 3.4 from then on. We left that as it is.
+before it went back, and 3.4 from then on. We left that as it is, and no test shows it.
 
 **Test.** `a_validator_that_has_restarted_ends_its_old_connections_at_their_next_packet`, in `crates/node/src/peers/restarts.rs`.

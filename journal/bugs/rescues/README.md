@@ -35,6 +35,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An anchor log that knew its batches to be replaced served them again after each restart](log-forgets-that-it-holds-replaced-batches.md) | a tester on real processes |
 | [The anchor log went on after it had failed to write a signer's parcels](log-goes-on-after-failing-to-keep-parcels.md) | a review |
 | [A liar's endless lane on the anchor log made a rescue lose honest lanes' receipts](long-lane-spoils-a-rescue.md) | a tester on real processes |
+| [One lost header and one absentee kept a rescued mesh unready](lost-outline-keeps-the-mesh-unready.md) | a tester on real processes |
+| [A quorum of rescued validators gave up headers that the last good disk had](many-rescued-still-vote-without-outlines.md) | a tester on real processes |
 | [A cut-off server could look a name up in a registry that a rescue had replaced](name-from-a-replaced-registry.md) | a review |
 | [A liar whose URL is all that a reader knows can show it a rescue that was called off](named-log-tells-of-a-called-off-rescue.md) | a review |
 | [In a rescue, a newcomer that had lost its disk was told that it had nothing to sign](newcomer-is-told-not-to-sign.md) | a tester on real processes |
@@ -64,6 +66,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Just after a rescue, each restart waited an epoch for an anchor log that was down](restart-waits-for-the-logs-parcels.md) | a tester on real processes |
 | [A liar could break its own receipt in a rescue, if the one disk that kept it signed but did not start](rival-parcel-at-the-log.md) | a review |
 | [The anchor log's roll call could wait for ever during a rescue](roll-call-never-ends.md) | a tester on real processes |
+| [One rotten batch kept `without_entries` from taking the later ones](rot-blocks-later-batches-without-entries.md) | a tester on real processes |
 | [`rescue sign` told the operator of a good disk to move it aside, though an observer could fill the log](sign-tells-a-pruned-disk-to-move-aside.md) | a tester on real processes |
 | [An operator who had signed a rescue with an older release was told to refill a sound log](signed-before-the-upgrade.md) | a tester on real processes |
 | [`rescue sign` succeeded although it could not copy the earlier signers' submissions](signer-copies-nothing.md) | a tester on real processes |

@@ -11,6 +11,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [The test of hostile clients shared the machine that it measures](hostile-test-measures-its-neighbours.md) | a run of the tests |
 | [The relay's tests waited for a batch that it rightly left out](relay-tests-outlive-the-catch-up.md) | CI, on a busy machine |
 | [The check of a rescue timed the other tests' load](rescue-check-measures-its-neighbours.md) | a run of the tests |
+| [A test of a wrong genesis could ask a server that had no batch yet](test-asks-a-server-with-no-batch.md) | test runs on a busy machine, in which the test's own process was paused at random |
 | [A test asked a validator for its handovers after stopping all its peers](test-asks-a-validator-that-is-alone.md) | test runs in which the test's own process was paused at random, for up to a second |
 | [A test asked for a submission's fate before its batch had reached the validators](test-asks-before-the-batch-has-spread.md) | a run of the tests |
 | [A test of rescues failed now and then, because it assumed who had signed a batch](test-assumes-who-signed.md) | test runs on a busy machine |
