@@ -146,7 +146,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A rescue undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | tried | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left`, `a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch` |
 | [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | partial | `a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out` |
 | [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bugs/rescues/absent-disk-returns-too-late.md) | tried | `and_also_if_that_disk_returns_after_its_window` |
-| [With short epochs, a slow disk that starts with the rest of a rescue loses its receipts](bugs/rescues/slow-starter-loses-its-receipts.md) | not tried | the same |
+| [With short epochs, a slow disk that starts with the rest of a rescue loses its receipts](bugs/rescues/slow-starter-loses-its-receipts.md) | not tried | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
 | [After a rescue, a receipted vote on an intact disk is lost with its bundle](bugs/rescues/orphan-is-lost-with-its-bundle.md) | tried | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
 | [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bugs/rescues/replaced-committee-gives-void-receipts.md) | tried | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
 | [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | tried | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |

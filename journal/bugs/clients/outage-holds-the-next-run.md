@@ -1,8 +1,8 @@
 # After an outage, a fleet's next run held its store for many blocks
 
-**Status:** fixed, and never released.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
-**How it showed.** An outage left 12,000 votes undecided. The next `submit --keys` proved each absent before it exited, so five of the ten runs after the outage found the store locked, and voted nothing.
+**How it showed.** An outage left 12,000 votes undecided. The next `submit --keys` proved each absent before it exited, so five of the ten runs after the outage found the store locked, and voted nothing. Three of ten did on `30db6329`, in one try.
 A Python program that was run for each block sent them all again each time, which doubled the time to its own receipts.
 
 **Cause.** [Our fix](cut-off-fleet-fails-a-counted-vote.md) kept such votes in the outbox, and a run waits for all that it resumes.

@@ -16,6 +16,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Proof that the write-ahead log was damaged was thrown away](damaged-wal-taken-for-torn.md) | a review |
 | [A failed write in the key folder was only a warning](failed-records-were-only-warnings.md) | a tester on real processes |
 | [One flipped bit in the archive made a read take gigabytes](flipped-length-reads-gigabytes.md) | a review |
+| [A passing read error hid the batches that had been set aside](hidden-patches-are-never-put-back.md) | a tester on real processes |
 | [A validator whose disk hung never answered submissions](hung-disk-never-answers.md) | a tester on real processes |
 | [An anchor log whose disk hung said that it was ready](hung-log-says-ready.md) | a tester on real processes |
 | [`init` passed off lost disks as new ones, so their validators could sign twice](init-after-lost-disks.md) | a review |
@@ -34,6 +35,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Read errors that lasted a few seconds made a server erase its archive](passing-read-errors-erase-the-archive.md) | a tester on real processes |
 | [A quorum that went back to its backups signed second batches for anchored epochs](quorum-from-backups.md) | the outside check |
 | [One failed read at a start deleted sound final batches](read-error-cuts-archive.md) | a tester on real processes |
+| [A rebuilt index let the next start cut sound batches off](rebuilt-index-cuts-sound-batches.md) | a tester on real processes |
 | [A second run published a secret that was not on disk](rerun-trusts-an-unsynced-secret.md) | a tester on real processes |
 | [A restart made a validator with a damaged archive say that it was ready](restart-forgets-damage.md) | a review |
 | [A key backup that was copied over the key folder could stop a rescued mesh for good](second-final-record.md) | a tester on real processes |

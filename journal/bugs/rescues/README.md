@@ -13,6 +13,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
 | [A rescue from an empty log replaced the whole history unasked](blank-key-folders-vouch-for-an-empty-log.md) | a tester, by reading |
 | [A rescue that was called off could be given to an anchor log that was being refilled](called-off-rescue.md) | a review |
+| [A change of committee made every rescued validator fail `/readyz`](change-unreadies-all-the-rescued.md) | a tester on real processes |
 | [Whoever collected a rescue could skip the check of copies](collector-skips-the-check-of-copies.md) | a review, and then a tester on real processes |
 | [Whoever collected a rescue could skip its other checks](collector-skips-the-rest.md) | a review |
 | [Damage to a disk brought back two things that a rescue had voided](damage-revives-what-a-rescue-voided.md) | a review |
@@ -44,6 +45,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An emptied anchor log with handovers from before a rescue anchors replaced batches](old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [With an older anchor log, `rescue sign` failed only after it had bound the validator](old-log-binds-a-signer.md) | a tester on real processes |
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](one-copy-is-not-enough-in-a-rescue.md) | a review |
+| [One validator's restart made all the other rescued ones fail `/readyz`](one-restart-unreadies-all-the-rescued.md) | a tester on real processes |
 | [One stale server passed for f + 1 witnesses of a rescue](one-stale-server-witnesses-a-rescue.md) | a tester on real processes |
 | [After a rescue, a validator's own orphans made its first client wait a whole beat](orphans-take-the-first-beat.md) | a review |
 | [An open status page went on showing a batch that a rescue had replaced](page-keeps-replaced-batch.md) | a tester, in a browser against real processes |
