@@ -6,6 +6,8 @@ that is larger than the differences between runs. In a wave, the largest validat
 [A second comparison](#a-second-comparison-with-8-validators-killed), with the later `dafede3a`, also killed 8 validators at a wave's crest. Every timely vote was counted in every run.
 It found no cost either, but the machine's host was busy, so it could have missed one of several percent.
 
+[A third](#a-third-comparison-after-the-last-fixes), with `fa58f836`, had a quieter host. Every timely vote was counted, and receipts were no slower at p50 or p99. The validators took 1 to 2% more cores, and 2% more memory in a wave.
+
 ## Method
 
 Each commit was built in its own checkout, on an otherwise idle 32-core machine, a virtual AMD EPYC. The two then took turns, the older first, and each ran both workloads three times. There was no warm-up, and no run was left out.
@@ -116,3 +118,47 @@ Each commit missed `quarry`'s aim of 7 cores in two runs of three. Against the o
 In the wave it took 3 to 6% more than the older commit's best run. So a cost of several percent in cores is neither shown nor ruled out.
 
 These runs say nothing of validators that return, freeze or lie, nor of overload, rescues, larger loads or later commits.
+
+## A third comparison, after the last fixes
+
+We compared `30db6329` with `fa58f836`, using the second comparison's commands on the same kind of machine.
+Every run exited with 0, broke no promise and gave every submission a receipt. Every vote sent 500 ms or more before its cutoff was on time. No run set `load_too_late`, and none was left out.
+
+### `quarry`, after the last fixes
+
+| commit | run | counted | receipt p50, p99, max | worst lag | cores | MB | load late p99, max | host wait |
+|---|---|---|---|---|---|---|---|---|
+| `30db6329` | 1 | all | 240, 315, 382 | 554 | 7.15 | 105.8 | 3.1, 41 | 21 |
+| | 2 | all | 239, 314, 426 | 543 | 7.00 | 109.2 | 3.0, 33 | 7 |
+| | 3 | all | 239, 315, 380 | 534 | 6.85 | 107.9 | 3.1, 34 | 14 |
+| | median | all | 239, 315, 382 | 543 | 7.00 | 107.9 | 3.1, 34 | 14 |
+| `fa58f836` | 1 | all | 239, 314, 460 | 531 | 7.30 | 107.6 | 3.0, 26 | 11 |
+| | 2 | all | 238, 315, 397 | 539 | 7.06 | 106.7 | 3.0, 50 | 6 |
+| | 3 | all | 238, 314, 440 | 525 | 7.02 | 108.1 | 2.9, 29 | 4 |
+| | median | all | 238, 314, 440 | 531 | 7.06 | 107.6 | 3.0, 29 | 6 |
+
+Of the votes sent in an epoch's last 500 ms, 99.85, 99.93 and 99.96% were on time before, and 99.90, 99.85 and 99.90% after.
+
+### `wave`, with fleets and 8 killed at a crest, after the last fixes
+
+| commit | run | counted | receipt p50, p99, max | worst lag | cores | MB | load late p99, max | host wait |
+|---|---|---|---|---|---|---|---|---|
+| `30db6329` | 1 | all | 369, 1,088, 2,033 | 1,046 | 3.60 | 133.6 | 7.2, 38 | 21 |
+| | 2 | all | 366, 969, 2,173 | 1,046 | 3.57 | 134.1 | 6.8, 47 | 7 |
+| | 3 | all | 367, 1,022, 2,051 | 1,042 | 3.60 | 133.7 | 8.1, 51 | 14 |
+| | median | all | 367, 1,022, 2,051 | 1,046 | 3.60 | 133.7 | 7.2, 47 | 14 |
+| `fa58f836` | 1 | all | 365, 1,022, 2,048 | 1,051 | 3.68 | 136.6 | 6.2, 43 | 11 |
+| | 2 | all | 366, 949, 1,993 | 1,048 | 3.71 | 135.4 | 6.8, 38 | 6 |
+| | 3 | all | 364, 931, 1,884 | 1,052 | 3.65 | 136.3 | 6.3, 50 | 4 |
+| | median | all | 365, 949, 1,993 | 1,051 | 3.68 | 136.3 | 6.3, 43 | 6 |
+
+### What the third comparison shows
+
+Three figures, all in the wave, were worse in every run after the fixes than in any before. By their medians, cores rose by 2%, memory by 2.6 MB and the worst lag by 5 ms. We did not look for the causes.
+
+Under `quarry` the newer commit took 2, 1 and 3% more cores than the run before it, though the two ranges overlap. It missed the aim of 7 cores in all three runs. The older commit missed it in two, once by only 0.003.
+The slowest receipt's median rose from 382 to 440 ms, and those ranges overlap too.
+
+In each pair the host was a little busier for the older commit. So the host is unlikely to explain the costs, and we claim no gain from the figures that fell.
+
+These are three short runs of each commit, and they leave out the same cases as the second comparison.
