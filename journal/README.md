@@ -136,7 +136,6 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | bug | a fix | expected failure |
 |---|---|---|
 | [Without its block's time, a slow run votes in the next epoch](bugs/clients/clock-moves-a-vote.md) | tried | `a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time` |
-| [A fleet can delete a receipt that it saved for a later run to report](bugs/clients/settled-receipt-is-tidied-unreported.md) | not tried | `a_receipt_that_was_found_in_the_background_is_reported_after_tidying_and_pruning` |
 
 ### Lost data and wrong answers, after more than 8 have failed
 

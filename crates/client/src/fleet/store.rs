@@ -134,6 +134,8 @@ pub(super) struct Store {
     path: Arc<Path>,
     database: Arc<RwLock<Option<Database>>>,
     outbox: Arc<Outbox>,
+    /// The rows before this one are from earlier runs.
+    first_row: Row,
     /// Why every call now fails. After a failed write, reads would succeed, and leave votes out.
     unusable: Arc<OnceLock<String>>,
     pub descriptor: RawFd,
@@ -146,6 +148,7 @@ impl Store {
             path: path.into(),
             database: Arc::default(),
             outbox: Arc::default(),
+            first_row: 0,
             unusable: Arc::default(),
             descriptor: -1,
         };
@@ -161,6 +164,7 @@ impl Store {
             Ok(descriptor)
         };
         store.descriptor = store.blocking(open).await?;
+        store.first_row = store.outbox.next_row.load(Relaxed);
         Ok(store)
     }
 
@@ -374,14 +378,16 @@ impl Store {
         .await
     }
 
-    /// Deletes an epoch's votes that are `honoured` or have no receipt, and counts the rest.
+    /// Deletes an epoch's votes that have no receipt, or are `honoured` and not [`owed`], and counts the rest.
     /// Nothing more is signed for that epoch.
     pub async fn thin_out(
         &self,
         epoch: Epoch,
         honoured: BTreeSet<Claim>,
     ) -> Result<u64, StoreError> {
-        self.write(move |it| thin_out(it, epoch, &honoured)).await
+        let first_row = self.first_row;
+        self.write(move |it| thin_out(it, epoch, &honoured, &owed(it, epoch, first_row)?))
+            .await
     }
 
     pub async fn note_honoured(&self, epoch: Epoch) -> Result<(), StoreError> {
@@ -534,10 +540,28 @@ fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<Row> {
     Ok(next_row)
 }
 
+/// The hash and key of each of an epoch's votes whose report may have to come from the store.
+fn owed(
+    transaction: &WriteTransaction,
+    epoch: Epoch,
+    first_row: Row,
+) -> Fallible<BTreeSet<([u8; 32], [u8; 32])>> {
+    let (undecided, mut owed) = (transaction.open_table(UNDECIDED)?, BTreeSet::new());
+    for row in transaction.open_table(OUTBOX)?.iter()? {
+        let (row, vote) = row?;
+        let (row, (its_epoch, key, _, hash)) = (row.value(), vote.value());
+        if its_epoch == epoch.0 && (row < first_row || undecided.get(row)?.is_some()) {
+            owed.insert((hash, key));
+        }
+    }
+    Ok(owed)
+}
+
 fn thin_out(
     transaction: &WriteTransaction,
     epoch: Epoch,
     honoured: &BTreeSet<Claim>,
+    owed: &BTreeSet<([u8; 32], [u8; 32])>,
 ) -> Fallible<u64> {
     raise_floor(transaction, epoch.next())?;
     transaction.open_table(HONOURED)?.remove(epoch.0)?;
@@ -547,7 +571,8 @@ fn thin_out(
     for row in votes.range(places_in(epoch))? {
         let (at, value) = row?;
         let claim = unreceipted(at.value(), value.value()).claim;
-        match honoured.contains(&claim) || receipts.get(at.value())?.is_none() {
+        let is_done = honoured.contains(&claim) && !owed.contains(&value.value());
+        match is_done || receipts.get(at.value())?.is_none() {
             true => spent.push(at.value()),
             false => remaining += 1,
         }

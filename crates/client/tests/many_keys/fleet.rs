@@ -481,9 +481,7 @@ async fn a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batc
     );
 }
 
-// Open bug: journal/bugs/clients/settled-receipt-is-tidied-unreported.md
 #[tokio::test]
-#[should_panic(expected = "the receipt was deleted unreported")]
 async fn a_receipt_that_was_found_in_the_background_is_reported_after_tidying_and_pruning() {
     static STAGE: AtomicUsize = AtomicUsize::new(0);
     let network = Network::new(4, 300_000);
