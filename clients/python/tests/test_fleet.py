@@ -8,7 +8,9 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -154,7 +156,23 @@ def test_the_guide_for_snapshotters_runs_as_printed(client: Client, devnet: Path
     assert len(re.findall(r"^\d+: \d+ backed.*missed \d+", scores, re.MULTILINE)) == 20
 
 
-@pytest.mark.parametrize("closer", [lambda fleet: fleet, closing], ids=["with", "finally"])
+@contextmanager
+def at_exit(fleet: Any) -> Iterator[Any]:
+    """Closes it as an `atexit` handler does: after the interpreter has noted any exception."""
+    with pytest.MonkeyPatch.context() as patch:
+        try:
+            yield fleet
+        except KeyboardInterrupt as failure:
+            patch.setattr(sys, "last_value", failure, raising=False)
+        # Another thread is handling no exception.
+        with ThreadPoolExecutor() as pool:
+            pool.submit(fleet.close).result()
+
+
+CLOSERS: dict[str, Any] = {"with": lambda fleet: fleet, "finally": closing, "atexit": at_exit}
+
+
+@pytest.mark.parametrize("closer", CLOSERS.values(), ids=[*CLOSERS])
 @pytest.mark.parametrize("failures", [[False], [True], [True, False]])
 def test_only_a_run_that_fails_leaves_the_reports_that_it_did_not_wait_for_to_the_next(
     devnet: Path, keys: dict[str, SecretKey], tmp_path: Path, failures: list[bool], closer: Any

@@ -6,7 +6,7 @@
 
 **Cause.** [Our fix for unread reports](unwaited-votes-fill-the-store.md) knew of an exception only through `with`.
 
-**Fix.** `close` keeps the reports whenever an exception is being handled. An `atexit` handler cannot tell, and counts as a planned end.
+**Fix.** `close` keeps the reports whenever an exception is being handled. [`atexit` needed more](atexit-close-still-loses-errors.md).
 
 **Cost.** None.
 

@@ -75,7 +75,8 @@ class _BaseFleet:
     def _close(self) -> None:
         _OPEN.discard(self)
         # A run that has voted and ends as planned never wanted the reports that it left unread.
-        if self._has_voted and sys.exception() is None:
+        has_failed = sys.exception() is not None or hasattr(sys, "last_value")
+        if self._has_voted and not has_failed:
             self._resumed.abandon()
             with suppress(KeyError):
                 while True:
