@@ -123,3 +123,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A `mesh.json` that named the next committee too early made good votes fail](waiting-newcomers-fail-votes.md) | a tester on real processes |
 | [A client that awaited many fates could send no votes](waits-block-votes.md) | a tester on real processes |
 | [A fleet could delete a receipt that it had saved for a later run to report](settled-receipt-is-tidied-unreported.md) | a tester on real processes |
+| [A Python program that crashed lost its votes' errors, if `atexit` closed its fleet](atexit-close-still-loses-errors.md) | a tester on real processes |
+| [A store that went to `30db6329` and back ended saved votes with no report](stale-undecided-rows-swallow-errors.md) | a tester on real processes |

@@ -49,8 +49,8 @@ const SURE_FLOOR: TableDefinition<(), u64> = TableDefinition::new("sure floor");
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
 /// The votes whose end has not been reported.
 const OUTBOX: TableDefinition<Row, AsGiven> = TableDefinition::new("waiting");
-/// Those of them that were reported as undecided.
-const UNDECIDED: TableDefinition<Row, ()> = TableDefinition::new("undecided");
+/// A copy of those that were reported as undecided.
+const UNDECIDED: TableDefinition<Row, AsGiven> = TableDefinition::new("undecided");
 /// An earlier release kept some of the outbox here, each with its project as it was given.
 const UNANSWERED: TableDefinition<Place, &str> = TableDefinition::new("unanswered");
 /// Each is an [`Inclusion`] if the flag is set, and otherwise a whole receipt.
@@ -440,7 +440,11 @@ impl Store {
             undecided.remove(row)?;
             match told {
                 Told::ItsEnd => _ = outbox.remove(row)?,
-                Told::Undecided => _ = undecided.insert(row, ())?,
+                Told::Undecided => {
+                    if let Some(vote) = outbox.get(row)? {
+                        undecided.insert(row, vote.value())?;
+                    }
+                }
                 Told::NotItsReceipt => {}
             }
         }
@@ -525,8 +529,10 @@ fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<Row> {
     let votes = transaction.open_table(VOTES)?;
     let mut outbox = transaction.open_table(OUTBOX)?;
     let mut next_row = outbox.last()?.map_or(0, |it| it.0.value() + 1);
-    // An earlier release may have removed rows, whose numbers will be used again.
-    (transaction.open_table(UNDECIDED)?).retain_in(next_row.., |_, ()| false)?;
+    // An earlier release may have removed rows, and used their numbers again.
+    transaction
+        .open_table(UNDECIDED)?
+        .retain(|row, vote| matches!(outbox.get(row), Ok(Some(it)) if it.value() == vote))?;
     for row in transaction.open_table(UNANSWERED)?.iter()? {
         let (place, project) = row?;
         let (hash, key) = votes
@@ -668,4 +674,30 @@ fn receipt(
         path,
         parcel: decode(parcel.ok_or("a receipt's parcel is missing")?.value())?,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_an_earlier_release_has_removed_or_used_again_is_not_undecided() -> Fallible<()> {
+        let folder = tempfile::tempdir()?;
+        let database = Database::create(folder.path().join("store"))?;
+        let transaction = database.begin_write()?;
+        prepare(&transaction, Hash::ZERO)?;
+        let vote = |project| (7, [1; 32], project, [2; 32]);
+        for (row, now) in [(0, Some("same")), (1, None), (2, Some("other")), (3, None)] {
+            transaction
+                .open_table(UNDECIDED)?
+                .insert(row, vote("same"))?;
+            if let Some(project) = now {
+                transaction.open_table(OUTBOX)?.insert(row, vote(project))?;
+            }
+        }
+        prepare(&transaction, Hash::ZERO)?;
+        let undecided = transaction.open_table(UNDECIDED)?;
+        assert!(undecided.len()? == 1 && undecided.get(0)?.is_some());
+        Ok(())
+    }
 }
