@@ -86,7 +86,8 @@ Each change since `30db6329` was checked by a reviewer who did not write the cha
 | The outside scene `followers` | Its last 800 followers come one at a time. | It [flagged a cut that D93 allows](bugs/tests/followers-race-for-the-last-places.md). | The old one was wrong. The check is the same, but no scene now has a few addresses racing for the last places. |
 | `a_cached_header_is_noticed_after_any_other_fields` | Two more kinds of field. | [They were misread](bugs/bounds/pollers-age.md). | Stricter. |
 | `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | It waits until every server has a batch. | [One with none](bugs/tests/test-asks-a-server-with-no-batch.md) answers alike in every network. | The old set-up was wrong. The same assertions. |
-| `no_command_prints_a_password_even_one_in_the_wrong_place`, `an_observer_serves_a_leavers_folder…`, `more_than_f_validators_are_not_moved…`, `test_only_a_run_that_fails_leaves_the_reports…` | One more case each. The second's leaver first gets a batch of its successors. | They cover a later fix too. | Stricter. |
+| `no_command_prints_a_password_even_one_in_the_wrong_place`, `an_observer_serves_a_leavers_folder…`, `more_than_f_validators_are_not_moved…`, `test_only_a_run_that_fails_leaves_the_reports…` | More cases. The second's leaver first gets a batch of its successors. | They cover a later fix too. | Stricter. |
+| `a_receipt_that_was_found_in_the_background_is_reported_after_tidying_and_pruning` | No longer expected to fail. | [It is fixed](bugs/clients/settled-receipt-is-tidied-unreported.md). | Stricter. |
 | Other fixtures and callers | New fields, arguments and `await`s, shared set-ups, and logs on a failure. | Signatures changed, or new tests use them. | Mechanical. |
 
 Other fixes were taken back, with their own tests, and the older tests restored. One had [dropped a promise](bugs/history/one-stranger-holds-validators-at-voting.md), and deleted

@@ -8,6 +8,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A fleet gave a counted vote up while its batch's only keeper was down](absent-keeper-ends-a-counted-vote.md) | a tester on real processes |
 | [From one URL, `agreed` was unconfirmed in each epoch's last 2 s](agreed-from-a-url-is-unconfirmed.md) | a tester on real processes |
+| [A Python program that crashed lost its votes' errors, if `atexit` closed its fleet](atexit-close-still-loses-errors.md) | a tester on real processes |
 | [`tidemark batch --project` showed a result for a project that does not exist](batch-invents-a-project.md) | a tester on real processes |
 | [One liar could crash the Python client with a reply that broke half way](broken-reply-crashes-python.md) | a tester on real processes |
 | [Without its block's time, a slow run votes in the next epoch](clock-moves-a-vote.md) | a review |
@@ -91,12 +92,14 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Python's `result("latest", …)` hung](result-of-latest-hangs.md) | a review |
 | [A client signed a second hash for a vote that its fleet had resumed](resumed-vote-gets-a-second-hash.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](rust-keeps-a-replaced-number.md) | a review |
+| [A fleet could delete a receipt that it had saved for a later run to report](settled-receipt-is-tidied-unreported.md) | a tester on real processes |
 | [`submit --keys`, run once for each block, never tidied its store](short-runs-never-tidy.md) | a tester, by reading, and then another on real processes |
 | [Silent name servers stopped a fleet from saving votes](silent-dns-stops-saving.md) | a tester on real processes |
 | [A silent validator made a vote late that was sent 5 s early](silent-validators-make-a-vote-late.md) | the model of failover |
 | [A fleet that restarted with its clock behind deleted its saved votes](slow-clock-drops-saved-votes.md) | a tester on real processes |
 | [A slow anchor log moved a hash into the next epoch](slow-log-moves-a-hash.md) | a review |
 | [On a slow uplink a client gave up sound connections](slow-uplink-loses-its-connections.md) | a tester on real processes |
+| [A store that went to `30db6329` and back ended saved votes with no report](stale-undecided-rows-swallow-errors.md) | a tester on real processes |
 | [A fleet's store grew without end if the servers kept fewer epochs than it did](store-grows-if-servers-prune.md) | a review |
 | [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
 | [A counted vote failed if the store was tidied before its report](tidying-fails-an-unreported-vote.md) | a tester on real processes |
@@ -122,6 +125,3 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`--wait` failed on a kept receipt while validators had yet to fetch its batch](wait-gives-up-on-validators-that-lag.md) | a tester on real processes |
 | [A `mesh.json` that named the next committee too early made good votes fail](waiting-newcomers-fail-votes.md) | a tester on real processes |
 | [A client that awaited many fates could send no votes](waits-block-votes.md) | a tester on real processes |
-| [A fleet could delete a receipt that it had saved for a later run to report](settled-receipt-is-tidied-unreported.md) | a tester on real processes |
-| [A Python program that crashed lost its votes' errors, if `atexit` closed its fleet](atexit-close-still-loses-errors.md) | a tester on real processes |
-| [A store that went to `30db6329` and back ended saved votes with no report](stale-undecided-rows-swallow-errors.md) | a tester on real processes |
