@@ -5,7 +5,6 @@ None of these has a test of its own, and we have tried no fix.
 ## Seen by a tester on real processes, mostly once
 
 - [An observer on a pruned leaver's folder](handovers/leavers-kept-folder-cannot-be-opened.md) does not serve the old attestations that the leaver did.
-- On a busy machine, the outside scene `room-thin-links` had 79 receipts of one burst come up to 2.45 s past their wait. Its check of D79 allows 2.16 s.
 - `submit --out` saves no receipt if standard output fails. If its folder is missing, it votes first, and what it then prints is no receipt.
 - A fleet resumes a saved hash although `submit --key` has since signed another with that key. The two cancel each other.
 - `agreed` and `verify` exit with 1, not 3, if every validator's proxy gives a maintenance page with status 200. So does `batch` for an epoch that is not final yet.
