@@ -3,10 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use clap::builder::BoolishValueParser;
 use serde_json::json;
 use tidemark_types::files::{
-    HandedKey, UnmarkedKeys, is_written, make_durable, make_folder, read_key, read_text, write_key,
+    HandedKey, is_written, make_durable, make_folder, read_key, read_text, write_key,
 };
 use tidemark_types::{PublicKey, Registrar, SecretKey};
 
@@ -53,38 +52,16 @@ impl Keygen {
     }
 }
 
-/// The option of every command that publishes keys.
-#[derive(clap::Args)]
-pub struct KeyArgs {
-    // Off by default, because bare hex may be an old secret key file, which would be published for
-    // ever. Turn it on if a program computed the keys, which then need not be changed to mark them.
-    // See journal/bugs/secrets/old-key-file-passes-for-a-public-key.md.
-    /// Also take public keys as bare hex, without tidemark-public- before it. Only for keys that a
-    /// program computed: what a person sends may be an old secret key file.
-    #[arg(long, env = "TIDEMARK_UNMARKED_KEYS", value_parser = BoolishValueParser::new())]
-    unmarked_keys: bool,
-}
-
-impl KeyArgs {
-    pub fn unmarked(&self) -> UnmarkedKeys {
-        match self.unmarked_keys {
-            true => UnmarkedKeys::Accept,
-            false => UnmarkedKeys::Refuse,
-        }
-    }
-
-    /// Reads a file with one key on each line.
-    pub fn read_list(&self, path: &Path) -> Result<Vec<PublicKey>> {
-        let checked =
-            |text: &str| anyhow::Ok(text.trim().parse::<HandedKey>()?.checked(self.unmarked())?);
-        let key = |(line, text): (u32, &str)| {
-            checked(text).with_context(|| format!("cannot use line {line} of {}", path.display()))
-        };
-        (1..)
-            .zip(read_text(path)?.trim_end().lines())
-            .map(key)
-            .collect()
-    }
+/// Reads a file with one public key on each line.
+pub fn read_list(path: &Path) -> Result<Vec<PublicKey>> {
+    let checked = |text: &str| anyhow::Ok(text.trim().parse::<HandedKey>()?.checked()?);
+    let key = |(line, text): (u32, &str)| {
+        checked(text).with_context(|| format!("cannot use line {line} of {}", path.display()))
+    };
+    (1..)
+        .zip(read_text(path)?.trim_end().lines())
+        .map(key)
+        .collect()
 }
 
 /// The options that name a registrar.
@@ -101,7 +78,7 @@ pub struct RegistrarArgs {
 
 impl RegistrarArgs {
     /// The registrar, if one was given. An error prints no key.
-    pub fn checked(&self, keys: &KeyArgs) -> Result<Option<Registrar>> {
+    pub fn checked(&self) -> Result<Option<Registrar>> {
         let threshold = match (self.registrar.len(), self.registrar_threshold) {
             (0, _) => return Ok(None),
             (_, Some(threshold)) => threshold,
@@ -110,7 +87,7 @@ impl RegistrarArgs {
                 "say how many of the registrar's {count} keys must sign, with --registrar-threshold"
             ),
         };
-        let keys = self.registrar.iter().map(|it| it.checked(keys.unmarked()));
+        let keys = self.registrar.iter().map(|it| it.checked());
         let registrar = || anyhow::Ok(Registrar::new(threshold, keys.collect::<Result<_, _>>()?)?);
         registrar().map(Some).context("cannot use --registrar")
     }

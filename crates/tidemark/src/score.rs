@@ -10,7 +10,7 @@ use tidemark_client::{printable, read_keys};
 use tidemark_types::files::read_key;
 use tidemark_types::{Epoch, PublicKey};
 
-use crate::keys::KeyArgs;
+use crate::keys::read_list;
 use crate::mesh::MeshArgs;
 use crate::output::OutputArgs;
 
@@ -35,8 +35,6 @@ pub struct ScoreCommand {
     /// The last epoch [default: the latest that can get no more late votes].
     #[arg(long, value_name = "EPOCH")]
     to: Option<Epoch>,
-    #[command(flatten)]
-    marks: KeyArgs,
     #[command(flatten)]
     mesh: MeshArgs,
     #[command(flatten)]
@@ -84,7 +82,7 @@ impl ScoreCommand {
         }
         let keys = match self.keys.extension().is_some_and(|it| it == "key") {
             true => vec![read_key(&self.keys)?.public()],
-            false => self.marks.read_list(&self.keys)?,
+            false => read_list(&self.keys)?,
         };
         Ok(keys.into_iter().map(|it| (it.marked(), it)).collect())
     }

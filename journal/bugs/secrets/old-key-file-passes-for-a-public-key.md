@@ -1,6 +1,6 @@
 # One in sixteen old key files passed for a public key
 
-**Status:** fixed, but for `--unmarked-keys`.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
 **How it showed.** A key file from before secrets had a mark is bare hex. If its owner sends that to the registrar by
 mistake, it may be published.
@@ -19,8 +19,10 @@ the file afterwards.
 `--submitters` and `--registrar` take a new key only with the mark. A key that is public already may stay bare, and JSON is still written as hex.
 An error about an order quotes no word with 64 hex digits in it. It used to print a key that stood in quotes.
 
-**Cost.** Programs that compute keys and hand them in bare stop working, until they add the mark or set `TIDEMARK_UNMARKED_KEYS=true`. By the
-cause above, no fix could spare them. With that switch the older defences are all that is left, so they stay.
+At first a switch, `--unmarked-keys`, let bare keys in for programs that compute them. That was a mistake. The refusal named the switch,
+so whoever had been sent an old key file was told how to publish it, and once it was set in the environment it applied to every later file. The switch is gone.
+
+**Cost.** Programs that compute keys and hand them in bare stop working, until they put the 16 characters of the mark before each. By the
+cause above, no fix could spare them. Someone may still mark a secret by hand, so the older defences stay.
 
 **Tests.** `an_old_key_file_is_never_taken_for_a_public_key`, in `crates/client/src/registrar.rs`, and `crates/tidemark/tests/operators/marked_keys.rs`.
-`nor_is_it_if_unmarked_keys_are_accepted`, beside the first, is expected to fail.

@@ -10,7 +10,7 @@ use tidemark_types::{Amendment, Change, Contact, Council, Genesis, Registrar, Si
 
 use crate::ceremony::address;
 use crate::ceremony_files::PublicFiles;
-use crate::keys::{KeyArgs, RegistrarArgs};
+use crate::keys::RegistrarArgs;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
 use crate::succession::councils::{check_against_history, councils};
@@ -45,8 +45,6 @@ pub struct ChangeArgs {
     limits: LimitArgs,
     #[command(flatten)]
     registrar: RegistrarArgs,
-    #[command(flatten)]
-    keys: KeyArgs,
     // Off by default, because no submitter's key can then be replaced or revoked. Turn it on if the
     // registrar's key is stolen and there is no successor yet, or to fix the registry as it is. No
     // single key can then change who votes. The gain was not measured. See journal/amendments.md.
@@ -93,14 +91,14 @@ impl DraftCommand {
 impl ChangeArgs {
     /// Checks what can be checked before any server is asked.
     pub fn check(&self) -> Result<()> {
-        self.registrar.checked(&self.keys).map(drop)
+        self.registrar.checked().map(drop)
     }
 
     /// Applies the options to a council that has the next validators and coin. Returns the result,
     /// and the amendment that would put it in office.
     pub fn draft(&self, known: &Genesis, council: Council) -> Result<(Council, Amendment)> {
         let present = &known.newest().membership;
-        let new = self.registrar.checked(&self.keys)?;
+        let new = self.registrar.checked()?;
         for new in new.iter().flat_map(Registrar::keys) {
             let councils = councils(known).into_iter();
             let mut old = councils
@@ -138,7 +136,7 @@ impl ChangeArgs {
         council.limits = self.limits.applied_to(council.limits)?;
         council.registrar = self
             .registrar
-            .checked(&self.keys)?
+            .checked()?
             .or(council.registrar)
             .filter(|_| !self.no_registrar);
         council.version = self.protocol.unwrap_or(council.version);

@@ -14,7 +14,6 @@ use tidemark_types::{
 
 use super::describe::{ORDERS, summary};
 use crate::ceremony_files::write_json_whole;
-use crate::keys::KeyArgs;
 use crate::mesh::{MeshArgs, await_anchoring};
 use crate::output::OutputArgs;
 
@@ -50,8 +49,6 @@ pub struct Apply {
     /// large for a request is saved in binary too.
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
-    #[command(flatten)]
-    keys: KeyArgs,
     #[command(flatten)]
     mesh: MeshArgs,
     #[command(flatten)]
@@ -112,8 +109,7 @@ impl Apply {
                 registrar.threshold()
             );
         }
-        plan_changes(membership.registry(), orders, self.keys.unmarked())
-            .with_context(|| self.unusable())
+        plan_changes(membership.registry(), orders).with_context(|| self.unusable())
     }
 
     async fn attempt(&self, client: &Client, orders: &str, key: &Option<SecretKey>) -> Result<()> {

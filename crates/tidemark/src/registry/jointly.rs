@@ -14,7 +14,6 @@ use tidemark_types::{Change, RegistryChange};
 use super::describe::ORDERS;
 use super::draft::Draft;
 use crate::ceremony_files::write_json_whole;
-use crate::keys::KeyArgs;
 use crate::mesh::{MeshArgs, await_anchoring};
 use crate::output::{OutputArgs, create_json};
 
@@ -29,8 +28,6 @@ pub struct DraftCommand {
     /// How long the draft stays valid. A signature on it cannot be withdrawn before then.
     #[arg(long, value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
     expires_in: Duration,
-    #[command(flatten)]
-    keys: KeyArgs,
     #[command(flatten)]
     mesh: MeshArgs,
     #[command(flatten)]
@@ -72,7 +69,7 @@ impl DraftCommand {
         let orders = read_text(&self.orders)?;
         let client = self.mesh.light_client().await?;
         let present = client.current_membership().await?;
-        let mut changes = plan_changes(present.registry(), &orders, self.keys.unmarked())
+        let mut changes = plan_changes(present.registry(), &orders)
             .with_context(|| format!("cannot use {}", self.orders.display()))?;
         let mut advice = format!(
             "Send {0} to the keys' holders. Each runs `tidemark registry review {0}`, and then: \

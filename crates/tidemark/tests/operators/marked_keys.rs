@@ -30,7 +30,7 @@ fn no_command_publishes_an_old_key_file_that_is_also_a_valid_public_key() {
         desk.refuses(&line, "not marked as public");
     }
 
-    // Each way that the refusal offers works.
+    // The way that the refusal offers works.
     let (marked, bare) = (
         desk.run("keygen --show old.key"),
         old_file.if_it_were_secret(),
@@ -38,9 +38,12 @@ fn no_command_publishes_an_old_key_file_that_is_also_a_valid_public_key() {
     assert_eq!(marked, format!("tidemark-public-{bare}\n"));
     desk.write("add.txt", format!("add {marked}"));
     desk.run("registry apply add.txt --dry-run");
-    desk.write("add.txt", format!("add {bare}"));
-    desk.run("registry apply add.txt --dry-run --unmarked-keys");
-    let mut command = desk.command("registry apply add.txt --dry-run");
-    let output = command.env("TIDEMARK_UNMARKED_KEYS", "1").output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+
+    // No setting turns the rule off.
+    desk.write("add.txt", format!("add {old_file}"));
+    for flag in ["", " --unmarked-keys"] {
+        let mut command = desk.command(&format!("registry apply add.txt --dry-run{flag}"));
+        let output = command.env("TIDEMARK_UNMARKED_KEYS", "1").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+    }
 }

@@ -20,22 +20,12 @@ impl PublicKey {
     }
 }
 
-/// What to do with a key that is handed in as bare hex.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum UnmarkedKeys {
-    /// It may be an old key file.
-    #[default]
-    Refuse,
-    /// The caller has computed the keys itself, and knows that they are public.
-    Accept,
-}
-
 /// Why a key must not be published. It never quotes the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
 pub enum NotPublic {
     #[error(
-        "that key is not marked as public, and may be an old secret key file: give what `tidemark keygen --show FILE` prints. If a program computed it as a public key, put {PUBLIC_MARK} before it, or pass --unmarked-keys"
+        "that key is not marked as public, and may be an old secret key file: give what `tidemark keygen --show FILE` prints. If a program computed it as a public key, put {PUBLIC_MARK} before it"
     )]
     Unmarked,
     #[error(
@@ -53,17 +43,16 @@ pub struct HandedKey {
 
 impl HandedKey {
     /// The key, unless it may be a secret.
-    pub fn checked(self, unmarked: UnmarkedKeys) -> Result<PublicKey, NotPublic> {
+    pub fn checked(self) -> Result<PublicKey, NotPublic> {
         if !self.key.could_be_generated() {
             return Err(NotPublic::Impossible);
         }
-        self.check_mark(unmarked).map(|()| self.key)
+        self.check_mark().map(|()| self.key)
     }
 
     /// The cheap half of [`checked`](Self::checked), for a caller that checks many keys at once.
-    pub fn check_mark(self, unmarked: UnmarkedKeys) -> Result<(), NotPublic> {
-        let is_public = self.is_marked || unmarked == UnmarkedKeys::Accept;
-        is_public.then_some(()).ok_or(NotPublic::Unmarked)
+    pub fn check_mark(self) -> Result<(), NotPublic> {
+        self.is_marked.then_some(()).ok_or(NotPublic::Unmarked)
     }
 }
 
