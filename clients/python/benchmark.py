@@ -16,7 +16,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 
-from tidemark import AsyncClient, AsyncSubmitter, Claim, Client, Fate, Receipt, Submitter
+from tidemark_mesh import AsyncClient, AsyncSubmitter, Claim, Client, Fate, Receipt, Submitter
 
 Answers = Sequence[Receipt | Exception]
 # A key may vote 64 times in an epoch at one validator.

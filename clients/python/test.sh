@@ -17,16 +17,16 @@ trap 'rm -rf "$outside"' EXIT
 
 # This is the wheel that `pip install` makes, but with the extension that the workspace has built.
 # By itself maturin would compile every dependency again.
-mkdir -p "$outside/wheel/tidemark"
+mkdir -p "$outside/wheel/tidemark_mesh"
 "$tools/maturin" pep517 write-dist-info --metadata-directory "$outside/wheel" >/dev/null
-cp src/tidemark/{*.py,*.pyi,py.typed} "$outside/wheel/tidemark"
-strip --strip-debug -o "$outside/wheel/tidemark/_native.abi3.so" "${TIDEMARK%/*}/libtidemark_python.so"
+cp src/tidemark_mesh/{*.py,*.pyi,py.typed} "$outside/wheel/tidemark_mesh"
+strip --strip-debug -o "$outside/wheel/tidemark_mesh/_native.abi3.so" "${TIDEMARK%/*}/libtidemark_python.so"
 cd "$outside"
 "$tools/wheel" pack wheel >/dev/null
 "$tools/pip" install --quiet --disable-pip-version-check --no-index --target installed ./*.whl
 export PYTHONPATH=$outside/installed XDG_DATA_HOME=$outside/data
 
-"$tools/python" -m mypy.stubtest tidemark._native
+"$tools/python" -m mypy.stubtest tidemark_mesh._native
 cc -shared -fPIC -o clock.so "$package/tests/clock.c"
 LD_PRELOAD=$outside/clock.so "$tools/pytest" --quiet -p no:cacheprovider \
     --numprocesses auto --maxprocesses 4 --dist loadfile "$package/tests" "$@"

@@ -15,10 +15,10 @@ import sys
 from rigs.fleets import CONTROL, Mesh, judge
 
 PROGRAM = """
-import asyncio, multiprocessing, os, sys, time, tidemark
+import asyncio, multiprocessing, os, sys, time, tidemark_mesh
 
 async def main():
-    client = tidemark.AsyncClient.open("mesh.json")
+    client = tidemark_mesh.AsyncClient.open("mesh.json")
     opening = asyncio.create_task(client.fleet("keys"))
     while not os.path.exists("keys/votes.redb"):
         await asyncio.sleep(0)

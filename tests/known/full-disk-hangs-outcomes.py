@@ -13,7 +13,7 @@ import signal
 import threading
 import time
 
-import tidemark
+import tidemark_mesh
 from rigs.fleets import CONTROL, Mesh, digest, judge, until
 
 PATIENCE_S = 75
@@ -24,7 +24,7 @@ def main():
         key = mesh.run("keygen", "mine", "--count", 1).stdout.strip()
         until(mesh.time(mesh.order(f"add {key}")))
         with (
-            tidemark.Client.open(mesh.dir / "mesh.json") as client,
+            tidemark_mesh.Client.open(mesh.dir / "mesh.json") as client,
             client.fleet(mesh.dir / "mine") as fleet,
         ):
             epoch, usual = mesh.next_epoch(), resource.getrlimit(resource.RLIMIT_FSIZE)

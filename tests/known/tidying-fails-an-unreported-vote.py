@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 from rigs.small_mesh import CONTROL, CannotJudge, Mesh, judge, sha
-from tidemark import Client
+from tidemark_mesh import Client
 
 FORGETS = "--forget" in sys.argv
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tidemark import Client, Submitter
+from tidemark_mesh import Client, Submitter
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -16,9 +16,18 @@ from typing import Any
 import pytest
 from nacl.signing import SigningKey
 
-from tidemark import AckedReceipt, Entry, Genesis, ListedReceipt, Receipt, load
-from tidemark.codec import U32, U64, Bytes32, Hex, _fields, _split
-from tidemark.shapes import BatchHeader, Charter, Contact, Era, Member, Page, Quorum, SignedHeader
+from tidemark_mesh import AckedReceipt, Entry, Genesis, ListedReceipt, Receipt, load
+from tidemark_mesh.codec import U32, U64, Bytes32, Hex, _fields, _split
+from tidemark_mesh.shapes import (
+    BatchHeader,
+    Charter,
+    Contact,
+    Era,
+    Member,
+    Page,
+    Quorum,
+    SignedHeader,
+)
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_bytes())
 CHARTER = load(Charter, VECTORS["genesis"][0]["value"])

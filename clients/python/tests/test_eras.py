@@ -13,7 +13,7 @@ import web
 from forge import CHARTER, VECTORS, answers, batch_reply, set_clock, signed_by
 from web import servers
 
-from tidemark import (
+from tidemark_mesh import (
     AckedReceipt,
     AsyncClient,
     Genesis,
@@ -27,7 +27,7 @@ from tidemark import (
     load,
     load_receipt,
 )
-from tidemark.shapes import BatchHeader, load_handovers
+from tidemark_mesh.shapes import BatchHeader, load_handovers
 
 CASES = {case["why"]: case for case in VECTORS["rescues"]}
 PLAIN = CASES["a rescue from the anchor log"]

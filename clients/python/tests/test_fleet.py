@@ -16,7 +16,7 @@ from typing import Any
 
 import pytest
 
-from tidemark import (
+from tidemark_mesh import (
     AsyncClient,
     Client,
     Fate,
@@ -27,7 +27,7 @@ from tidemark import (
     SecondHash,
     SecretKey,
 )
-from tidemark.fleet import Vote
+from tidemark_mesh.fleet import Vote
 
 pytest_plugins = ["devnet"]
 
@@ -36,7 +36,7 @@ A, B = b"a" * 32, b"b" * 32
 # It saves a vote where no server answers, leaves a child behind until its input ends, and is killed.
 CRASH = """
 import os, signal, socket, sys
-from tidemark import Client, SecretKey
+from tidemark_mesh import Client, SecretKey
 silent = socket.create_server(("127.0.0.1", 0))
 nowhere = "http://%s:%d" % silent.getsockname()
 client = Client(Client.open("mesh.json").genesis, 4 * [nowhere], nowhere)

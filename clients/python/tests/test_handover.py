@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from tidemark import Client, Fate, Genesis, Invalid
+from tidemark_mesh import Client, Fate, Genesis, Invalid
 
 HASH = bytes(32)
 

@@ -19,14 +19,23 @@ import web
 from forge import CHARTER, GONE, OTHERS, SEVEN, handover, set_clock
 from test_one_liar import CLAIM, USES, down, honest, with_client
 
-import tidemark
-from tidemark import AsyncClient, Client, Genesis, Invalid, Refused, Replaced, SecretKey, Submitter
+import tidemark_mesh
+from tidemark_mesh import (
+    AsyncClient,
+    Client,
+    Genesis,
+    Invalid,
+    Refused,
+    Replaced,
+    SecretKey,
+    Submitter,
+)
 
 pytest_plugins = ["devnet"]
 
 PRELUDE = """
 import asyncio, os, signal, sys, threading
-from tidemark import *
+from tidemark_mesh import *
 signal.alarm(60)
 client = Client.open("mesh.json")
 submitter = client.submitter("submitter-0.key")
@@ -62,7 +71,7 @@ def run(devnet: Path, code: str) -> None:
 
 
 def test_these_tests_use_the_installed_package() -> None:
-    assert not Path(tidemark.__file__).is_relative_to(Path(__file__).parents[3])
+    assert not Path(tidemark_mesh.__file__).is_relative_to(Path(__file__).parents[3])
 
 
 def test_ctrl_c_ends_a_wait_and_the_client_goes_on_working(devnet: Path) -> None:

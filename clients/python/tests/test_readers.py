@@ -14,7 +14,16 @@ from pathlib import Path
 
 import pytest
 
-from tidemark import AsyncClient, Client, Fate, LastAgreed, ProjectResult, Refused, Submitter, dump
+from tidemark_mesh import (
+    AsyncClient,
+    Client,
+    Fate,
+    LastAgreed,
+    ProjectResult,
+    Refused,
+    Submitter,
+    dump,
+)
 
 pytest_plugins = ["devnet"]
 

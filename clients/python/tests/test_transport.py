@@ -9,7 +9,7 @@ from forge import CHARTER, set_clock
 from test_one_liar import USES, down, honest
 from web import servers
 
-from tidemark import AsyncClient, Genesis
+from tidemark_mesh import AsyncClient, Genesis
 
 
 def test_a_liar_that_names_an_era_in_every_reply_is_asked_to_show_it_once(

@@ -75,7 +75,7 @@ impl Drop for Ending {
 }
 
 /// Work that has begun on a client's thread.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Call {
     running: Local<(Arc<Slot>, AbortHandle)>,
     /// Its worker, if it belongs to no client.
@@ -157,7 +157,7 @@ impl Call {
 }
 
 /// Tells an event loop which calls have ended, through a socket that it can watch.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Bell(Arc<Ringing>);
 
 /// The socket holds one byte if any call has `ended`, and otherwise none. So it never blocks.

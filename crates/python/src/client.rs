@@ -54,7 +54,7 @@ impl Running {
 }
 
 /// A client of one network.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Client(Mutex<Local<Running>>);
 
 impl Client {
@@ -365,5 +365,5 @@ fn shared(follower: rust::Follower) -> SharedFollower {
 }
 
 /// How far a reader has followed the batches, and its open stream.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Follower(Mutex<SharedFollower>);

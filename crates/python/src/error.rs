@@ -1,4 +1,4 @@
-//! Turns the Rust client's errors into the exceptions of `tidemark.errors`.
+//! Turns the Rust client's errors into the exceptions of `tidemark_mesh.errors`.
 
 use pyo3::PyErr;
 use pyo3::exceptions::{PyOSError, PyRuntimeError};
@@ -7,11 +7,11 @@ use tidemark_types::RefusalCode;
 use tidemark_types::api::Problem;
 use tidemark_types::files::FileError;
 
-pyo3::import_exception!(tidemark.errors, Invalid);
-pyo3::import_exception!(tidemark.errors, Refused);
-pyo3::import_exception!(tidemark.errors, Replaced);
-pyo3::import_exception!(tidemark.errors, SecondHash);
-pyo3::import_exception!(tidemark.errors, Unavailable);
+pyo3::import_exception!(tidemark_mesh.errors, Invalid);
+pyo3::import_exception!(tidemark_mesh.errors, Refused);
+pyo3::import_exception!(tidemark_mesh.errors, Replaced);
+pyo3::import_exception!(tidemark_mesh.errors, SecondHash);
+pyo3::import_exception!(tidemark_mesh.errors, Unavailable);
 
 pub fn closed() -> PyErr {
     PyRuntimeError::new_err("the client is closed")

@@ -35,7 +35,7 @@ fn ours<T>(shared: &Local<Arc<T>>) -> PyResult<Arc<T>> {
 }
 
 /// Many keys, and their store.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Fleet(Local<Arc<rust::Fleet>>);
 
 #[pymethods]
@@ -113,7 +113,7 @@ impl Fleet {
 }
 
 /// Votes on their way, and those that have ended, which a wait that is interrupted must not lose.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Voting(Local<Arc<tokio::sync::Mutex<Votes>>>);
 
 type Votes = (rust::Voting, Vec<Voted>);

@@ -19,7 +19,7 @@ use crate::values::{
 };
 
 /// A submitter's key.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct SecretKey(pub types::SecretKey);
 
 #[pymethods]
@@ -57,7 +57,7 @@ impl SecretKey {
 ///
 /// It keeps the GIL while it verifies, since checking a signature takes a lock that is shared by
 /// the whole process, and another thread might fork meanwhile.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Genesis(Mutex<Arc<types::Genesis>>);
 
 impl Genesis {

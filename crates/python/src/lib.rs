@@ -1,4 +1,4 @@
-//! `tidemark._native`, through which the Python package in `clients/python` uses the Rust client.
+//! `tidemark_mesh._native`, through which the Python package in `clients/python` uses the Rust client.
 //!
 //! No rule for failing over or verifying is here. Each client has a thread, which runs its
 //! calls and never touches the interpreter. Values go to Python as tuples or as JSON, and the
@@ -14,7 +14,7 @@ mod session;
 mod values;
 mod worker;
 
-/// The Rust client. Use it through the package `tidemark`.
+/// The Rust client. Use it through the package `tidemark_mesh`.
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]

@@ -13,7 +13,7 @@ use crate::values::{sized, to_json};
 use crate::worker::Local;
 
 /// How many batches a count has read, and of how many.
-#[pyclass(frozen, module = "tidemark._native")]
+#[pyclass(frozen, module = "tidemark_mesh._native")]
 pub struct Scoring(Local<Arc<Mutex<Progress>>>);
 
 type Progress = watch::Receiver<(u64, u64)>;
