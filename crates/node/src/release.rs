@@ -3,7 +3,7 @@
 
 /// The format of the framing and of the packets between peers. Raise the number with any change to
 /// either.
-pub const PEER_FORMAT: &str = "tidemark/8";
+pub const PEER_FORMAT: &str = "tidemark/9";
 
 /// The format of a validator's or an observer's data folder. Raise the number with any new kind of
 /// record or file, and any change of encoding.
@@ -11,9 +11,9 @@ pub const PEER_FORMAT: &str = "tidemark/8";
 ///
 /// A validator may go back to the release before, until its upgrade to this one is complete. So
 /// while its folder has an earlier label, it must write nothing that that release would misread.
-pub const FORMAT: &str = "validator 5";
+pub const FORMAT: &str = "validator 6";
 /// The formats that hold nothing which [`FORMAT`] does not.
-pub const EARLIER_FORMATS: &[&str] = &["validator 3", "validator 4"];
+pub const EARLIER_FORMATS: &[&str] = &["validator 3", "validator 4", "validator 5"];
 
 /// Both formats, as a status names them.
 pub fn formats() -> String {
