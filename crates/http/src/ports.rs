@@ -1,18 +1,19 @@
 //! The ports on which a server accepts connections: one for plain HTTP, and perhaps one for TLS.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use anyhow::{Result, anyhow};
 use rustls::ServerConfig;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::{spawn_blocking, unconstrained};
 use tokio::time::Instant;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::TlsSettings;
 
@@ -25,8 +26,26 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
+    take_both_families(&SockRef::from(&socket), address);
     socket.bind(address)?;
     socket.listen(16_384)
+}
+
+/// Opens a UDP port.
+pub fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    take_both_families(&socket, address);
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+/// Has `[::]` mean IPv4 too, whatever the machine's default is.
+fn take_both_families(socket: &Socket, address: SocketAddr) {
+    if address.is_ipv6()
+        && let Err(error) = socket.set_only_v6(false)
+    {
+        warn!(%address, %error, "this machine lets an IPv6 port take no IPv4");
+    }
 }
 
 /// Opens a port with `bind`. If that fails, the error names the setting to change.
@@ -37,10 +56,15 @@ pub fn open_port<S>(
 ) -> Result<S> {
     bind(address).map_err(|error| {
         let remedy = match error.kind() {
-            io::ErrorKind::PermissionDenied => "give the process CAP_NET_BIND_SERVICE",
-            _ => "free that port",
+            io::ErrorKind::PermissionDenied => "give the process CAP_NET_BIND_SERVICE, or ",
+            io::ErrorKind::AddrInUse => "free that port, or ",
+            io::ErrorKind::AddrNotAvailable => {
+                "this machine has no such address, and 0.0.0.0 means all that it has, so "
+            }
+            _ if address.is_ipv6() => "check that this machine has IPv6, or ",
+            _ => "",
         };
-        anyhow!("cannot listen on {address} ({error}): {remedy}, or change `{setting}`")
+        anyhow!("cannot listen on {address} ({error}): {remedy}change `{setting}`")
     })
 }
 
@@ -144,5 +168,23 @@ async fn renew(tls: TlsSettings, mut hangups: Signal, renewed: watch::Sender<Arc
             // The task is cancelled only when the process is stopping.
             Err(_) => return,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_port_that_is_in_use_is_to_be_freed() {
+        let why = |address| {
+            open_port(bind_udp, address, "listen")
+                .unwrap_err()
+                .to_string()
+        };
+        let taken = bind_udp(([127, 0, 0, 1], 0).into()).unwrap();
+        assert!(why(taken.local_addr().unwrap()).contains("free that port"));
+        let foreign = why(([192, 0, 2, 77], 0).into());
+        assert!(foreign.contains("no such address") && !foreign.contains("free"));
     }
 }

@@ -1,7 +1,5 @@
 //! Lets a validator whose record missed an upgrade, as one from a backup has, follow its peers.
 
-use std::net::UdpSocket;
-
 use anyhow::Result;
 use tidemark_client::unix_ms;
 use tidemark_http::Handovers;
@@ -98,7 +96,7 @@ async fn is_spoken(
     let genesis = genesis.in_era(genesis.newest());
     let addresses = config.addresses(&genesis, &key.public());
     let any_port = (config.peer_listen.ip(), 0).into();
-    let socket = tidemark_http::open_port(UdpSocket::bind, any_port, "peer_listen")?;
+    let socket = tidemark_http::open_port(tidemark_http::bind_udp, any_port, "peer_listen")?;
     let port = Port::new(&genesis, key, socket)?;
     Ok(quorum_speaks(format, &port, &addresses, genesis.committee()).await)
 }

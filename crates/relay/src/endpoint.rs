@@ -16,7 +16,7 @@ use hyper_util::rt::TokioExecutor;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidemark_client::{Route, connector, in_plain_words, printable};
+use tidemark_client::{AGENT, Route, connector, in_plain_words, printable};
 use tidemark_types::api::Url;
 use tokio::time::{sleep, timeout};
 
@@ -139,7 +139,7 @@ impl Endpoint {
     async fn exchange<T: RpcRecv>(&self, body: Bytes) -> Result<Reply<T>> {
         let mut request = hyper::Request::post(&self.uri)
             .header(CONTENT_TYPE, "application/json")
-            .header(USER_AGENT, "tidemark");
+            .header(USER_AGENT, AGENT);
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }

@@ -3,13 +3,14 @@
 //! Only `https` URLs go through it. Few proxies pass HTTP/2 without TLS, and such URLs are mostly
 //! those of a private network. See journal/starting.md.
 
-use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
+use std::{env, io};
 
 use futures_util::future::BoxFuture;
-use hyper::Uri;
+use hyper::header::{HeaderValue, USER_AGENT};
+use hyper::{HeaderMap, Uri};
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
@@ -25,7 +26,29 @@ use super::{SendError, in_plain_words, trust};
 use crate::names::NAMES;
 use crate::timers::TIMEOUT;
 
-static PROXIES: LazyLock<Arc<Matcher>> = LazyLock::new(|| Matcher::from_env().into());
+/// What every request calls its sender. Common web firewalls refuse a request that names none.
+pub const AGENT: &str = concat!("tidemark/", env!("CARGO_PKG_VERSION"));
+
+static PROXIES: LazyLock<Arc<Matcher>> =
+    LazyLock::new(|| proxies(|name| Some(env::var_os(name)?.to_string_lossy().into())).into());
+
+/// The proxies that the environment names. The library's own reading lets an empty variable hide
+/// its lower-case twin, and passes over a malformed one, so requests would go round the proxy.
+pub(super) fn proxies(variable: impl Fn(&str) -> Option<String>) -> Matcher {
+    let first = |names: &[&str]| {
+        let values = names.iter().filter_map(|name| variable(name));
+        let mut values = values.map(|it| it.trim().to_owned());
+        values.find(|it| !it.is_empty()).unwrap_or_default()
+    };
+    let mut secure = first(&["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"]);
+    if Matcher::builder().https(&secure).build_strict().is_err() {
+        // A name with an empty label is sent to no resolver.
+        secure = "http://malformed..invalid".into();
+    }
+    let plain = first(&["HTTP_PROXY", "http_proxy", "ALL_PROXY", "all_proxy"]);
+    let exempt = first(&["NO_PROXY", "no_proxy"]);
+    (Matcher::builder().https(secure).http(plain).no(exempt)).build_lossy()
+}
 
 /// A connector that heeds `HTTPS_PROXY`, `NO_PROXY` and `SSL_CERT_FILE`. Over TLS it asks for this
 /// protocol: `h2` or `http/1.1`.
@@ -76,7 +99,8 @@ impl Route {
     async fn tunnel(self, proxy: &Intercept, server: Uri) -> Result<Stream, SendError> {
         let to_proxy =
             HttpsConnector::from((tune(HttpConnector::new_with_resolver(Resolver)), self.tls));
-        let mut tunnel = Tunnel::new(proxy.uri().clone(), to_proxy);
+        let agent = HeaderMap::from_iter([(USER_AGENT, HeaderValue::from_static(AGENT))]);
+        let mut tunnel = Tunnel::new(proxy.uri().clone(), to_proxy).with_headers(agent);
         if let Some(password) = proxy.basic_auth() {
             tunnel = tunnel.with_auth(password.clone());
         }

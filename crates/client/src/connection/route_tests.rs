@@ -98,6 +98,29 @@ async fn a_server_is_reached_through_the_proxy_which_gets_its_password_and_looks
     call(&route, "https://mesh.test", "h2").await.unwrap();
     let heard = heard.lock();
     assert!(heard.starts_with("CONNECT mesh.test:443 ") && heard.contains("Basic bWU6c2VjcmV0"));
+    assert!(heard.contains("user-agent: tidemark/"), "{heard}");
+}
+
+#[test]
+fn no_empty_or_malformed_variable_takes_a_request_round_the_proxy() {
+    let proxy_with = |set: &[(&str, &str)]| {
+        let variable = |name: &str| Some(set.iter().find(|it| it.0 == name)?.1.to_owned());
+        let found =
+            super::route::proxies(variable).intercept(&"https://mesh.test".parse().unwrap());
+        found.map(|it| it.uri().host().unwrap().to_owned())
+    };
+    for name in ["https_proxy", "all_proxy"] {
+        let set = [("HTTPS_PROXY", ""), ("ALL_PROXY", " "), (name, "gate:1")];
+        assert_eq!(proxy_with(&set).unwrap(), "gate");
+    }
+    assert!(proxy_with(&[("HTTPS_PROXY", "htp://gate:1")]).is_some());
+    assert_eq!(proxy_with(&[("HTTPS_PROXY", "")]), None);
+    let set = [
+        ("HTTPS_PROXY", "gate:1"),
+        ("NO_PROXY", ""),
+        ("no_proxy", "mesh.test"),
+    ];
+    assert_eq!(proxy_with(&set), None);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, USER_AGENT};
 use hyper::{Method, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tidemark_types::RefusalCode;
@@ -14,7 +14,7 @@ use tokio::time::timeout_at;
 use super::pace::Pace;
 use super::unfinished::Share;
 use super::{MAX_REPLY_BYTES, Server, if_final, parse};
-use crate::connection::{Body, Connection, in_plain_words};
+use crate::connection::{AGENT, Body, Connection, in_plain_words};
 use crate::timers::TIMEOUT;
 use crate::{Error, printable};
 
@@ -178,7 +178,9 @@ impl Server {
         }
         let page = self.read_all(response.into_body(), MAX_PROBLEM_BYTES).await;
         let problem = page.and_then(|it| parse::<Problem>(&it));
-        let mut problem = problem.map_err(|_| self.unreachable(about_proxy(status)))?;
+        let has_password = self.0.authorization.is_some();
+        let mut problem =
+            problem.map_err(|_| self.unreachable(about_proxy(status, has_password)))?;
         problem.message = printable(&problem.message);
         Err(problem.into())
     }
@@ -197,6 +199,8 @@ impl Server {
         connection: &Connection,
         mut request: Request<Bytes>,
     ) -> Result<Response<Body>, Error> {
+        let agent = HeaderValue::from_static(AGENT);
+        request.headers_mut().insert(USER_AGENT, agent);
         if let Some(header) = &self.0.authorization {
             request.headers_mut().insert(AUTHORIZATION, header.clone());
         }
@@ -287,9 +291,10 @@ impl Server {
 }
 
 /// Explains an error reply that is not one of ours, such as a proxy's page of HTML.
-fn about_proxy(status: StatusCode) -> String {
+fn about_proxy(status: StatusCode, has_password: bool) -> String {
     let meaning = match status.as_u16() {
         300..=399 => "use the URL that it redirects to",
+        403 if !has_password => "a firewall or proxy in front of it refuses us",
         401 | 403 | 407 => "a proxy in front of it refuses us, so check the URL's password",
         413 => "a proxy in front of it must allow larger requests",
         429 => "a proxy in front of it limits requests",
