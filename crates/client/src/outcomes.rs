@@ -160,7 +160,7 @@ impl Client {
                     // Every validator failed, perhaps because the committee has changed. Ask the
                     // anchor log, so that the next call uses the new one.
                     self.has_moved_on_from(roster.era.number()).await;
-                    let error = self.commonest(errors).unwrap_or(Invalid::Quorum.into());
+                    let error = self.commonest(errors).unwrap_or(Error::SharedUrls);
                     return Err(Box::pin(self.unless_doubted(error, &roster)).await);
                 }
                 Err(_) => hedge = LONGEST_WAIT.min(2 * hedge),

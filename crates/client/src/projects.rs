@@ -17,8 +17,8 @@ pub struct LastAgreed {
     /// The verified result, with its batch's header and its proof. `None` if there is none.
     pub agreed: Option<ResultReply>,
     /// Whether no server can have withheld a later one, up to the [latest](Client::latest) batch. It is
-    /// false if that needs the word of f + 1 validators, and either fewer keep such old batches, or one
-    /// validator gave us all the URLs.
+    /// false if that needs the word of f + 1 validators, and fewer keep such old batches or have URLs of
+    /// their own, or one validator gave us all the URLs.
     pub confirmed: bool,
 }
 
@@ -104,6 +104,7 @@ impl Client {
             Ok(_) if self.can_believe(&roster).await => true,
             Ok(_) => return Err(Error::NotInOffice),
             Err(Error::Unconfirmed(_)) if pruners.load(Relaxed) > faults => false,
+            Err(Error::Unconfirmed(why)) if matches!(*why, Error::SharedUrls) => false,
             Err(Error::Unconfirmed(why)) => return Err(*why),
             Err(error) => return Err(error),
         };

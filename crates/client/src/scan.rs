@@ -118,7 +118,10 @@ impl Client {
 
 /// Whether a server answers at all.
 async fn greet((server, burden): &Source) -> bool {
-    let is_heard = !matches!(server.latest_header().await, Err(Error::Unreachable { .. }));
+    let is_heard = !server
+        .latest_header()
+        .await
+        .is_err_and(|it| it.is_silence());
     if is_heard {
         burden.fetch_sub(UNHEARD, Relaxed);
     }

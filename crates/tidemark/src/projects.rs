@@ -89,7 +89,7 @@ impl AgreedCommand {
         if !confirmed {
             let cause = match client.urls_are_hearsay() {
                 true => "one validator named all the servers: try a mesh.json",
-                false => "too few validators keep such old batches",
+                false => "too few validators keep such old batches, or have URLs of their own",
             };
             eprintln!("A later hash may have been withheld, since {cause}.");
             return Ok(PENDING.into());

@@ -31,3 +31,17 @@ fn may_pass(error: &Error) -> bool {
         error => !error.is_for_good(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_that_cannot_be_read_is_not_the_answer_no() {
+        let cannot_tell =
+            |error: Error| or_cannot_tell(Err(error.into())).is_err_and(|it| it.is::<NotYet>());
+        assert!(cannot_tell(Invalid::Encoding.into()));
+        assert!(cannot_tell(Error::SharedUrls));
+        assert!(!cannot_tell(Invalid::Signature.into()));
+    }
+}

@@ -65,7 +65,10 @@ impl Server {
     pub async fn anchor_status_in(&self, genesis: Hash) -> Result<AnchorStatus, Error> {
         match self.anchor_status().await {
             Ok(status) if status.genesis == genesis => Ok(status),
-            Ok(_) | Err(Error::Invalid(_)) => Err(Error::NotTheLog(self.0.url.clone())),
+            Err(Error::Unreadable) if Box::pin(self.role()).await.is_none() => {
+                Err(Error::Unreadable)
+            }
+            Ok(_) | Err(Error::Unreadable) => Err(Error::NotTheLog(self.0.url.clone())),
             Err(error) => Err(error),
         }
     }

@@ -21,7 +21,7 @@ fn result(network: &Network, epoch: Epoch) -> ResultReply {
     crate::reading::result(&chain[epoch.0 as usize])
 }
 
-fn naming(network: &Network, epoch: u64) -> Reply {
+pub fn naming(network: &Network, epoch: u64) -> Reply {
     Reply::json(&result(network, Epoch(epoch)))
 }
 
@@ -30,7 +30,7 @@ fn refusing(code: RequestCode) -> Reply {
 }
 
 /// Seven validators and a log, which are honest in all but the search.
-fn mesh(search: impl Fn(&Network, &Asked) -> Reply + Send + Sync + 'static) -> Mesh {
+pub fn mesh(search: impl Fn(&Network, &Asked) -> Reply + Send + Sync + 'static) -> Mesh {
     Mesh::start(
         Network::new(7, 300_000),
         &[],
