@@ -13,9 +13,13 @@ The file has one order on each line, and # starts a comment:
   replace SUBMITTER KEY           give it a new key; the old one stops working
   revoke SUBMITTER                take its key away
 
+Spaces, tabs, commas or semicolons separate the fields, one kind in a line, and none may be empty.
 A KEY is what `tidemark keygen` prints: tidemark-public- and 64 hex digits.
 A PROJECT is a name or a number. A SUBMITTER is a number, or a key that it has or once had.
 A file that has been carried out does nothing the second time, so it is safe to run it again.";
+
+/// How many of the submitters that change are named in a summary.
+const MOST_NAMED: usize = 10;
 
 pub fn summary(before: &Registry, change: &RegistryChange) -> String {
     let RegistryChange {
@@ -26,14 +30,20 @@ pub fn summary(before: &Registry, change: &RegistryChange) -> String {
         .iter()
         .filter(|it| before.project(it.project).is_none())
         .count();
-    let new_submitters = submitters
-        .iter()
-        .filter(|it| before.submitter(it.submitter).is_none())
-        .count();
+    let numbers = submitters.iter().map(|it| it.submitter);
+    let changed = Vec::from_iter(numbers.filter(|&it| before.submitter(it).is_some()));
+    let mut named = Vec::from_iter(changed.iter().take(MOST_NAMED).map(ToString::to_string));
+    named.extend((changed.len() > MOST_NAMED).then(|| "…".into()));
     format!(
-        "adds {new_projects} projects and {new_submitters} submitters, and changes {} projects and {} submitters",
+        "adds {new_projects} projects and {} submitters, and changes {} projects and {} submitters{}",
+        submitters.len() - changed.len(),
         projects.len() - new_projects,
-        submitters.len() - new_submitters
+        changed.len(),
+        match named.len() {
+            0 => String::new(),
+            1 => format!(" (number {})", named[0]),
+            _ => format!(" (numbers {})", named.join(", ")),
+        }
     )
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Error, Result, bail, ensure};
 use encoding_rs_io::DecodeReaderBytes;
 use tidemark_types::Hash;
-use tidemark_types::files::with_plain_lines;
+use tidemark_types::files::{fields, with_plain_lines};
 use tokio::sync::mpsc;
 
 use crate::blocking::Blocking;
@@ -77,34 +77,6 @@ fn parse(bytes: &[u8]) -> Result<Option<Line>> {
     }
 }
 
-/// Splits a line at one kind of separator, so that no field can move into another's place.
-fn fields(line: &str) -> Result<Vec<&str>> {
-    let cells = match [';', ','].into_iter().find(|&it| line.contains(it)) {
-        Some(separator) => Vec::from_iter(line.split(separator)),
-        None => Vec::from_iter(line.split_whitespace()),
-    };
-    let mut fields = Vec::from_iter(cells.into_iter().map(unquoted));
-    // A spreadsheet fills each row up to the width of its widest.
-    while fields.pop_if(|it| it.is_empty()).is_some() {}
-    ensure!(
-        !fields.contains(&""),
-        "a field is empty: expected TIME KEY PROJECT HASH"
-    );
-    ensure!(
-        !fields
-            .iter()
-            .any(|it| it.contains([',', '"']) || it.contains(char::is_whitespace)),
-        "expected four fields, TIME KEY PROJECT HASH, with one kind of separator, and no space inside any: write a fraction with a point"
-    );
-    Ok(fields)
-}
-
-fn unquoted(cell: &str) -> &str {
-    let cell = cell.trim();
-    let inside = cell.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
-    inside.unwrap_or(cell).trim()
-}
-
 /// Reads a block's time, as a chain's node or an explorer shows it.
 pub fn block_time(text: &str) -> Result<SystemTime, &'static str> {
     let seconds = match text.strip_prefix("0x") {
@@ -132,6 +104,7 @@ mod tests {
             }
         }
         assert!(parse(format!("\"60,5\",3,{hash}").as_bytes()).is_err());
+        assert!(parse(format!("60\t1 203\t\t{hash}").as_bytes()).is_err());
         assert!(parse(b";;;\r\n").unwrap().is_none());
     }
 
@@ -140,7 +113,7 @@ mod tests {
         let hash = Hash::of(b"snapshot");
         for line in [
             format!("60 7 near {hash}"),
-            format!("60\t7  near\t{hash}"),
+            format!("60\t7 \tnear\t{hash}"),
             format!("60, 7, near, {hash},,"),
             format!("\u{feff}0x3c;7;near;{hash}\r\n"),
             format!("\"1970-01-01T00:01:00Z\",\"7\",\"near\",\"{hash}\"\n"),
