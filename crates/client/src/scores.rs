@@ -3,12 +3,12 @@
 //! Only a whole batch shows that a key has no further vote in it. So every batch is read and
 //! verified whole, and no server can change a count by leaving something out.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tidemark_types::{Epoch, Fate, FinalBatch, PublicKey, SubmitterId};
+use tidemark_types::{Claim, Epoch, Fate, FinalBatch, PublicKey, SubmitterId};
 
 use crate::numbers::Subject;
 use crate::{Client, Error};
@@ -28,6 +28,10 @@ pub struct Score {
     pub late: u64,
     /// This counts epochs: those for which no batch lists any vote of the submitter.
     pub missed: u64,
+    /// The place of an earlier key in the list that is the same submitter's. That one has all the
+    /// counts and this has none, so that a sum has each vote once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counted_with: Option<usize>,
 }
 
 impl Client {
@@ -36,8 +40,8 @@ impl Client {
         (self.current_epoch()).minus(self.genesis().limits().late_window + 1)
     }
 
-    /// Each key's verified score for these epochs, or none if it is not registered. A key shares
-    /// its score with any that it has replaced.
+    /// Each key's verified score for these epochs, or none if it is not registered. A score is its
+    /// submitter's, whichever key signed, and goes to the [first](Score::counted_with) of its keys here.
     ///
     /// Late votes are in later batches, which this waits for if the range goes beyond
     /// [`last_settled_epoch`](Self::last_settled_epoch). `progress` is told how many batches have
@@ -71,8 +75,14 @@ impl Client {
                 .await?;
             // Otherwise some of those batches may have been replaced.
             if last_rescue() == rescue {
-                let score = |number: Option<_>| Some(tally.scores[places.of(number?)?]);
-                return Ok(numbers.into_iter().map(score).collect());
+                let score = |(place, number): (_, Option<_>)| match places.of(number?)? {
+                    first if first == place => Some(tally.scores[place]),
+                    first => Some(Score {
+                        counted_with: Some(first),
+                        ..Score::default()
+                    }),
+                };
+                return Ok(numbers.into_iter().enumerate().map(score).collect());
             }
         }
     }
@@ -94,10 +104,10 @@ impl Client {
     }
 }
 
-/// A listed vote: its submitter's place among the keys, its epoch, and its fate.
-type Listed = (usize, Epoch, Fate);
+/// A listed vote: its submitter's place among the keys, its claim, and its fate.
+type Listed = (usize, Claim, Fate);
 
-/// For each submitter's number, its place among the keys that are being scored.
+/// For each submitter's number, its first place among the keys that are being scored.
 struct Places(Vec<Option<u32>>);
 
 impl Places {
@@ -106,7 +116,7 @@ impl Places {
         let mut places = vec![None; highest.map_or(0, |it| it.0 as usize + 1)];
         for (place, number) in (0..).zip(numbers) {
             if let Some(number) = number {
-                places[number.0 as usize] = Some(place);
+                places[number.0 as usize].get_or_insert(place);
             }
         }
         Self(places)
@@ -121,7 +131,7 @@ impl Places {
             let (claim, place) = (entry.claim, self.of(entry.claim.submitter)?);
             let result = (batch.results).binary_search_by_key(&claim.project, |it| it.project);
             let result = result.ok().and_then(|at| batch.results[at].hash);
-            Some((place, claim.epoch, Fate::of(&entry, result)))
+            Some((place, claim, Fate::of(&entry, result)))
         });
         listed.collect()
     }
@@ -132,8 +142,8 @@ struct Tally {
     scores: Vec<Score>,
     epochs: RangeInclusive<Epoch>,
     late_window: u32,
-    /// For each epoch whose votes have partly been seen: in how many batches, and who had any.
-    open: HashMap<Epoch, (u32, Vec<bool>)>,
+    /// For each epoch whose votes have partly been seen: in how many batches, and those votes.
+    open: HashMap<Epoch, (u32, Vec<Listed>)>,
 }
 
 impl Tally {
@@ -148,28 +158,46 @@ impl Tally {
 
     fn add(&mut self, batch: Epoch, votes: &[Listed]) {
         let may_list = (batch.minus(self.late_window).0..=batch.0).map(Epoch);
-        for epoch in may_list.filter(|it| self.epochs.contains(it)) {
-            let unseen = || (0, vec![false; self.scores.len()]);
-            let (batches, has_voted) = self.open.entry(epoch).or_insert_with(unseen);
-            for &(place, _, fate) in votes.iter().filter(|it| it.1 == epoch) {
-                let score = &mut self.scores[place];
-                has_voted[place] = true;
-                match fate {
-                    Fate::Backed => score.backed += 1,
-                    Fate::Outvoted => score.outvoted += 1,
-                    Fate::NoConsensus => score.no_consensus += 1,
-                    Fate::Conflict => score.conflict += 1,
-                    Fate::Late => score.late += 1,
-                    Fate::Pending | Fate::Absent | Fate::Unknown => unreachable!("it is listed"),
-                }
-            }
+        let epochs = self.epochs.clone();
+        for epoch in may_list.filter(|it| epochs.contains(it)) {
+            let (batches, listed) = self.open.entry(epoch).or_default();
+            listed.extend(votes.iter().filter(|it| it.1.epoch == epoch));
             *batches += 1;
             if *batches > self.late_window {
-                for (score, has_voted) in self.scores.iter_mut().zip(has_voted) {
-                    score.missed += u64::from(!*has_voted);
-                }
+                let listed = std::mem::take(listed);
                 self.open.remove(&epoch);
+                self.add_epoch(each_once(listed));
             }
         }
     }
+
+    fn add_epoch(&mut self, votes: Vec<Listed>) {
+        let mut has_voted = vec![false; self.scores.len()];
+        for (place, _, fate) in votes {
+            let score = &mut self.scores[place];
+            has_voted[place] = true;
+            match fate {
+                Fate::Backed => score.backed += 1,
+                Fate::Outvoted => score.outvoted += 1,
+                Fate::NoConsensus => score.no_consensus += 1,
+                Fate::Conflict => score.conflict += 1,
+                Fate::Late => score.late += 1,
+                Fate::Pending | Fate::Absent | Fate::Unknown => unreachable!("it is listed"),
+            }
+        }
+        for (score, has_voted) in self.scores.iter_mut().zip(has_voted) {
+            score.missed += u64::from(!has_voted);
+        }
+    }
+}
+
+/// After a rescue, a batch may list a claim again, as late. Only its first listing counts.
+fn each_once(mut votes: Vec<Listed>) -> Vec<Listed> {
+    let late = votes.extract_if(.., |it| it.2 == Fate::Late);
+    let mut late = BTreeMap::from_iter(late.map(|it| (it.1, it)));
+    for (_, claim, _) in &votes {
+        late.remove(claim);
+    }
+    votes.extend(late.into_values());
+    votes
 }

@@ -1,5 +1,6 @@
 //! `tidemark score`: counts what became of many keys' votes.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -18,6 +19,8 @@ use crate::output::OutputArgs;
 const PROGRESS: Duration = Duration::from_secs(2);
 
 /// Count how many of each key's votes were backed, outvoted or late, and the epochs that it missed
+///
+/// A key and its replacement are one submitter, and share one line.
 ///
 /// It reads and verifies every batch of those epochs, and the few after them that list their late
 /// votes, which it waits for if need be. It exits with 1 if a key is not registered, and with 3 in
@@ -59,15 +62,29 @@ impl ScoreCommand {
             }
         };
         let scores = client.scores(&keys, from..=to, progress).await?;
-        for (name, score) in names.iter().zip(&scores) {
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
+        for (place, (name, score)) in names.iter().zip(&scores).enumerate() {
+            let first = score.and_then(|it| it.counted_with).unwrap_or(place);
+            rows.entry(first).or_default().push(name.as_str());
+        }
+        for (place, names) in rows {
+            let score = scores[place];
+            let submitter = match score {
+                Some(_) => Some(client.submitter_number(&keys[place]).await?),
+                None => None,
+            };
             let words = score.map_or("not in the registry".into(), |it| {
                 format!(
                     "{} backed, {} outvoted, {} with no consensus, {} in conflict, {} late; missed {} of epochs {from} to {to}",
                     it.backed, it.outvoted, it.no_consensus, it.conflict, it.late, it.missed
                 )
             });
-            let value = json!({ "key": name, "from": from, "to": to, "score": score });
-            (self.output).show(&value, format!("{}: {words}", printable(name)))?;
+            let value = json!({
+                "key": names[0], "keys": names, "submitter": submitter,
+                "from": from, "to": to, "score": score,
+            });
+            let names = Vec::from_iter(names.into_iter().map(printable)).join(" and ");
+            self.output.show(&value, format!("{names}: {words}"))?;
         }
         Ok(u8::from(scores.contains(&None)).into())
     }

@@ -127,7 +127,11 @@ class Entry:
 
 @dataclass(frozen=True)
 class Score:
-    """How many of a key's votes had each fate. `missed` counts the epochs with no listed vote."""
+    """How many of a submitter's votes had each fate. `missed` counts the epochs with none listed.
+
+    If an earlier key in the list is the same submitter's, `counted_with` is its index. That one has
+    all the counts and this has none, so that a sum has each vote once.
+    """
 
     backed: int
     outvoted: int
@@ -135,6 +139,7 @@ class Score:
     conflict: int
     late: int
     missed: int
+    counted_with: int | None = None
 
 
 @dataclass(frozen=True)

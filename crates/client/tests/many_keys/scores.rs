@@ -19,6 +19,7 @@ const MIXED: Score = Score {
     conflict: 2,
     late: 1,
     missed: 1,
+    counted_with: None,
 };
 
 /// A mesh in which the first so many validators spoil the batches that have entries.
@@ -82,11 +83,31 @@ async fn a_vote_counts_for_its_own_epoch_whichever_batch_lists_it() {
         missed: 4,
         ..Score::default()
     };
+    let repeated = Score {
+        counted_with: Some(1),
+        ..Score::default()
+    };
     assert_eq!(
         scores.unwrap(),
-        [Some(idle), Some(MIXED), None, Some(MIXED)]
+        [Some(idle), Some(MIXED), None, Some(repeated)]
     );
     assert_eq!(progress, Vec::from_iter((1..=8).map(|read| (read, 8))));
+}
+
+#[tokio::test]
+async fn a_claim_that_is_listed_again_after_a_rescue_counts_once() {
+    let network = network(4, 3, AGE);
+    let entries = |epoch| match epoch {
+        2 => vec![entry(0, 0, 2, 0, Counted)],
+        3 => vec![entry(0, 1, 2, 0, Late)],
+        5 => vec![entry(0, 0, 2, 0, Late), entry(0, 1, 2, 0, Late)],
+        _ => vec![],
+    };
+    let batches = (0..NOW.0 + AGE).map(|it| batch(&network, it, entries(it)).to_bytes());
+    let batches = Vec::from_iter(batches);
+    let mesh = Mesh::start(network, &[], move |_, asked| serve(&batches, asked));
+    let score = scores(&mesh, 2, 2).await.unwrap()[0].unwrap();
+    assert_eq!((score.backed + score.no_consensus, score.late), (1, 1));
 }
 
 #[tokio::test]
