@@ -5,6 +5,7 @@ from typing import Literal
 
 from . import _native
 from .codec import Hex
+from .errors import Invalid
 
 _SHA_256 = bytes([0x12, 32])
 _CID_KINDS = {"raw": 0x55, "file": 0x70}
@@ -17,5 +18,9 @@ def parse_hash(text: str) -> bytes:
 
 def to_cid(content_hash: bytes, kind: Literal["raw", "file"]) -> str:
     """A hash as a CID. It does not say if it was `raw` (bafkrei) or a `file` (Qm, bafybei)."""
+    if (length := memoryview(content_hash).nbytes) != 32:
+        raise Invalid(f"a hash has 32 bytes, not {length}")
+    if kind not in _CID_KINDS:
+        raise Invalid(f'the kind of a CID is "raw" or "file", not {kind!r}')
     cid = bytes([0x01, _CID_KINDS[kind]]) + _SHA_256 + content_hash
     return "b" + base64.b32encode(cid).decode().rstrip("=").lower()
