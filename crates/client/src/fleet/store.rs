@@ -486,10 +486,13 @@ fn open_file(path: &Path) -> Fallible<(Database, RawFd)> {
     if !path.try_exists()? {
         let unfinished =
             path.with_added_extension(format!("{:x}.unfinished", rand::random::<u64>()));
-        Database::create(&unfinished)?.close()?;
-        let linked = std::fs::hard_link(&unfinished, path);
-        std::fs::remove_file(unfinished)?;
-        linked?;
+        let create = || -> Fallible<()> {
+            Database::create(&unfinished)?.close()?;
+            Ok(std::fs::hard_link(&unfinished, path)?)
+        };
+        let (created, removed) = (create(), std::fs::remove_file(&unfinished));
+        created?;
+        removed?;
         sync_folder_of(path)?;
     }
     let file = File::options().read(true).write(true).open(path)?;

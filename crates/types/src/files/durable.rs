@@ -14,8 +14,8 @@ use crate::Hash;
 
 /// Writes a file so that a kill or a power cut leaves all of it, or what was there before.
 pub fn write_whole(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let unfinished = path.with_added_extension(format!("{}.unfinished", std::process::id()));
     let write = || {
-        let unfinished = path.with_added_extension(format!("{}.unfinished", std::process::id()));
         // Others may write in the folder, and could have left a link there to one of our secrets.
         let _ = fs::remove_file(&unfinished);
         let mut file = fs::File::create_new(&unfinished)?;
@@ -27,10 +27,14 @@ pub fn write_whole(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
         }
         file.write_all(bytes)?;
         file.sync_all()?;
-        fs::rename(unfinished, path)?;
+        fs::rename(&unfinished, path)?;
         sync_folder_of(path)
     };
-    write().map_err(|why| FileError::Write(path.into(), why))
+    write().map_err(|why| {
+        // Otherwise each try on a full disk would leave one more.
+        let _ = fs::remove_file(&unfinished);
+        FileError::Write(path.into(), why)
+    })
 }
 
 /// Like [`write_whole`], but fails if the file exists.
@@ -95,6 +99,15 @@ pub fn sync_folder_of(file: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use std::os::fd::AsRawFd;
+
+    #[test]
+    fn a_write_that_fails_leaves_nothing_behind() {
+        let folder = tempfile::tempdir().unwrap();
+        let taken = folder.path().join("taken");
+        std::fs::create_dir(&taken).unwrap();
+        super::write_whole(&taken, b"text").unwrap_err();
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
 
     #[test]
     fn a_file_with_no_name_needs_no_sync() {
