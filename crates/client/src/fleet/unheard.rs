@@ -155,7 +155,12 @@ impl Shared {
                 Err(why) if why.is_not_kept() && !matches!(why, Error::Unproved(_)) => {
                     Finding::Gone(why)
                 }
-                Err(why @ Error::NoEntries(_)) if is_anchored => Finding::Gone(why),
+                Err(why @ Error::NoEntries(_)) if is_anchored => {
+                    match self.do_all_lack(claim).await {
+                        true => Finding::Gone(why),
+                        false => Finding::Unknown(why),
+                    }
+                }
                 // Validators also cannot tell while they have no quorum. So their word counts only if
                 // the batches were anchored before we asked.
                 Err(Error::NoEntries(_)) if claim.epoch < self.oldest_unsettled().await => {
@@ -165,6 +170,14 @@ impl Shared {
                 Err(why) => Finding::Unknown(why),
             };
         }
+    }
+
+    /// Whether every keeper says that it lacks a claim's batches. One that is down may have the only copy.
+    async fn do_all_lack(&self, claim: Claim) -> bool {
+        let keepers = self.client.keepers();
+        let answers = join_all(keepers.iter().map(|it| self.client.fate_at(it, &claim))).await;
+        let lacks = |why: Error| why.is_not_kept() || matches!(why, Error::NoEntries(_));
+        answers.into_iter().all(|it| it.is_err_and(lacks))
     }
 
     /// A receipt from the batch that lists a claim, or `None` if it is proved that none does.

@@ -396,22 +396,32 @@ async fn a_vote_whose_key_is_revoked_in_its_late_window_waits_for_the_batch_that
 
 #[tokio::test]
 async fn a_vote_whose_batch_most_have_deleted_waits_for_the_validator_that_is_down() {
-    static IS_BACK: AtomicBool = AtomicBool::new(false);
+    waits_for_the_validator_that_is_down(not_kept).await;
+}
+
+#[tokio::test]
+async fn a_vote_whose_entries_most_have_lost_waits_for_the_validator_that_is_down() {
+    waits_for_the_validator_that_is_down(cannot_tell).await;
+}
+
+async fn waits_for_the_validator_that_is_down(the_rest_say: Script) {
+    let back = Arc::new(AtomicBool::new(false));
+    let told = back.clone();
     let mesh = Mesh::start(
         Network::new(4, 300_000),
         &[],
-        |network, asked| match &*asked.route {
-            _ if asked.server == 0 && !IS_BACK.load(SeqCst) => silence(network),
+        move |network, asked| match &*asked.route {
+            _ if asked.server == 0 && !told.load(SeqCst) => silence(network),
             "submissions" => Reply::answers([Err(RefusalCode::TooLate.into())]),
             route if !route.starts_with("submissions/") => news(network, asked, 5),
             _ if asked.server == 0 => backed(network),
-            _ => not_kept(network),
+            _ => the_rest_say(network),
         },
     );
     let folder = tempdir().unwrap();
     leave_unanswered(&mesh, &folder, [(vote(0, 1).key, OLD)]).await;
     for is_back in [false, true] {
-        IS_BACK.store(is_back, SeqCst);
+        back.store(is_back, SeqCst);
         let (_fleet, resumed) = open(&mesh, &folder).await.unwrap();
         let have_receipts = resumed.all().await.into_iter().map(|it| it.receipt.is_ok());
         assert_eq!(Vec::from_iter(have_receipts), [is_back]);
