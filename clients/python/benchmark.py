@@ -49,23 +49,36 @@ def measure(mesh: Path, keys: list[Path], runner: asyncio.Runner) -> None:
         return runner.run(run())
 
     async def one(submitter: AsyncSubmitter, project: int) -> Answers:
-        return [await submitter.submit(project, hashes[project])]
+        return [await submitter.submit(project, hashes[project], block_time=time.time())]
 
     async def many(submitter: AsyncSubmitter) -> Answers:
-        return [*(await submitter.submit_many(hashes)).values()]
+        return [*(await submitter.submit_many(hashes, block_time=time.time())).values()]
 
     cases: dict[str, Callable[[], list[Fate]]] = {
         "blocking, one send_many": lambda: client.outcomes(
-            claims(client.send_many([it for key in fleet for it in key.sign_many(hashes)]))
+            claims(
+                client.send_many(
+                    [it for key in fleet for it in key.sign_many(hashes, block_time=time.time())]
+                )
+            )
         ),
         "blocking, submit_many for each key in turn": lambda: blocking(
-            fleet[:50], lambda it: [*it.submit_many(hashes).values()]
+            fleet[:50], lambda it: [*it.submit_many(hashes, block_time=time.time()).values()]
         ),
         "blocking, submit for each vote in turn": lambda: blocking(
-            fleet[:50], lambda it: [it.submit(projects[0], hashes[projects[0]])]
+            fleet[:50],
+            lambda it: [it.submit(projects[0], hashes[projects[0]], block_time=time.time())],
         ),
         "asyncio, one send_many": lambda: together(
-            [aio.send_many([it for key in aio_fleet for it in key.sign_many(hashes)])]
+            [
+                aio.send_many(
+                    [
+                        it
+                        for key in aio_fleet
+                        for it in key.sign_many(hashes, block_time=time.time())
+                    ]
+                )
+            ]
         ),
         "asyncio, submit_many for each key at once": lambda: together(map(many, aio_fleet)),
         "asyncio, submit for each vote at once": lambda: together(

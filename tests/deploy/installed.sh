@@ -65,7 +65,7 @@ becomes_ready http://127.0.0.1:7402
 becomes_ready http://127.0.0.1:7403
 
 export SSL_CERT_FILE=fullchain.pem TIDEMARK_MESH=/etc/tidemark/mesh.json
-tidemark submit --key my.key --project 0 --file registry.txt --wait
+tidemark submit --key my.key --project 0 --block-time "$(date +%s.%3N)" --file registry.txt --wait
 read -r _ version < <(tidemark --version)
 [[ $version == *+* && $(tidemark status | grep -cF "$version") == 5 ]]
 

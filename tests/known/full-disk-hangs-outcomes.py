@@ -50,7 +50,8 @@ def main():
             try:
                 print(
                     "a later vote:",
-                    fleet.vote([("0", 1, digest(epoch))]).wait()[0].error or "has a receipt",
+                    fleet.vote([("0", 1, digest(epoch))], block_time=time.time()).wait()[0].error
+                    or "has a receipt",
                 )
             except OSError as why:
                 print("a later vote:", why)

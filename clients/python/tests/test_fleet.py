@@ -100,7 +100,7 @@ def test_the_next_run_resumes_although_a_child_of_the_killed_one_lives_on(
             assert (voted.key, voted.project, voted.hash, voted.error) == ("0", 5, A, None)
             assert isinstance(fleet.vote([("0", 5, B)], epoch).wait()[0].error, SecondHash)
             with pytest.raises(Invalid, match="no key called"):
-                fleet.vote([("3", 5, A)])
+                fleet.vote([("3", 5, A)], block_time=time.time())
             with pytest.raises(OSError, match="another fleet"):
                 client.fleet(keys, store)
             fleet.forget_before(epoch + 100)

@@ -79,11 +79,11 @@ def test_a_client_follows_a_change_of_committee(tmp_path: Path, processes: ExitS
     urls = json.loads((mesh / "mesh.json").read_text())
     client = Client(Genesis.read(mesh / "genesis.json"), urls["validators"], urls["anchor"])
     submitter = client.submitter(mesh / "submitter-0.key")
-    receipts = [submitter.submit(0, HASH)]
+    receipts = [submitter.submit(0, HASH, client.genesis.current_epoch())]
 
     first = replace_the_first_validator(processes, mesh)
     while receipts[-1].deadline <= first:
-        receipts.append(submitter.submit(0, HASH))
+        receipts.append(submitter.submit(0, HASH, client.genesis.current_epoch()))
         time.sleep(0.2)
     assert {client.wait(receipt.claim) for receipt in receipts} <= {Fate.BACKED, Fate.LATE}
     client.genesis.verify_receipts(receipts)

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import textwrap
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -34,7 +35,7 @@ from tidemark_mesh import (
 pytest_plugins = ["devnet"]
 
 PRELUDE = """
-import asyncio, os, signal, sys, threading
+import asyncio, os, signal, sys, threading, time
 from tidemark_mesh import *
 signal.alarm(60)
 client = Client.open("mesh.json")
@@ -117,10 +118,10 @@ def test_what_was_made_before_a_fork_works_in_the_child_and_still_in_the_parent(
     code = """
         aio, batches = AsyncClient.open("mesh.json"), client.follow(0)
         connected = Client.connect(client.validators[0], client.genesis.hash)
-        first = submitter.submit(0, bytes(32)).claim
+        first = submitter.submit(0, bytes(32), block_time=time.time()).claim
 
         def use_all(project):
-            assert submitter.submit(project, bytes(32)).claim.project == project
+            assert submitter.submit(project, bytes(32), block_time=time.time()).claim.project == project
             assert asyncio.run(aio.result(0, 0)) == connected.result(0, 0)
             assert next(batches).epoch == project
 
@@ -219,7 +220,7 @@ def test_what_a_pool_of_processes_passes_around_can_be_pickled(submitters: list[
     def copied(value: Any) -> Any:
         return pickle.loads(pickle.dumps(value))
 
-    receipt, genesis = submitters[1].submit(0, bytes(32)), Genesis(CHARTER)
+    receipt, genesis = submitters[1].submit(0, bytes(32), block_time=time.time()), Genesis(CHARTER)
     genesis.follow(handover(SEVEN, {member.name: GONE for member in OTHERS}))
     assert (copied(receipt), copied(genesis).eras) == (receipt, genesis.eras)
     assert (copied(Refused("revoked", "No.")).code, copied(Replaced(7)).epoch) == ("revoked", 7)
@@ -243,7 +244,7 @@ def test_bad_arguments_raise_at_once(
     ]
     for raised, project, content_hash in cases:
         with pytest.raises(raised):
-            submitters[0].submit(project, content_hash)
+            submitters[0].submit(project, content_hash, block_time=time.time())
     with pytest.raises(ValueError, match="NaN"):
         client.fate(CLAIM, timeout=float("nan"))
     assert client.result(0, 0, timeout=float("inf")).project == 0

@@ -6,9 +6,9 @@
 mod shared;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io;
 
+use tidemark_types::files::make_durable;
 use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
 use self::shared::SharedClaims;
@@ -34,6 +34,10 @@ pub enum SignError {
     Forgotten(Epoch),
     #[error("epoch {0} is far ahead of this machine's clock, and too much is signed already")]
     TooFarAhead(Epoch),
+    #[error(
+        "cannot record the vote ({0}), so another run could cancel it: make ~/.local/share/tidemark writable, or name a writable folder in XDG_DATA_HOME"
+    )]
+    Unrecorded(io::ErrorKind),
 }
 
 /// The first hash that was signed for each vote. A vote belongs to a submitter's number, as in a
@@ -50,11 +54,10 @@ pub(crate) struct Signed {
 }
 
 impl Client {
-    /// Has its [submitters](crate::Submitter) keep what they sign under `tidemark` in the user's data
-    /// folder, so that they also hold to the hashes of that user's other and earlier processes.
+    /// Has its [submitters](crate::Submitter) and [fleets](crate::Fleet) keep what they sign under `tidemark`
+    /// in the user's data folder, so that they also hold to the hashes of that user's other and earlier processes.
     ///
-    /// If that folder cannot be written, they sign all the same. So a caller that takes its epoch from
-    /// the clock, which makes a second hash likely, must [check](Self::check_shared_record) first.
+    /// While that folder cannot be written, they refuse to sign a new hash.
     #[must_use]
     pub fn with_shared_record(self) -> Self {
         let data = dirs::data_local_dir().unwrap_or_default();
@@ -65,67 +68,89 @@ impl Client {
 
     /// Fails if [the shared record](Self::with_shared_record) of an epoch cannot be written.
     pub fn check_shared_record(&self, epoch: Epoch) -> Result<(), Error> {
-        self.with_shared_file(epoch, |_| Ok(()))
-    }
-
-    /// The same, and makes what it holds outlast a power cut.
-    pub fn sync_shared_record(&self, epoch: Epoch) -> Result<(), Error> {
-        self.with_shared_file(epoch, File::sync_all)
-    }
-
-    fn with_shared_file(
-        &self,
-        epoch: Epoch,
-        then: fn(&File) -> io::Result<()>,
-    ) -> Result<(), Error> {
         let Some(shared) = &self.signed.lock().shared else {
             return Ok(());
         };
-        let outcome = shared.append(epoch, &[]).and_then(|it| then(&it));
+        let outcome = shared.append(epoch, &[]);
         outcome.map_err(|why| Error::Unrecorded(shared.folder.clone(), why))
     }
 
-    /// Learns what other processes have signed for an epoch.
-    pub(crate) fn read_shared_record(&self, epoch: Epoch) {
-        self.record_all(epoch, &[]);
+    /// Makes what the shared record holds of an epoch outlast a power cut.
+    pub fn sync_shared_record(&self, epoch: Epoch) -> Result<(), Error> {
+        self.syncing([epoch])()
     }
 
-    /// [Records](Self::record) an epoch's claims, in the shared record too.
-    pub(crate) fn record_all(
+    /// The same as a job for another thread. It takes no lock, which a `fork()` could find held.
+    pub(crate) fn syncing<E: IntoIterator<Item = Epoch>>(
         &self,
-        epoch: Epoch,
-        claims: &[Claim],
-    ) -> Vec<Result<Claim, SignError>> {
+        epochs: E,
+    ) -> impl FnOnce() -> Result<(), Error> + use<E> {
+        let shared = &self.signed.lock().shared;
+        let file = |epoch| Some(shared.as_ref()?.file(epoch));
+        let files = Vec::from_iter(epochs.into_iter().filter_map(file));
+        move || Ok(files.iter().try_for_each(|it| make_durable(it))?)
+    }
+
+    /// Records claims that are about to be signed, apart from those that may contradict an earlier one.
+    pub(crate) fn record_all(&self, claims: &[Claim]) -> Vec<Result<Claim, SignError>> {
         let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
-        let mut signed = self.signed.lock();
-        let mut admitted = claims.to_vec();
-        admitted.retain(|it| signed.admit(it, now, late_window).is_ok());
-        if let Some(shared) = &mut signed.shared
-            && let Ok(news) = shared.exchange(epoch, &admitted, now)
-        {
-            for claim in news {
-                // Of two hashes for one vote, the first stays.
-                _ = signed.record(&claim, now, late_window);
+        let (mut signed, mut verdicts) = (self.signed.lock(), Vec::new());
+        for claims in claims.chunk_by(|a, b| a.epoch == b.epoch) {
+            let failure = signed.share(claims, now, late_window).err();
+            verdicts.extend(claims.iter().map(|claim| match &failure {
+                Some(why) if !signed.has_voted(claim) => Err(SignError::Unrecorded(why.kind())),
+                _ => signed.record(claim, now, late_window).and(Ok(*claim)),
+            }));
+        }
+        verdicts
+    }
+
+    /// Records claims that are signed whatever the objection. A first hash must still be remembered.
+    pub(crate) fn record_anyway(&self, claims: &[Claim]) {
+        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
+        for (claim, verdict) in claims.iter().zip(self.record_all(claims)) {
+            if let Err(SignError::Unrecorded(_)) = verdict {
+                _ = self.signed.lock().record(claim, now, late_window);
             }
         }
-        let record = |it: &Claim| signed.record(it, now, late_window).and(Ok(*it));
-        claims.iter().map(record).collect()
-    }
-
-    /// Records a claim that is about to be signed, unless it may contradict an earlier one.
-    pub(crate) fn record(&self, claim: &Claim) -> Result<(), SignError> {
-        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
-        self.signed.lock().record(claim, now, late_window)
-    }
-
-    /// What [`record`](Self::record) would say.
-    pub(crate) fn may_sign(&self, claim: &Claim) -> Result<(), SignError> {
-        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
-        self.signed.lock().admit(claim, now, late_window)
     }
 }
 
 impl Signed {
+    /// Adds the new ones among an epoch's claims to the shared record, and learns which hashes came first there.
+    fn share(&mut self, claims: &[Claim], now: Epoch, late_window: u32) -> io::Result<()> {
+        if self.shared.is_none() {
+            return Ok(());
+        }
+        let mut new = claims.to_vec();
+        new.retain(|it| !self.has_voted(it) && self.admit(it, now, late_window).is_ok());
+        let Some(&Claim { epoch, .. }) = new.first() else {
+            return Ok(());
+        };
+        // Reading first keeps each restart of a fleet from adding all of its votes again.
+        self.learn(epoch, now, late_window)?;
+        new.retain(|it| !self.has_voted(it));
+        if let Some(shared) = self.shared.as_ref().filter(|_| !new.is_empty()) {
+            shared.append(epoch, &new)?;
+            self.learn(epoch, now, late_window)?;
+        }
+        Ok(())
+    }
+
+    fn learn(&mut self, epoch: Epoch, now: Epoch, late_window: u32) -> io::Result<()> {
+        let news = self.shared.as_mut().map(|it| it.news(epoch, now));
+        for claim in news.transpose()?.unwrap_or_default() {
+            // Of two hashes for one vote, the first stays.
+            _ = self.record(&claim, now, late_window);
+        }
+        Ok(())
+    }
+
+    /// Whether any hash is remembered for a claim's vote.
+    fn has_voted(&self, claim: &Claim) -> bool {
+        (self.hashes).contains_key(&(claim.epoch, claim.submitter, claim.project))
+    }
+
     fn record(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
         self.admit(claim, now, late_window)?;
         self.hashes

@@ -115,7 +115,7 @@ impl Submitter {
         epoch: Epoch,
         hashes: &[(ProjectId, Hash)],
     ) -> Vec<Result<Submission, SignError>> {
-        let claims = self.client.record_all(epoch, &self.claims(epoch, hashes));
+        let claims = self.client.record_all(&self.claims(epoch, hashes));
         let allowed = Vec::from_iter(claims.iter().flatten().copied());
         let mut signed = sign_bundles(&allowed, self.client.genesis(), &self.key).into_iter();
         let mut next = |_| signed.next().expect("each is signed");
@@ -125,8 +125,7 @@ impl Submitter {
     /// Like [`sign_all`](Self::sign_all), by the rule of [`sign_another`](Self::sign_another).
     pub fn sign_others(&self, epoch: Epoch, hashes: &[(ProjectId, Hash)]) -> Vec<Submission> {
         let claims = self.claims(epoch, hashes);
-        // The caller has overruled any objection, but a first hash must still be remembered.
-        self.client.record_all(epoch, &claims);
+        self.client.record_anyway(&claims);
         sign_bundles(&claims, self.client.genesis(), &self.key)
     }
 

@@ -156,7 +156,7 @@ The anchor log is at {anchor}. In another terminal, try:
 
   export TIDEMARK_MESH={dir}/mesh.json
   {program} status
-  {program} submit --key {dir}/submitter-0.key --project project-0 --hash {hash} --out receipt.json
+  {program} submit --key {dir}/submitter-0.key --project project-0 --block-time $(date +%s) --hash {hash} --out receipt.json
   {program} verify receipt.json --wait
   {program} batch
   kill -9 {process}    # {last}, which the mesh can do without; to bring it back:

@@ -197,10 +197,6 @@ impl Client {
         Ok(epoch.map_err(raised)?.0)
     }
 
-    fn check_shared_record(&self, epoch: u64) -> PyResult<()> {
-        (self.session().client.check_shared_record(Epoch(epoch))).map_err(raised)
-    }
-
     fn index(&self, key: &SecretKey) -> PyResult<u32> {
         Ok(self.session().known_submitter(&key.0)?.id().0)
     }

@@ -74,6 +74,7 @@ pub fn unsigned(error: SignError) -> PyErr {
         SignError::SecondHash { .. } => {
             return SecondHash::new_err(("second_hash", error.to_string()));
         }
+        SignError::Unrecorded(_) => return PyOSError::new_err(error.to_string()),
         SignError::Forgotten(_) => RefusalCode::TooLate,
         SignError::TooFarAhead(_) => RefusalCode::TooEarly,
     };

@@ -103,6 +103,12 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet's store grew without end if the servers kept fewer epochs than it did](store-grows-if-servers-prune.md) | a review |
 | [A fleet deleted a receipt whose promise a rescue then broke](tidying-deletes-evidence.md) | a tester on real processes |
 | [A counted vote failed if the store was tidied before its report](tidying-fails-an-unreported-vote.md) | a tester on real processes |
+| [A fleet and `submit --key` cancelled each other's vote](fleet-and-submit-cancel-a-vote.md) | a tester on real processes |
+| [`submit --out` voted and saved nothing](submit-out-loses-its-receipt.md) | a tester on real processes |
+| [A spreadsheet's order changed another submitter](spreadsheet-order-moves-another-submitter.md) | a tester on real processes |
+| [`score` counted a vote twice](score-counts-a-vote-twice.md) | a tester on real processes |
+| [Python's `to_cid` made malformed CIDs](to-cid-takes-any-length.md) | a tester on real processes |
+| [Each try on a full disk left one more unfinished file](full-disk-collects-unfinished-files.md) | a tester on real processes |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
 | [Hundreds of TypeScript votes at once were late](ts-burst-is-late.md) | [a benchmark](../../building-on-it.md) |
 | [A TypeScript burst failed every vote that began at a hung validator](ts-burst-never-fails-over.md) | a tester on real processes |

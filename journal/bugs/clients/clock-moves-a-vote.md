@@ -1,12 +1,9 @@
-# Without its block's time, a slow run votes in the next epoch
+# Without its block's time, a slow run voted in the next epoch
 
-**Status:** fixed for our own delays. For the caller's it is open, and given up.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
-**How it shows.** `submit` without `--block-time`, or Python without `block_time`, is called after the cutoff. Its hash counts in the next epoch, and
-[the next block's is refused](epoch-from-the-clock-makes-conflicts.md).
-
-**What is fixed.** No delay of ours moves a vote. The clock is read [before any server is asked](slow-log-moves-a-hash.md), and before `--file` is read and hashed, which takes seconds if it is large.
-The test of that is `the_clock_is_read_before_the_file_is`.
+**How it showed.** `submit` without `--block-time`, or Python without `block_time`, was called after the cutoff. Its hash counted in the next epoch, and
+[the next block's was refused](epoch-from-the-clock-makes-conflicts.md).
 
 **Why no default can be right.** The brief says only that snapshotters submit hashes for projects in each epoch. It does not limit how long a hash takes, or tie it to a block in any way that we could read.
 Take a snapshotter that starts our program one second into epoch e + 1, with a hash h that nobody has yet submitted.
@@ -23,7 +20,11 @@ If it signs for e, for e + 1 or for both, one run has a vote in the wrong epoch.
 | the file's date | the README's first example, and any snapshot that has not changed |
 | the epoch after the key's last vote | whoever skips a block, for ever after |
 
-**What was tried.** Signing nothing at least gives no wrong result. `b84ea7de` (`attempt/clock-moves-a-vote`) demands the time in Python, and 18 of the package's 262 tests then fail, as would the asyncio example of `30db6329`.
-A program that votes promptly would lose every vote until it was edited. The easiest edit, `block_time=time.time()`, moves a slow vote just as before. So the documented default stays.
+**A wrong turn.** We first kept the default, because demanding the time (`b84ea7de`) failed 18 of the Python package's 262 tests, and would stop every program that relied on it.
+But such a program stops at its first vote, with a message that says what to add, whereas the default gave wrong results in silence.
 
-**Test.** `a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time` is expected to fail.
+**Fix.** The command, and Python's submitters and fleets, demand the block's time or the epoch, as Rust, TypeScript and vote lines always have. Every example takes the time before the work.
+
+**Cost.** A caller that gave neither must add one. We cannot tell if it gives a wrong time, such as that at which its work ended.
+
+**Tests.** `a_slow_run_votes_in_its_blocks_epoch_and_signs_nothing_if_it_is_not_told_the_time` and `test_nothing_is_signed_without_a_blocks_time_or_an_epoch`.

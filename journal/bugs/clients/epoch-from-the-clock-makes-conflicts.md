@@ -27,18 +27,18 @@ Claims are kept by the submitter's number, as a batch counts them, so a replaced
 processes ran it with its defaults: four honest votes exited with 0, and all were conflicts.
 
 **The second fix.** The command and Python append each claim to a file for its epoch, in the user's data folder, before they sign it. The first line for a vote wins.
-If that cannot be written, the clock chooses no epoch.
+If that cannot be written, nothing is signed.
 
 | option | why not |
 |---|---|
-| demand the block's time or the epoch | it breaks every program that follows the earlier docs, and two blocks in one epoch still cancel |
+| demand the block's time or the epoch | we [do that too](clock-moves-a-vote.md), but two blocks in one epoch still cancel |
 | a record beside the key | keys are often on a read-only mount, or in no file, and a key's copy or replacement would go round it |
 | a fleet's store | only one process can open it, and each start reads it whole |
 
-**Cost.** A small write for each call, and a sync for each command. A user with no writable home must give the block's time.
+**Cost.** A small write for each call, and a sync for each command. A user with no writable home must name a folder in `XDG_DATA_HOME`.
 
-**Limit.** Without the block's time, a slow run still votes in the epoch in which it ends, and the next block's hash is then refused. Other machines, other users
-and TypeScript do not share the record, and a fleet only reads it.
+**Limit.** Other machines, other users
+and TypeScript do not share the record. [A fleet does](fleet-and-submit-cancel-a-vote.md).
 
 **An attempt to break it** got no second hash out of `submit --keys`: not by a project's name beside its number, by a copy of the key's file, after a restart, or with `--keep` at 0 or 1.
 Times in milliseconds, with an offset or with no zone were refused.

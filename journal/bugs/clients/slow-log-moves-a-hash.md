@@ -7,7 +7,7 @@ Python's `submit` did the same.
 
 **Cause.** The clock was read after the names and eras had been looked up.
 
-**Fix.** It is read as soon as the hash is known, and before any server is asked.
+**Fix.** The caller [must give the time](clock-moves-a-vote.md), so no delay of ours can change the epoch.
 
 **Cost.** Such a hash is now late, in place of a vote for the wrong epoch.
 

@@ -70,11 +70,17 @@ class BaseClient:
         return self._native.epoch_at(block_time)
 
     def _epoch(self, epoch: int | None, block_time: BlockTime | None) -> int:
-        if block_time is None:
-            return self.genesis.current_epoch() if epoch is None else epoch
-        if epoch is not None:
+        if block_time is not None and epoch is not None:
             raise TypeError("give an epoch or a block's time, but not both")
-        return self.epoch_at(block_time)
+        if block_time is not None:
+            return self.epoch_at(block_time)
+        if epoch is None:
+            # The clock tells when the work ended, and not which block it was for.
+            raise TypeError(
+                "say which epoch the hash is for: give block_time= with the time of its block, or"
+                " epoch=. If there is no block, take the time before you compute the hash"
+            )
+        return epoch
 
     def _informed(self) -> _native.Client:
         """The Rust client, once it and `genesis` know the same eras."""
@@ -108,10 +114,10 @@ class Signer(Generic[C]):
     ) -> Submission:
         """Signs a hash (32 bytes, hex or a CID) for the epoch of `block_time`, or for `epoch`.
 
-        With neither it takes the epoch in progress. It raises `SecondHash` if this user has signed
-        another hash for this submitter, project and epoch, since then neither would count.
+        One of the two is required. It raises `SecondHash` if this user has signed another hash
+        for this submitter, project and epoch, since then neither would count.
         """
-        terms = self._epoch(epoch, block_time), allow_second_hash
+        terms = self._client._epoch(epoch, block_time), allow_second_hash
         return _rows.submission(self._client._native.sign(self._key, project, content_hash, terms))
 
     def sign_many(
@@ -123,14 +129,8 @@ class Signer(Generic[C]):
         allow_second_hash: bool = False,
     ) -> list[Submission]:
         """Signs a hash for each of several projects, all for one epoch."""
-        epoch = self._epoch(epoch, block_time)
+        epoch = self._client._epoch(epoch, block_time)
         return [self.sign(*it, epoch, allow_second_hash=allow_second_hash) for it in hashes.items()]
-
-    def _epoch(self, epoch: int | None, block_time: BlockTime | None) -> int:
-        chosen = self._client._epoch(epoch, block_time)
-        if epoch is None and block_time is None:
-            self._client._native.check_shared_record(chosen)
-        return chosen
 
     def _submit(
         self,
@@ -139,5 +139,5 @@ class Signer(Generic[C]):
         block_time: BlockTime | None,
         allow_second_hash: bool,
     ) -> "_native.Call[_rows.AnswerRows]":
-        terms = self._epoch(epoch, block_time), allow_second_hash
+        terms = self._client._epoch(epoch, block_time), allow_second_hash
         return self._client._informed().submit(self._key, [*hashes], [*hashes.values()], terms)

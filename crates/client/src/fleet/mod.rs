@@ -86,14 +86,15 @@ pub enum VoteError {
 /// Signs and submits for many keys, and keeps its latest votes and their receipts in one file.
 ///
 /// It never signs two hashes for one key, project and epoch, as long as it has that file, and no
-/// other fleet has the keys. Dropping it stops its sending, which the next [`open`](Self::open)
-/// resumes.
+/// whatever else signs with the keys has its client's [shared record](Client::with_shared_record).
+/// Dropping it stops its sending, which the next [`open`](Self::open) resumes.
 ///
 /// ```no_run
 /// # use tidemark_client::{Client, Fleet, Vote};
 /// # async fn run(client: Client, keys: Vec<tidemark_types::SecretKey>, votes: Vec<Vote>)
 /// # -> Result<(), tidemark_client::Error> {
 /// # let block_time = std::time::SystemTime::now();
+/// let client = client.with_shared_record();
 /// let (fleet, _resumed) = Fleet::open(&client, "fleet.redb".as_ref(), keys).await?;
 /// for voted in fleet.vote(block_time, &votes).await?.all().await {
 ///     if let Err(why) = voted.receipt {
@@ -152,6 +153,7 @@ impl Fleet {
         keys: impl IntoIterator<Item = SecretKey>,
         keep_votes: u64,
     ) -> Result<(Self, Voting), Error> {
+        client.check_shared_record(client.current_epoch())?;
         let (to_look_up, arriving) = unbounded_channel();
         let (to_settle, undecided) = channel(unheard::MOST_UNDECIDED);
         let shared = Arc::new(Shared {
@@ -172,10 +174,8 @@ impl Fleet {
             shared: shared.clone(),
             tasks: Mutex::default(),
         };
-        // The client's submitters must not contradict an earlier run. If one has, it is too late.
-        for claim in shared.store.claims_from(shared.oldest_open()).await? {
-            _ = client.record(&claim);
-        }
+        // Others must not contradict an earlier run, which may have had another shared record, or none.
+        client.record_anyway(&shared.store.claims_from(shared.oldest_open()).await?);
 
         let (mut rows, left) = (
             shared.store.outbox().await?,

@@ -1,12 +1,13 @@
 //! Takes a fleet's votes from the disk to the mesh, and their receipts back to the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_types::{Claim, Epoch, Invalid, Receipt, RefusalCode, sign_bundles};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::store::{Before, Change, OutboxRow, Row};
@@ -39,43 +40,61 @@ impl Shared {
         new: Vec<OutboxRow>,
         numbered: Vec<Numbered>,
     ) -> Result<Vec<Allowed>, StoreError> {
-        // The client may have signed with the same key outside the fleet. It is asked here, and not
-        // on the store's thread, where a `fork()` could find its lock held.
-        let mut epochs = BTreeSet::from_iter(numbered.iter().map(|it| it.claim.epoch));
-        for epoch in epochs.split_off(&self.oldest_open()) {
-            self.client.read_shared_record(epoch);
-        }
-        let ask = |it: &Numbered| {
-            let objection = match self.client.may_sign(&it.claim) {
-                Err(SignError::TooFarAhead(_)) => Ok(()),
-                objection => objection,
-            };
-            (it.row, it.given.vote.key, it.claim, objection)
-        };
-        let claims = numbered.iter().map(ask).collect();
-        let verdicts = match self.store.save_votes(Change { new, claims }).await {
-            Ok(verdicts) => verdicts,
-            Err(why) => {
-                for it in numbered {
-                    it.given.end(Err(why.clone().into()), None);
-                }
-                return Err(why);
+        let objections = self.record(&numbered).await;
+        let (mut recorded, mut unrecorded, mut claims) = (Vec::new(), Vec::new(), Vec::new());
+        for (vote, objection) in numbered.into_iter().zip(objections) {
+            if let Err(why @ SignError::Unrecorded(_)) = objection {
+                unrecorded.push((vote, VoteError::from(why)));
+            } else {
+                claims.push((vote.row, vote.given.vote.key, vote.claim, objection));
+                recorded.push((vote, objection));
             }
-        };
+        }
+        let verdicts = self.store.save_votes(Change { new, claims }).await;
+        for (vote, why) in unrecorded {
+            match vote.given.is_resumed {
+                // It stays in the outbox, for a run that can record it.
+                true => vote.given.end(Err(VoteError::Undecided(why.into())), None),
+                false => self.end(vote.row, vote.given, Err(why)),
+            }
+        }
+        let verdicts = verdicts.inspect_err(|why| {
+            for (vote, _) in recorded.drain(..) {
+                vote.given.end(Err(why.clone().into()), None);
+            }
+        })?;
         let mut allowed = Vec::new();
-        for (vote, verdict) in numbered.into_iter().zip(verdicts) {
-            // What the client has no room to remember, the store remembers.
-            match verdict.map(|before| (self.client.record(&vote.claim), before)) {
-                Err(SignError::Forgotten(_)) if vote.given.is_resumed => {
+        for ((vote, objection), verdict) in recorded.into_iter().zip(verdicts) {
+            match (verdict, objection) {
+                (Err(SignError::Forgotten(_)), _) if vote.given.is_resumed => {
                     allowed.push((vote, Before::Deleted));
                 }
-                Err(why) | Ok((Err(why @ SignError::SecondHash { .. }), _)) => {
+                (Err(why), _) | (Ok(Before::Saved), Err(why @ SignError::SecondHash { .. })) => {
                     self.end(vote.row, vote.given, Err(why.into()));
                 }
-                Ok((_, before)) => allowed.push((vote, before)),
+                (Ok(before), _) => allowed.push((vote, before)),
             }
         }
         Ok(allowed)
+    }
+
+    /// Puts votes in the client's record, since their keys may also sign outside the fleet. Returns its
+    /// objection to each.
+    async fn record(&self, votes: &[Numbered]) -> Vec<Result<(), SignError>> {
+        // This is not left to another thread, where a `fork()` could find the record's lock held.
+        let verdicts = (self.client).record_all(&Vec::from_iter(votes.iter().map(|it| it.claim)));
+        let mut epochs = BTreeSet::from_iter(votes.iter().map(|it| it.claim.epoch));
+        let sync = self.client.syncing(epochs.split_off(&self.oldest_open()));
+        let synced = match spawn_blocking(sync).await {
+            Ok(Ok(())) => Ok(()),
+            _ => Err(SignError::Unrecorded(ErrorKind::Other)),
+        };
+        let objection = |verdict| match verdict {
+            // What the client has no room to remember, the store remembers.
+            Ok(_) | Err(SignError::TooFarAhead(_)) => synced,
+            Err(why) => Err(why),
+        };
+        verdicts.into_iter().map(objection).collect()
     }
 
     /// Gets receipts for the votes that have no valid one, saves those, and reports every vote.

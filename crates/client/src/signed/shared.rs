@@ -25,14 +25,13 @@ impl SharedClaims {
         Self { folder, read }
     }
 
-    /// Adds an epoch's claims, and returns all that have been added since the last call, in order.
-    pub fn exchange(
-        &mut self,
-        epoch: Epoch,
-        claims: &[Claim],
-        now: Epoch,
-    ) -> io::Result<Vec<Claim>> {
-        let mut file = self.append(epoch, claims)?;
+    pub fn file(&self, epoch: Epoch) -> PathBuf {
+        self.folder.join(epoch.to_string())
+    }
+
+    /// The claims that have been added to an epoch since the last call, in order.
+    pub fn news(&mut self, epoch: Epoch, now: Epoch) -> io::Result<Vec<Claim>> {
+        let mut file = self.open(epoch)?;
         if !self.read.contains_key(&epoch) {
             self.delete_old(epoch.min(now))?;
         }
@@ -46,18 +45,18 @@ impl SharedClaims {
         Ok(text.lines().filter_map(|it| claim_in(it, epoch)).collect())
     }
 
-    pub fn append(&self, epoch: Epoch, claims: &[Claim]) -> io::Result<File> {
+    fn open(&self, epoch: Epoch) -> io::Result<File> {
         fs::create_dir_all(&self.folder)?;
-        let path = self.folder.join(epoch.to_string());
-        let mut file = File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(path)?;
+        let mut options = File::options();
+        options.read(true).append(true).create(true);
+        options.open(self.file(epoch))
+    }
+
+    pub fn append(&self, epoch: Epoch, claims: &[Claim]) -> io::Result<()> {
+        let mut file = self.open(epoch)?;
         // Each begins a new line, since a full disk may have cut the last one short.
         let line = |it: &Claim| format!("\n{} {} {}", it.submitter, it.project, it.hash);
-        file.write_all((String::from_iter(claims.iter().map(line)) + "\n").as_bytes())?;
-        Ok(file)
+        file.write_all((String::from_iter(claims.iter().map(line)) + "\n").as_bytes())
     }
 
     fn delete_old(&mut self, before: Epoch) -> io::Result<()> {
@@ -97,7 +96,8 @@ mod tests {
         fs::write(folder.path().join("7"), b"\0\xff\n0 0 abc").unwrap();
         let first = |hash| {
             let mut shared = SharedClaims::new(folder.path().into());
-            shared.exchange(epoch, &[claim(7, 0, hash)], epoch).unwrap()[0].hash
+            shared.append(epoch, &[claim(7, 0, hash)]).unwrap();
+            shared.news(epoch, epoch).unwrap()[0].hash
         };
         let firsts: Vec<Hash> = std::thread::scope(|scope| {
             let threads = Vec::from_iter((0..16).map(|hash| scope.spawn(move || first(hash))));
@@ -111,9 +111,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut shared = SharedClaims::new(folder.path().into());
         for epoch in (0..100).chain([5000]).map(Epoch) {
-            shared
-                .exchange(epoch, &[claim(epoch.0, 0, 1)], epoch)
-                .unwrap();
+            shared.append(epoch, &[claim(epoch.0, 0, 1)]).unwrap();
+            shared.news(epoch, epoch).unwrap();
         }
         assert_eq!(fs::read_dir(&folder).unwrap().count(), KEPT_EPOCHS + 1);
         assert!(folder.path().join("99").exists());

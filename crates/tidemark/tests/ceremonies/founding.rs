@@ -90,7 +90,7 @@ fn twenty_five_found_a_mesh_although_four_cheat_and_four_are_away() {
     patiently("the mesh is ready", || {
         get(company.ports.api(0), "/readyz").is_some()
     });
-    let submit = "submit --key submitter.key --project 0 --file submitters.txt --out receipt.json";
+    let submit = "submit --block-time NOW --key submitter.key --project 0 --file submitters.txt --out receipt.json";
     patiently("a receipt is given", || {
         proposer.attempt(submit).status.success()
     });

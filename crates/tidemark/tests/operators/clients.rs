@@ -14,7 +14,7 @@ fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
     let network = Network::founded();
     let (desk, _processes) = (&network.outsider, network.start());
     let printed = desk.run(&format!(
-        "submit --key 1.key --project 7 --hash {CID} --out receipt.json --wait"
+        "submit --block-time NOW --key 1.key --project 7 --hash {CID} --out receipt.json --wait"
     ));
     assert!(
         printed.contains(HEX) && printed.contains("Kept"),
@@ -46,7 +46,9 @@ fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
         assert!(error_of(&mut desk.command("verify doctored.json")).contains("is not valid"));
     }
 
-    let refusal = |line: &str| error_of(&mut desk.command(&format!("submit --hash {HEX} {line}")));
+    let refusal = |line: &str| {
+        error_of(&mut desk.command(&format!("submit --block-time NOW --hash {HEX} {line}")))
+    };
     let kept = desk.read("receipt.json");
     assert!(refusal("--key 1.key --project 8 --out receipt.json").contains("exists"));
     assert_eq!(desk.read("receipt.json"), kept);
@@ -64,7 +66,7 @@ fn a_file_is_the_same_vote_as_its_raw_identifier_and_not_as_its_qm_one_as_the_he
     let vote = |project: u32, content: &str| {
         let file = format!("receipt-{project}.json");
         desk.run(&format!(
-            "submit --key 1.key --project {project} {content} --out {file}"
+            "submit --block-time NOW --key 1.key --project {project} {content} --out {file}"
         ));
         let receipt: Value = serde_json::from_str(&desk.read(&file)).unwrap();
         receipt.pointer("/submission/claim/hash").unwrap().clone()
@@ -84,7 +86,7 @@ fn a_promise_is_pending_until_the_anchor_log_has_its_batch() {
     let (desk, mut processes) = (&network.outsider, network.start());
     terminate(&mut processes[0]);
     desk.run(&format!(
-        "submit --key 0.key --project 0 --hash {HEX} --out receipt.json"
+        "submit --block-time NOW --key 0.key --project 0 --hash {HEX} --out receipt.json"
     ));
 
     // An anchor log where no validator looks for it stays empty.
@@ -116,7 +118,7 @@ fn a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why()
     let network = Network::founded();
     let (desk, mut processes) = (&network.outsider, network.start());
     terminate(&mut processes[0]);
-    let submit = format!("submit --key 0.key --project 0 --hash {HEX}");
+    let submit = format!("submit --block-time NOW --key 0.key --project 0 --hash {HEX}");
     desk.run(&format!("{submit} --out receipt.json"));
     let printed = desk.run("verify receipt.json --wait");
     assert!(
@@ -143,7 +145,7 @@ fn one_url_and_the_networks_hash_are_enough_and_another_hash_is_refused() {
 
     let submit = |seat, hash: &str| {
         let mesh = format!("--mesh http://{} --network {hash}", network.ports.api(seat));
-        format!("submit --key 0.key --project 0 --hash {HEX} --wait {mesh}")
+        format!("submit --block-time NOW --key 0.key --project 0 --hash {HEX} --wait {mesh}")
     };
     let genesis = desk.json("genesis");
     let hash = genesis["hash"].as_str().unwrap();
@@ -178,7 +180,7 @@ fn the_proof_that_the_status_page_links_to_verifies_and_a_doctored_one_does_not(
     let network = Network::founded();
     let (desk, _processes) = (&network.outsider, network.start());
     desk.run(&format!(
-        "submit --key 1.key --project 7 --hash {HEX} --out receipt.json --wait"
+        "submit --block-time NOW --key 1.key --project 7 --hash {HEX} --out receipt.json --wait"
     ));
     let receipt: Value = serde_json::from_str(&desk.read("receipt.json")).unwrap();
     let epoch = receipt["submission"]["claim"]["epoch"].as_u64().unwrap();

@@ -23,7 +23,7 @@ fn alerts_dashboard_and_guide_use_only_series_that_a_sound_mesh_serves_after_one
     let _processes = network.start();
     network
         .outsider
-        .run("submit --key 0.key --project 0 --file mesh.json --wait");
+        .run("submit --block-time NOW --key 0.key --project 0 --file mesh.json --wait");
     let scrape = |server| get(server, "/metrics").unwrap();
     let scraped = scrape(network.ports.api(0)) + &scrape(network.ports.anchor());
     // A series must be there before its first event, or `increase` would miss that event.

@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::Value;
 
@@ -64,7 +64,10 @@ impl Desk {
         self.command_of(PROGRAM.as_ref(), line)
     }
 
+    /// The word `NOW` stands for the time at which the command is made.
     fn command_of(&self, program: &Path, line: &str) -> Command {
+        let now = humantime::format_rfc3339(SystemTime::now());
+        let line = line.replace(" NOW", &format!(" {now}"));
         let mut command = Command::new(program);
         command
             .args(line.split_whitespace())

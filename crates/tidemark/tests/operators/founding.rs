@@ -19,7 +19,7 @@ fn strangers_found_a_mesh_that_keeps_a_promise_across_a_clean_stop_and_leaks_no_
     let mut processes = network.start();
     network
         .outsider
-        .run("submit --key 0.key --project 1 --file mesh.json --out receipt.json");
+        .run("submit --block-time NOW --key 0.key --project 1 --file mesh.json --out receipt.json");
     for process in &mut processes {
         assert!(terminate(process).success());
     }

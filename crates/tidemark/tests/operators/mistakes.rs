@@ -166,7 +166,7 @@ fn init_does_not_pass_off_lost_disks_as_new_ones() {
     let network = Network::founded_for(SystemTime::now() + Duration::from_secs(5));
     let mut processes = network.start();
     eventually("it has a receipt", || {
-        let line = "submit --key 0.key --project 1 --file 0.key";
+        let line = "submit --block-time NOW --key 0.key --project 1 --file 0.key";
         network.outsider.attempt(line).status.success()
     });
     processes.truncate(1);

@@ -12,10 +12,10 @@ fn saved_forms(text: &str) -> [Vec<u8>; 3] {
 fn a_file_means_the_same_however_it_was_saved_and_one_without_orders_is_refused() {
     let network = founded_with_a_registrar();
     let (desk, _processes) = (&network.outsider, network.start());
-    desk.run("submit --key 0.key --project 0 --file mesh.json --out receipt.json");
+    desk.run("submit --block-time NOW --key 0.key --project 0 --file mesh.json --out receipt.json");
     desk.write("orders.txt", "# This key has leaked.\nrevoke 1\n");
     let (ash, apply) = (&network.operators[0], "registry apply --dry-run");
-    let sign = "submit --sign-only --project 0 --file mesh.json --key";
+    let sign = "submit --block-time NOW --sign-only --project 0 --file mesh.json --key";
     for (desk, file, command, words) in [
         (
             desk,
@@ -27,7 +27,7 @@ fn a_file_means_the_same_however_it_was_saved_and_one_without_orders_is_refused(
         (
             desk,
             "mesh.json",
-            "submit --sign-only --project 0 --file 0.key --key 1.key --mesh",
+            "submit --block-time NOW --sign-only --project 0 --file 0.key --key 1.key --mesh",
             r#""submitter":1"#,
         ),
         (desk, "genesis.json", "genesis", "4 validators"),

@@ -220,7 +220,13 @@ async fn the_network_goes_on_and_honours_every_receipt(release: Release) {
         assert!(says_all(&new, old), "{file}: {new}, and not {old}");
     }
     // The amendment added this key and this project.
-    release.run("submit --key 3.key --project club --file genesis.json --wait");
+    let mut date = Command::new("date");
+    release.clocks.attach(Node::Anchor, &mut date);
+    let now = String::from_utf8(date.arg("+%s.%3N").output().unwrap().stdout).unwrap();
+    let now = now.trim();
+    release.run(&format!(
+        "submit --block-time {now} --key 3.key --project club --file genesis.json --wait"
+    ));
     fs::write(release.root.path().join("user/orders.txt"), "retire 6").unwrap();
     release.run("registry apply orders.txt --key registrar.key");
 }

@@ -1,0 +1,17 @@
+# A fleet and `submit --key` cancelled each other's vote
+
+**Status:** fixed.  **Found by:** a tester on real processes.
+
+**How it showed.** A fleet had a receipt for one hash, and the same user's `submit --key` signed another. A fleet that was killed also resumed its hash after the command had signed another.
+
+**Cause.** A fleet read the shared record of signed votes, but did not write it.
+
+**Fix.** A fleet appends its votes to the record, and syncs it, before it saves or signs them. When it starts, it adds any that its store has and the record lacks. The first line for a vote wins.
+
+If the record cannot be written, nothing new is signed. The command used to warn and sign if it was given a time, which would have left the bug on every full disk.
+
+**Options.** The command cannot read the fleet's store, since only one process can open that. Locking the keys would bar a single vote for another project, and miss a copy of a key. We built neither.
+
+**Cost.** About 76 bytes for each vote, and a sync for each group that is saved. A user with no writable home must set `XDG_DATA_HOME`.
+
+**Tests.** `a_fleet_and_a_single_vote_never_cancel_each_other` and `a_hash_that_cannot_be_recorded_is_not_signed`.
