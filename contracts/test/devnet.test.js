@@ -45,8 +45,9 @@ async function loseFinalBatches() {
   await final(lost.epoch + 3);
   await kill("validator", validators);
   for (const name of OPERATORS) rmSync(devnet.inFolder(name, "data"), { recursive: true });
-  devnet.start("anchor --config anchor.toml --trust-folder", { cwd: "anchor" });
-  await eventually("the anchor log", () => devnet.get("status"));
+  devnet.start("anchor --config anchor.toml", { cwd: "anchor" });
+  const { roll_call } = await eventually("the anchor log", () => devnet.get("status"));
+  await devnet.run(`vouch ${roll_call}`, { cwd: "anchor" });
   return lost;
 }
 

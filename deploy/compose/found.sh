@@ -39,7 +39,7 @@ END
     tidemark init --config "$name/validator.toml"
 done
 
-cp ash/genesis.json .
+cp ash/genesis.json ash/new-network .
 cat >mesh.json <<END
 {
   "genesis": "genesis.json",

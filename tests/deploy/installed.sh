@@ -57,7 +57,7 @@ as tidemark sh -c "$join"
 "$(dirname "$0")/certificate.sh"
 install -o tidemark -m 600 fullchain.pem privkey.pem /etc/tidemark
 printf '[tls]\ncertificate = "fullchain.pem"\nkey = "privkey.pem"\n' >>/etc/tidemark/validator.toml
-install -m 644 /etc/tidemark/genesis.json /etc/tidemark-anchor
+install -m 644 /etc/tidemark/genesis.json /etc/tidemark/new-network /etc/tidemark-anchor
 install -m 644 /etc/tidemark/{genesis,mesh}.json /etc/tidemark-observer
 for role in validator anchor observer; do start $role; done
 becomes_ready https://localhost --cacert fullchain.pem

@@ -23,13 +23,6 @@ pub struct Config {
     /// its spare handovers.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<PathBuf>,
-    /// The operator's word that the folder is as the log left it, and not from a snapshot, or that
-    /// `handovers` lacks no rescue. The log then needs no quorum to take batches. It holds for one
-    /// start, so the file cannot give it.
-    // Off by default, because a false word lets in batches that a rescue replaced. Turn it on to fill
-    // a log that no quorum can reach. See journal/bugs/rescues/old-handovers-let-in-replaced-batches.md.
-    #[serde(skip)]
-    pub trust_folder: bool,
 }
 
 impl Default for Config {
@@ -40,7 +33,6 @@ impl Default for Config {
             listen: ([127, 0, 0, 1], 7402).into(),
             tls: None,
             handovers: Vec::new(),
-            trust_folder: false,
         }
     }
 }

@@ -19,7 +19,7 @@ pub struct Eras {
     /// One record for each rescue. Until a batch follows a rescue, nothing else in the data folder
     /// would show that the end of the handovers has been lost.
     tally: Archive,
-    spares: Spares,
+    pub spares: Spares,
 }
 
 impl Eras {

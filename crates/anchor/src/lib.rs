@@ -11,13 +11,15 @@
 //!
 //! The validators reach agreement without the log. If it loses its disk, they fill it again. So
 //! at each start it holds a *roll call* before it takes a batch, or says that one is missing. It
-//! keeps *spare handovers* apart from that disk, so that it still knows whose answers count.
+//! keeps *spare handovers* apart from that disk, so that it still knows whose answers count. If it
+//! has lost those too, it waits for its operator's [`Word`].
 
 mod awaited;
 mod batches;
 mod bridge;
 mod config;
 mod eras;
+mod founding;
 mod log;
 mod overdue;
 mod patches;
@@ -32,6 +34,7 @@ mod state;
 mod survivors;
 mod testimonies;
 mod timers;
+mod word;
 
 use std::sync::Arc;
 
@@ -42,6 +45,7 @@ use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::files::read_genesis;
 use tokio::sync::mpsc;
+pub use word::Word;
 
 use crate::log::{Log, Rejection};
 use crate::timers::WAIT_FOR_VALIDATORS;
@@ -55,7 +59,7 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     let address = config.listen;
     let ports = Ports::open(address, "listen", config.tls.as_ref())?;
     let log = Arc::new(Log::open(genesis, config, saved.as_ref())?);
-    tracing::info!(%address, next = log.next().0, state = ?log.state(), "the anchor log is listening");
+    tracing::info!(%address, next = log.next().0, state = ?log.state(), roll_call = %log.roll_call, "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
     let limits = ServerLimits {
@@ -68,6 +72,7 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     tokio::select! {
         () = tidemark_http::serve(ports, router, limits, count_busy, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
+        Err(Rejection::Disk(error)) = word::listen(log.clone()) => Err(error.into()),
         Err(Rejection::Disk(error)) = end_wait(log) => Err(error.into()),
     }
 }

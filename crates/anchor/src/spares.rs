@@ -7,6 +7,9 @@
 //! holds what `/v1/handovers` gives for one era, and is verified when it is read. Files are only ever
 //! added. So a backup that is copied over the folder takes nothing away, and the logs of one network
 //! can share the folder without a lock.
+//!
+//! Before the first handover there is no spare, just as after the loss of them all. So an empty file,
+//! `begun`, says that the folder has been kept since the log last knew who was in office.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind::{
@@ -26,6 +29,8 @@ use crate::roll_call::hash_of;
 
 pub const HOW_TO_MEND: &str =
     "save `/v1/handovers` from a validator that you trust, and start again with --handovers FILE";
+
+const BEGUN: &str = "begun";
 
 pub struct Spares {
     /// Where new spares go, unless the log may write only in its data folder.
@@ -70,6 +75,22 @@ impl Spares {
             ),
         }
         Ok(Self { folder, found })
+    }
+
+    /// Whether a lack of spares means that the log has heard of no handover.
+    pub fn have_begun(&self) -> bool {
+        self.folder.iter().any(|it| it.join(BEGUN).exists())
+    }
+
+    /// Records that the log knows who is in office.
+    pub fn begin(&self) -> Result<()> {
+        let Some(file) = self.folder.as_ref().map(|it| it.join(BEGUN)) else {
+            return Ok(());
+        };
+        if !file.exists() {
+            fs::File::create(&file).map_err(failed("create", &file))?;
+        }
+        sync_folder_of(&file).map_err(failed("sync", &file))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,32 +1,18 @@
 //! Tells the folder on which the log was last ready from a copy of it, such as a restored backup.
 //!
-//! A *stamp* records what no copy can keep: the file system's own numbers and times for two files.
-//! A snapshot of the whole volume does keep them, so the log also holds a roll call at every start.
-//!
-//! The operator's word that the folder is no snapshot is for one start, but may have been left in a
-//! service's file. So once the log is ready, the stamp says that the word is *spent*, and goes on saying
-//! so until a start without it.
+//! The log's *stamp* records the [`Birth`] of its file of batches, and when its label last changed.
+//! A snapshot of the whole volume keeps both, so the log also holds a roll call at every start.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tidemark_store::{Continued, Folder, Result};
-
-const SPENT: &[u8] = b"spent";
+use tidemark_store::{Birth, Continued, Folder, Result};
 
 pub struct Stamp {
     /// The last record counts. An empty one says that the log has yet to be ready on this folder.
     records: Continued,
     folder: PathBuf,
-    /// Whether this start was given the operator's word.
-    has_word: bool,
-}
-
-/// What a stamp shows of a folder.
-pub struct Findings {
-    pub is_own: bool,
-    pub is_word_spent: bool,
 }
 
 /// The stamp that was due before a folder was opened, which may raise its label.
@@ -36,53 +22,40 @@ impl Unopened {
     pub fn look_at(folder: &Path) -> Self {
         Self(due(folder))
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
 }
 
 impl Stamp {
-    pub fn open(
-        folder: &Folder,
-        Unopened(found): Unopened,
-        has_word: bool,
-    ) -> Result<(Self, Findings)> {
+    /// Opens the stamp, and says whether the folder is the log's own.
+    pub fn open(folder: &Folder, Unopened(found): Unopened) -> Result<(Self, bool)> {
         let stamp = Self {
             records: Continued::open(folder, "stamps")?,
             folder: folder.path().to_owned(),
-            has_word,
         };
-        let last = stamp.last().unwrap_or_default();
-        let is_own = Some(last.strip_suffix(SPENT).unwrap_or(&last)) == found.as_deref();
-        let is_word_spent = stamp.is_word_spent();
+        // A stored record may have a note after the stamp.
+        let is_own = (stamp.last().zip(found)).is_some_and(|(last, it)| last.starts_with(&it));
         // The label may just have been raised.
-        let own = due(&stamp.folder).filter(|_| is_own);
-        stamp.write(own, is_word_spent)?;
-        Ok((
-            stamp,
-            Findings {
-                is_own,
-                is_word_spent,
-            },
-        ))
+        match is_own {
+            true => stamp.renew()?,
+            false => stamp.void()?,
+        }
+        Ok((stamp, is_own))
     }
 
     /// Records that the folder may lack batches.
     pub fn void(&self) -> Result<()> {
-        self.write(None, self.is_word_spent())
+        self.write(Vec::new())
     }
 
     /// Records that the log is ready on this folder.
     pub fn renew(&self) -> Result<()> {
-        self.write(due(&self.folder), self.has_word)
+        self.write(due(&self.folder).unwrap_or_default())
     }
 
-    fn is_word_spent(&self) -> bool {
-        self.has_word && self.last().is_some_and(|it| it.ends_with(SPENT))
-    }
-
-    fn write(&self, own: Option<Vec<u8>>, is_word_spent: bool) -> Result<()> {
-        let mut stamp = own.unwrap_or_default();
-        if is_word_spent {
-            stamp.extend(SPENT);
-        }
+    fn write(&self, stamp: Vec<u8>) -> Result<()> {
         if self.last().as_ref() == Some(&stamp) {
             return Ok(());
         }
@@ -99,10 +72,10 @@ impl Stamp {
 /// Only an upgrade writes the label again, so its time of change shows a copy that was made over it.
 fn due(folder: &Path) -> Option<Vec<u8>> {
     let read = |name| fs::metadata(folder.join(name)).ok();
-    let (label, batches) = (read("LABEL")?, read("batches.records")?);
+    let (label, batches) = (read("LABEL")?, Birth::of(&read("batches.records")?));
     let label = (label.ino(), label.ctime(), label.ctime_nsec());
-    let born = batches.created().ok();
-    let born = born.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-    let batches = (batches.ino(), born.unwrap_or_default().as_nanos());
-    Some(tidemark_types::encode(&(label, batches)))
+    Some(tidemark_types::encode(&(
+        label,
+        (batches.inode, batches.unix_ns),
+    )))
 }

@@ -6,6 +6,7 @@
 use tidemark_types::Epoch;
 use tidemark_types::api::AnchorState;
 
+use crate::Word;
 use crate::roll_call::Count;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +29,55 @@ pub enum State {
     Ready,
 }
 
-/// How much the operator's `--trust-folder` vouches for, in place of a quorum.
+/// What the log has found out about its files at this start, and what its operator has said since.
+#[derive(Clone, Copy, Debug)]
+pub struct Footing {
+    /// The log was last ready on this very folder, or on one of which it is a snapshot.
+    pub is_own: bool,
+    /// No batch had to be cut off its end.
+    pub is_whole: bool,
+    /// The folder was empty or missing.
+    pub was_empty: bool,
+    /// The operator has named saved handovers. They may be from before a rescue.
+    pub has_saved: bool,
+    /// Nothing shows that the founders are still in office, so their answers might be a thief's.
+    pub is_blank: bool,
+    /// The operator has given [`Word::Current`].
+    pub is_current: bool,
+    /// The operator has given [`Word::Moved`].
+    pub is_moved: bool,
+}
+
+impl Footing {
+    /// Takes the operator's word, unless the files show that it cannot be true.
+    pub fn take(&mut self, word: Word) -> bool {
+        match word {
+            Word::Current if self.is_own || self.has_saved || self.is_blank || self.is_current => {
+                (self.is_current, self.is_blank) = (true, false)
+            }
+            Word::Moved if self.is_whole && !self.was_empty && !self.is_blank => {
+                self.is_moved = true
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    pub fn trust(self) -> Trust {
+        match self.is_current {
+            true if self.is_own && self.is_whole => Trust::Folder,
+            true if self.is_own || self.has_saved => Trust::Handovers,
+            _ => Trust::Nothing,
+        }
+    }
+
+    /// Whether the folder is a copy, empty or cut short, and so may lack what was once anchored.
+    pub fn is_copy(self) -> bool {
+        !(self.is_moved || self.is_own && self.is_whole)
+    }
+}
+
+/// How much the operator's word vouches for, in place of a quorum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
     Nothing,
@@ -60,8 +109,8 @@ impl State {
     /// [counted](Self::after).
     pub fn after_waiting(self, trust: Trust) -> Self {
         match (self, trust) {
-            (Self::Starting, Trust::Nothing) => Self::Recovering,
-            (Self::Starting, _) => Self::Behind,
+            (Self::Starting | Self::Recovering, Trust::Nothing) => Self::Recovering,
+            (Self::Starting | Self::Recovering, _) => Self::Behind,
             _ => self,
         }
     }

@@ -14,3 +14,9 @@ pub const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 pub const LONGEST_LAG: Duration = Duration::from_secs(10);
 /// How long a batch waits for an amendment. Whoever offers the batch usually gives that at once.
 pub const WAIT_FOR_AMENDMENT: Duration = Duration::from_secs(60);
+
+/// How often the log looks for its operator's word. A person is waiting.
+pub const WORD_POLL: Duration = Duration::from_millis(200);
+
+/// How long the operator's command waits for the log to take that word, which may take a few syncs.
+pub const WORD_PATIENCE: Duration = Duration::from_secs(5);

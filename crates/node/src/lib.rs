@@ -54,6 +54,7 @@ mod rescue;
 mod run;
 mod salvage;
 mod signals;
+mod stamp;
 mod surveys;
 mod survivors;
 mod timers;

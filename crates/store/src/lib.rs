@@ -7,8 +7,9 @@
 //! - A [`Continued`] archive goes on in a new file if its end cannot be read.
 //! - [`Volumes`] joins several archives into one that can be filled out of order, and can delete
 //!   its oldest records.
+//! - A [`Stamp`] tells a folder from a copy of it.
 //!
-//! Everything on disk is made of checksummed [`frame`]s.
+//! All records on disk are made of checksummed [`frame`]s.
 //!
 //! A crash may lose all or part of an append that failed or had not returned. Any part of it that
 //! the next run finds is written and synced again before it is used. If the disk itself loses or
@@ -23,6 +24,7 @@ mod file;
 mod folder;
 pub mod frame;
 mod sectors;
+mod stamp;
 mod volumes;
 mod wal;
 
@@ -31,5 +33,6 @@ pub use continued::Continued;
 pub use error::{Error, Result, failed};
 pub use folder::{Folder, Label};
 pub use sectors::BadSectors;
+pub use stamp::{Birth, Stamp};
 pub use volumes::Volumes;
 pub use wal::Wal;

@@ -25,6 +25,7 @@ mod submit;
 mod succession;
 mod upgrade;
 mod verify;
+mod vouch;
 
 use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
@@ -73,6 +74,7 @@ enum Command {
     Upgrade(upgrade::Upgrade),
     Observer(serve::ObserverCommand),
     Anchor(serve::Anchor),
+    Vouch(vouch::Vouch),
     #[cfg(feature = "relay")]
     Relay(relay::RelayCommand),
     #[command(subcommand)]
@@ -112,6 +114,7 @@ impl Command {
             Self::Upgrade(args) => args.run().map(success),
             Self::Observer(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
+            Self::Vouch(args) => args.run().map(success),
             #[cfg(feature = "relay")]
             Self::Relay(args) => mesh::block_on(args.run()).map(success),
             Self::Rescue(step) => mesh::block_on(step.run()).map(success),

@@ -114,6 +114,13 @@ impl StatusCommand {
         for (Member { name, .. }, answer) in members.iter().zip(&validators) {
             if let StatusOrError::Given(status) = answer {
                 lines.extend(duplicate_key_warning(name, status, members));
+                lines.extend(status.is_copy.then(|| {
+                    printable(&format!(
+                        "WARNING: the key folder of {name} is a copy. It waits for a quorum of peers, or \
+                         to be level with the anchor log, and heeds no other copy. See \"Moving and \
+                         restoring\" in docs/operators.md."
+                    ))
+                }));
                 lines.extend(status.obstacle.iter().map(|why| {
                     printable(&format!("WARNING: {name} cannot take its seat: {why}."))
                 }));
@@ -206,13 +213,29 @@ fn same_network(client: &Client, genesis: Hash) -> Result<()> {
 
 /// Warns if the anchor log cannot go on without an operator's help.
 fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>]) -> Option<String> {
-    if log.state == AnchorState::Recovering {
-        return Some(
-            "WARNING: the anchor log's folder may be old or empty. It takes no batch until a quorum \
-             of validators reaches it, or it is started with --trust-folder if it has merely \
-             restarted."
-                .into(),
-        );
+    if let Some(roll_call) = log
+        .roll_call
+        .filter(|_| log.state == AnchorState::Recovering)
+    {
+        let vouch = format!("tidemark vouch {roll_call}");
+        return Some(if log.awaits_operator {
+            format!(
+                "WARNING: the anchor log is empty, and takes nothing without its operator's word. If \
+                 there has been no change of committee and no rescue, run `{vouch}` beside it. \
+                 Otherwise start it with --handovers."
+            )
+        } else if log.is_copy {
+            format!(
+                "WARNING: the anchor log's folder may be old or empty. It takes no batch until a quorum \
+                 of validators reaches it whose key folders are no copies. If none is left, see \
+                 \"Moving and restoring\" in docs/operators.md. Its roll call is {roll_call}."
+            )
+        } else {
+            format!(
+                "WARNING: the anchor log's folder may be old. It takes no batch until a quorum of \
+                 validators reaches it. If it has merely restarted, you can run `{vouch}` beside it."
+            )
+        });
     }
     let ahead = validators.iter().filter_map(|answer| match answer {
         StatusOrError::Given(status) if status.next > log.next => Some(status.history.missing),

@@ -26,7 +26,7 @@ use crate::pins::Pins;
 use crate::roll_call::RollCall;
 use crate::stalls::Stalls;
 use crate::stamp::Stamp;
-use crate::state::{State, Trust};
+use crate::state::{Footing, State};
 use crate::survivors::Survivors;
 
 /// The format that the data folder's label names.
@@ -89,9 +89,10 @@ pub struct Log {
     grew_at: Mutex<Option<Instant>>,
     /// It changes only while the writer is locked.
     state: watch::Sender<State>,
-    trust: Trust,
+    /// It too changes only while the writer is locked.
+    footing: Mutex<Footing>,
     /// The number of this start's roll call.
-    roll_call: Hash,
+    pub roll_call: Hash,
     stamp: Stamp,
     pub folder: Folder,
 }
@@ -160,6 +161,20 @@ impl Log {
             State::Ready if self.stalls.is_stalled() => AnchorState::Behind,
             state => state.into(),
         }
+    }
+
+    /// Whether its folder is a copy or was empty, and no quorum has said yet that it lacks nothing.
+    pub fn is_copy(&self) -> bool {
+        self.state() != State::Ready && self.footing().is_copy()
+    }
+
+    fn footing(&self) -> Footing {
+        *self.footing.lock()
+    }
+
+    /// Whether it counts no answer until its operator has vouched for it.
+    pub fn awaits_operator(&self) -> bool {
+        self.footing().is_blank
     }
 
     /// Resolves once the log is no longer [starting](State::Starting).

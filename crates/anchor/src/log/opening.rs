@@ -1,5 +1,7 @@
 //! Opens the log's folder, and judges how far it can be trusted.
 
+use std::time::UNIX_EPOCH;
+
 use parking_lot::Mutex;
 use tidemark_http::Library;
 use tidemark_store::{Archive, Folder, Label};
@@ -11,11 +13,12 @@ use crate::Config;
 use crate::awaited::Awaited;
 use crate::batches::Batches;
 use crate::eras::Eras;
+use crate::founding::Founding;
 use crate::roll_call::RollCall;
-use crate::spares::Spares;
+use crate::spares::{HOW_TO_MEND, Spares};
 use crate::stalls::Stalls;
 use crate::stamp::{Stamp, Unopened};
-use crate::state::{State, Trust};
+use crate::state::{Footing, State};
 use crate::survivors::Survivors;
 
 impl Log {
@@ -33,41 +36,53 @@ impl Log {
             key: None,
         };
         let unopened = Unopened::look_at(path);
+        let was_empty = unopened.is_empty();
         let folder = Folder::upgrade(path, label, &["anchor log 3"])?;
         let found = std::fs::metadata(path.join("batches.records")).map_or(0, |it| it.len());
         let batches = Batches::open(&folder)?;
         let (last, spares) = (batches.last_sound()?, Spares::open(&genesis, config)?);
         let eras = Eras::open(&folder, &genesis, spares, saved, last.as_ref())?;
-        let (stamp, findings) = Stamp::open(&folder, unopened, config.trust_folder)?;
+        let (stamp, is_own) = Stamp::open(&folder, unopened)?;
         // What was cut off as torn may have been damage, and the batches after it.
         let is_whole = batches.bytes() == found;
         if !is_whole {
             stamp.void()?;
         }
-        // Even a new network's log waits for a quorum. Only the clock could say that it is new, and a
-        // machine that has just been replaced may not have set its clock yet.
-        let state = if findings.is_own || saved.is_some() {
+        // Even a new network's log waits for a quorum, since the mesh may have begun without it.
+        let state = if is_own || saved.is_some() {
             State::Starting
         } else {
             State::Recovering
         };
-        // Saved handovers may be from before a rescue, so by themselves they vouch for nothing.
-        let trust = match config.trust_folder {
-            true if findings.is_word_spent => {
-                tracing::warn!(
-                    "ignoring --trust-folder, which the last start had too: if you mean it anew, first \
-                     start the log once without it"
-                );
-                Trust::Nothing
-            }
-            true if findings.is_own && is_whole => Trust::Folder,
-            true if findings.is_own || saved.is_some() => Trust::Handovers,
-            _ => Trust::Nothing,
+        let has_history = batches.next() > Epoch(0) || eras.known().newest().number() > 0;
+        let founding = Founding::new(&config.genesis, genesis.charter().start_ms);
+        let is_new = founding.is_new(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let knows_eras = is_own || has_history || saved.is_some() || eras.spares.have_begun();
+        let is_blank = !knows_eras && !is_new;
+        let roll_call = Hash(rand::random());
+        if is_blank {
+            tracing::warn!(
+                "this log has no batch and no spare handovers, so it cannot tell who is in office, and \
+                 takes nothing. If the network has had no change of committee and no rescue, run \
+                 `tidemark vouch {roll_call}`. Otherwise {HOW_TO_MEND}"
+            );
+        } else {
+            eras.spares.begin()?;
+            founding.spend();
+        }
+        let footing = Footing {
+            is_own,
+            is_whole,
+            was_empty,
+            has_saved: saved.is_some(),
+            is_blank,
+            is_current: false,
+            is_moved: false,
         };
         let mut log = Self {
             state: watch::Sender::new(state),
-            trust,
-            roll_call: Hash(rand::random()),
+            footing: Mutex::new(footing),
+            roll_call,
             stamp,
             library: Library::open(&folder, &genesis)?,
             awaited: Mutex::new(Awaited::new(genesis.editions())),

@@ -5,6 +5,7 @@ use tidemark_types::api::RollCallAnswer;
 use tidemark_types::{Epoch, Genesis, decode, encode};
 
 use super::{Log, LogWriter, Rejection};
+use crate::Word;
 use crate::batches::OURS;
 use crate::pins::Pins;
 use crate::roll_call::{Answer, RollCall};
@@ -33,7 +34,30 @@ impl Log {
 
     /// Stops waiting for validators to say that the log's own folder or saved handovers are old.
     pub fn end_wait(&self) -> Result<(), Rejection> {
-        self.write(|writer| self.go_on_from(self.state().after_waiting(self.trust), writer))
+        self.write(|writer| self.go_on_without_waiting(writer))
+    }
+
+    fn go_on_without_waiting(&self, writer: &mut LogWriter) -> Result<(), Rejection> {
+        self.go_on_from(self.state().after_waiting(self.footing().trust()), writer)
+    }
+
+    /// Acts on the operator's word, and says whether it could.
+    pub fn take_word(&self, word: Word) -> Result<bool, Rejection> {
+        self.write(|writer| {
+            if self.state() == State::Ready {
+                return Ok(true);
+            }
+            if !self.footing.lock().take(word) {
+                return Ok(false);
+            }
+            tracing::info!(?word, "took the operator's word");
+            self.eras.spares.begin()?;
+            match self.state() {
+                State::Starting => self.take_stock(writer)?,
+                _ => self.go_on_without_waiting(writer)?,
+            }
+            Ok(true)
+        })
     }
 
     /// Moves to the state that the roll call and the batches now allow.
@@ -42,7 +66,8 @@ impl Log {
     }
 
     fn go_on_from(&self, was: State, writer: &mut LogWriter) -> Result<(), Rejection> {
-        if matches!(was, State::Ready | State::Replaced(_)) {
+        let trust = self.footing().trust();
+        if matches!(was, State::Ready | State::Replaced(_)) || self.awaits_operator() {
             return Ok(());
         }
         if let Some((first, era)) = self.learn_rescues(&writer.answers)? {
@@ -56,9 +81,9 @@ impl Log {
             return Ok(());
         };
         // A log that has merely restarted goes on as it would have, while the newcomers are away.
-        let has_begun = count.has_begun.unwrap_or(self.trust != Trust::Folder);
+        let has_begun = count.has_begun.unwrap_or(trust != Trust::Folder);
         let pins = Pins::new(earlier, &count.eras, has_begun);
-        let state = was.after(&count, pins.is_retired(self.next()), self.trust);
+        let state = was.after(&count, pins.is_retired(self.next()), trust);
         if state == State::Ready {
             self.stamp.renew()?;
             writer.answers = RollCall::default();

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
-use tidemark_anchor::Config;
+use tidemark_anchor::{Config, Word};
 use tidemark_types::api::{
     AnchorHeadersReply, AnchorReply, AnchorState, AnchorStatus, Offer, Problem, Progress,
     RollCallAnswer,
 };
-use tidemark_types::files::write_genesis;
+use tidemark_types::files::{write_genesis, write_new_network};
 use tidemark_types::*;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -66,6 +66,7 @@ impl Network {
             ..Config::default()
         };
         write_genesis(&config.genesis, &charter).unwrap();
+        write_new_network(&config.genesis).unwrap();
         Self {
             genesis: Genesis::new(charter).unwrap(),
             config,
@@ -84,6 +85,11 @@ impl Network {
     /// Deletes that folder, so that the log knows only what its data folder holds.
     pub fn lose_spares(&self) {
         std::fs::remove_dir_all(self.spares()).unwrap();
+    }
+
+    pub fn lose_both_folders(&self) {
+        std::fs::remove_dir_all(&self.config.data_dir).unwrap();
+        self.lose_spares();
     }
 
     /// Batches from epoch 0 on, each with a result for the first `projects` even projects.
@@ -195,17 +201,7 @@ impl Network {
 
     /// Runs the log in this process, with no validator to answer its roll call.
     pub async fn start_alone(&self) -> (Client, Running) {
-        self.start_with(self.config.clone()).await
-    }
-
-    /// The same, with the operator's word that the folder is as the log left it.
-    pub async fn start_trusting_the_folder(&self) -> (Client, Running) {
-        let mut config = self.config.clone();
-        config.trust_folder = true;
-        self.start_with(config).await
-    }
-
-    async fn start_with(&self, config: Config) -> (Client, Running) {
+        let config = self.config.clone();
         let (stop, stopped) = oneshot::channel();
         let run = async move { tidemark_anchor::run(&config, async { _ = stopped.await }).await };
         let running = Running {
@@ -213,6 +209,25 @@ impl Network {
             task: tokio::spawn(run),
         };
         (self.connect().await, running)
+    }
+
+    /// The same, with the operator's word that the folder is as the log left it. The log may refuse that.
+    pub async fn start_trusting_the_folder(&self) -> (Client, Running) {
+        let (log, running) = self.start_alone().await;
+        if let Err(error) = self.vouch(&log, Word::Current).await {
+            assert!(error.to_string().contains("not the folder"), "{error}");
+        }
+        (log, running)
+    }
+
+    pub async fn vouch(&self, log: &Client, word: Word) -> anyhow::Result<()> {
+        self.vouch_for(log.status().await.roll_call.unwrap(), word)
+            .await
+    }
+
+    pub async fn vouch_for(&self, roll_call: Hash, word: Word) -> anyhow::Result<()> {
+        let folder = self.config.data_dir.clone();
+        tokio::task::spawn_blocking(move || word.give(&folder, roll_call)).await?
     }
 
     /// A client, once the log answers and has been told that it lacks nothing.

@@ -306,13 +306,23 @@ async fn nor_have_they_if_their_first_answers_come_last() {
 
 /// The log has lost its spare handovers as well as its data folder. All that it sees is what it would
 /// see if the founders had never retired.
-// A limit, with its proof: journal/bugs/handovers/retired-keys-answer-the-roll-call.md
 #[tokio::test]
-#[should_panic(expected = "the log took a forged batch")]
 async fn retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing() {
     let (network, _, forged) = histories();
+    network.start().await.1.stop().await;
+    network.lose_both_folders();
     let (log, _running) = network.start_alone().await;
     network.attend(&log, 0..4, &network.genesis, 0).await;
+    let answer = log.offer(&forged.chain[..1]).await;
+    assert!(answer.is_err(), "the log took a forged batch");
+}
+
+/// A limit of the fault model. This log has lost nothing, but has been cut off since the network began.
+#[tokio::test]
+#[should_panic(expected = "the log took a forged batch")]
+async fn nor_do_they_in_a_log_that_has_heard_of_no_handover() {
+    let (network, _, forged) = histories();
+    let (log, _running) = network.start().await;
     let answer = log.offer(&forged.chain[..1]).await;
     assert!(answer.is_err(), "the log took a forged batch");
 }

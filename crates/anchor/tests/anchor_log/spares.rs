@@ -164,6 +164,7 @@ async fn logs_of_one_network_and_of_another_can_run_at_once_from_one_folder() {
 
     let _running = second.start().await;
     take_a_rescue(&first).await;
+    tidemark_types::files::write_new_network(&other.config.genesis).unwrap();
     let (log, _running) = other.start().await;
     assert_eq!(log.offer(&other.chain(10, 3)).await, Ok(10));
 }

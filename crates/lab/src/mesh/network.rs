@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidemark_client::Directory;
-use tidemark_types::files::{write_genesis, write_key, write_secret};
+use tidemark_types::files::{write_genesis, write_key, write_new_network, write_secret};
 use tidemark_types::{
     Access, Charter, Committee, Genesis, GenesisError, LimitSetting, Limits, Member, Project,
     ProjectId, SecretKey,
@@ -157,6 +157,7 @@ impl Network {
             let home = network.home(node);
             fs::create_dir_all(&home).with_context(|| format!("can't make {}", home.display()))?;
         }
+        write_new_network(&folder.join(GENESIS_FILE))?;
         write_genesis(&folder.join(GENESIS_FILE), network.genesis.charter())?;
         write_key(&network.registrar_key(), &registrar)?;
         let files = tidemark_node::Config::default();

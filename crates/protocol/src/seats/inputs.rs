@@ -22,6 +22,9 @@ pub enum ShellInput {
     News(Option<Asked>, News),
     /// The answer of a server that may be behind, with the last header that it has.
     DoubtfulNews(Asked, News),
+    /// The anchor log's news once more, if it takes batches and is no copy. [A copy](crate::Origin) of a key
+    /// folder is compared with that.
+    WholeLog(News),
     /// A server's answer to [`Query::IsFinal`](crate::Query::IsFinal): this epoch has no batch, and ends in
     /// so many milliseconds by its clock. If it has one, the answer is news from no server in particular.
     NotFinal(Asked, Epoch, u64),
@@ -70,6 +73,10 @@ impl<M: Machine> Seats<M> {
                 return self.tell_debts(now);
             }
             Input::Packet(peer, mut packet) if self.linked_eras().any(|it| it == era) => {
+                // A new seat must know whether it is a copy before it answers a peer.
+                if self.told.is_none() {
+                    self.tell_horizon(now);
+                }
                 self.take_history(now, (era, peer), &mut packet);
                 self.give(now, era, Input::Packet(peer, packet));
             }
@@ -127,6 +134,7 @@ impl<M: Machine> Seats<M> {
             ShellInput::NotFinal(asked, epoch, due_in_ms) => {
                 self.follower.on_denial(now, asked, epoch, due_in_ms)
             }
+            ShellInput::WholeLog(news) => self.follower.on_whole_log(&news),
             ShellInput::ReadWaiting => self.follower.on_read_waiting(now),
             ShellInput::Batches(from, first, run) => {
                 self.follower.on_batches(Source::Server(from), first, run)

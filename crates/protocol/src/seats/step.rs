@@ -140,7 +140,7 @@ impl<M: Machine> Seats<M> {
     }
 
     /// A seat signs nothing before its first step, so it is enough to do this before each step.
-    fn tell_horizon(&mut self, now: Now) {
+    pub(super) fn tell_horizon(&mut self, now: Now) {
         if self.told.is_none() {
             self.tell_debts(now);
         }

@@ -71,9 +71,10 @@ fn assert_a_revocation_outlasts_a_rescue(lost: &[usize]) {
     world.submit(0).expect_err("the revoked key got a receipt");
 }
 
+/// A limit of the fault model. A block snapshot keeps its stamp, so this is what a power cut looks like.
 #[test]
 #[should_panic(expected = "it made a rival")]
-fn restored_machines_make_no_rival_although_the_log_is_down() {
+fn block_snapshots_make_no_rival_although_the_log_is_down() {
     let mut world = World::new();
     let next = roll_back(&mut world, 3, true);
     world.log_is_up = false;

@@ -10,7 +10,8 @@ use serde_json::json;
 use tidemark_ceremony::proposed::Proposal;
 use tidemark_client::Server;
 use tidemark_types::files::{
-    is_written, make_durable, read_genesis, read_text, write_genesis, write_whole,
+    is_written, make_durable, read_genesis, read_text, write_genesis, write_new_network,
+    write_whole,
 };
 use tidemark_types::{Charter, Contact};
 use toml::{Table, Value};
@@ -100,6 +101,9 @@ impl Settings {
     pub fn write_public(&self, proposal: &Proposal, charter: &Charter) -> Result<()> {
         self.check_genesis(charter)?;
         if !is_written(&self.genesis) {
+            if proposal.succession.is_none() {
+                write_new_network(&self.genesis)?;
+            }
             write_genesis(&self.genesis, charter)?;
         }
         make_durable(&self.genesis)?;

@@ -238,12 +238,10 @@ async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() 
     // The log cannot tell one validator from one that slept through a rescue, so its operator does.
     let saved = rig.folder.path().join("saved.json");
     std::fs::write(&saved, handovers).unwrap();
-    let settings = [
-        ("TIDEMARK_HANDOVERS", saved.as_ref()),
-        ("TIDEMARK_TRUST_FOLDER", "true".as_ref()),
-    ];
+    let settings = [("TIDEMARK_HANDOVERS", saved.as_ref())];
     rig.mesh.launch_with(Node::Anchor, &settings).unwrap();
     rig.until_anchor_has_started().await;
+    rig.vouch_unless_ready().await;
     until("a refill", async || {
         rig.anchored().await.starts_with(&before).then_some(())
     })

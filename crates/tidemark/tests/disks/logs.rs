@@ -241,6 +241,7 @@ async fn retired_keys_plant_no_batch_in_a_log_that_is_being_refilled() {
     rig.wipe(&[Node::Anchor]);
     lose_spares(&rig);
     rig.resume_anchor().await;
+    rig.vouch_unless_ready().await;
     rig.answer_roll_call_as(&newcomers, next).await;
 
     let contents = Contents {
@@ -264,7 +265,8 @@ async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left()
     rig.mesh.kill(&VALIDATORS);
     rig.wipe(&[Node::Anchor]);
     lose_spares(&rig);
-    rig.launch(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    rig.vouch_unless_ready().await;
     rig.until_ready(Node::Anchor).await;
     let status = rig.client.anchor().anchor_status().await.unwrap();
     assert!(status.era == 1 && status.next >= next, "{status:?}");
@@ -305,6 +307,7 @@ async fn one_good_disk_refills_an_emptied_log_after_a_change_of_committee() {
     lose_spares(&rig);
     // The lost disks must not learn of the handover from the good one, so they answer alone.
     rig.resume_anchor().await;
+    rig.vouch_unless_ready().await;
     let sign = |node: &Node| _ = rig.sign_rescue(*node, &["--accept-the-risk"]);
     newcomers.iter().chain(&newcomers[..1]).for_each(sign);
     let status = rig.client.anchor().anchor_status().await.unwrap();

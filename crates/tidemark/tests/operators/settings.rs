@@ -80,7 +80,7 @@ fn a_switch_in_the_environment_takes_the_usual_words() {
     for (line, name) in [
         ("validator", "TIDEMARK_LOG_JSON"),
         ("validator", "TIDEMARK_WITHOUT_ENTRIES"),
-        ("anchor", "TIDEMARK_TRUST_FOLDER"),
+        ("anchor", "TIDEMARK_LOG_JSON"),
     ] {
         for value in ["1", "0", "yes", "True"] {
             let error = error_of(desk.command(line).env(name, value));

@@ -32,6 +32,9 @@ json! {
         pub state: State,
         /// Why it cannot take its seat in a committee that has its key. Null if nothing stops it.
         pub obstacle: Option<String>,
+        /// Whether its key folder is a copy that it has yet to check against its peers or the anchor log.
+        #[serde(default)]
+        pub is_copy: bool,
         /// The fingerprints of the coin shares that it has read, which are public.
         pub shares: Vec<Hash>,
         /// The epoch in progress by its clock.
@@ -191,6 +194,12 @@ json! {
         pub roll_call: Option<Hash>,
         /// Epochs whose batches it has found damaged, and wants to be offered again.
         pub damaged: Vec<Epoch>,
+        /// Whether it started on a folder that is a copy, empty or cut short, and is not ready yet.
+        #[serde(default)]
+        pub is_copy: bool,
+        /// Whether it has lost its spare handovers too, and takes nothing without its operator's word.
+        #[serde(default)]
+        pub awaits_operator: bool,
     }
 
     /// What an anchor log knows of its own disk. In every state it serves the batches that it holds.

@@ -1,0 +1,94 @@
+//! How the operator tells a running log what its disk cannot show.
+//!
+//! The *word* is an empty file in the data folder, so no stranger can give it. Its name has the number of
+//! the roll call, which is new at every start, so no snapshot or service's file can give it again. The
+//! log answers by renaming the file.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+use std::{fs, thread};
+
+use anyhow::{Context, bail, ensure};
+use tidemark_store::failed;
+use tidemark_types::Hash;
+
+use crate::log::{Log, Rejection};
+use crate::timers::{WORD_PATIENCE, WORD_POLL};
+
+/// What the operator vouches for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    /// The log knows of every change of committee and every rescue. If it is on its own folder, that is
+    /// no snapshot.
+    Current,
+    /// The folder is a copy, but no server has run since it was made.
+    Moved,
+}
+
+impl Word {
+    /// The names of the file when it is given, once it is taken, and once it is refused.
+    fn files(self, folder: &Path, roll_call: Hash) -> [PathBuf; 3] {
+        let word = match self {
+            Self::Current => "current",
+            Self::Moved => "moved",
+        };
+        ["given", "taken", "refused"].map(|it| folder.join(format!("{word}-{roll_call}.{it}")))
+    }
+
+    /// Gives the word to the log that runs on this folder and holds this roll call. It blocks until the
+    /// log has taken it.
+    pub fn give(self, folder: &Path, roll_call: Hash) -> anyhow::Result<()> {
+        let ([given, taken, refused], shown) = (self.files(folder, roll_call), folder.display());
+        fs::File::create_new(&given).with_context(|| {
+            format!("cannot write in {shown}: run this as the log's user, with the log's settings")
+        })?;
+        let deadline = Instant::now() + WORD_PATIENCE;
+        while given.exists() && Instant::now() < deadline {
+            thread::sleep(WORD_POLL / 10);
+        }
+        if fs::remove_file(&given).is_err() && fs::remove_file(taken).is_ok() {
+            return Ok(());
+        }
+        ensure!(
+            fs::remove_file(refused).is_ok(),
+            "no anchor log on {shown} has answered to that roll call: check that it is running, and \
+             take the number from `tidemark status`, since it is new at every start"
+        );
+        match self {
+            Self::Current => bail!(
+                "{shown} is not the folder that the log left, so it needs a quorum of validators. If \
+                 none can reach it, start it with --handovers, and vouch again. If every server has \
+                 only been moved, add --moved"
+            ),
+            Self::Moved => bail!(
+                "{shown} is empty or has lost batches, so it is no whole copy: copy the old folder \
+                 again, or see \"Moving and restoring\" in docs/operators.md"
+            ),
+        }
+    }
+}
+
+/// Takes each word that is given for this start. It returns only if the disk fails.
+pub async fn listen(log: Arc<Log>) -> Result<(), Rejection> {
+    loop {
+        tokio::time::sleep(WORD_POLL).await;
+        let log = log.clone();
+        // The task is cancelled only when the process is stopping.
+        let looked = tokio::task::spawn_blocking(move || look(&log)).await;
+        looked.unwrap_or(Ok(()))?;
+    }
+}
+
+fn look(log: &Log) -> Result<(), Rejection> {
+    for word in [Word::Current, Word::Moved] {
+        let [given, taken, refused] = word.files(log.folder.path(), log.roll_call);
+        if given.exists() {
+            let answer = if log.take_word(word)? { taken } else { refused };
+            if let Err(error) = fs::rename(&given, answer).map_err(failed("rename", &given)) {
+                tracing::warn!(%error, "cannot answer the operator's word");
+            }
+        }
+    }
+    Ok(())
+}
