@@ -27,19 +27,22 @@ and [signers who had only fetched what they vouched for](bugs/rescues/started-di
 
 ## Restored machines
 
+A backup of files does not look like a power cut, since its files are newly born. We once overlooked that, and now [a copy knows that it is one](copies.md).
+The snapshots below are those of whole volumes, which keep even that.
+
 | | the run in which it must act | the run that looks the same |
 |---|---|---|
 | A restored quorum makes second batches and void receipts. | All lose power at noon. A quorum is back at one, with the log still down, and must resume. | The mesh went on. At one that quorum is put back to its snapshots of noon, and cut off from the rest. |
 | [Snapshots revive an era that is over.](bugs/disks/snapshots-revive-an-era.md) | The same. | The same, and the mesh has changed its committee meanwhile. |
 | One rescue happens twice. | The mesh has been stopped since noon, and is rescued at one. | It was rescued earlier. At one the log and a quorum are put back to noon, and cut off from the rest. |
-| [Retired keys fill an emptied log.](bugs/handovers/retired-keys-answer-the-roll-call.md) | The log has been cut off since the genesis. The founders, still in office, now reach it, and it must anchor their batches. | They have retired meanwhile. A thief sends the same bytes, and the present committee's are delayed. |
+| A quorum's backups lose what was never anchored. | All are moved at noon, and are level with the log. | The mesh went on while the log was down, and that quorum is restored from files of noon. |
+| [Retired keys fill a log that has heard of no handover.](bugs/handovers/retired-keys-answer-the-roll-call.md) | The log has been cut off since the genesis. The founders, still in office, now reach it, and it must anchor their batches. | They have retired meanwhile. A thief sends the same bytes, and the present committee's are delayed. |
 
 **The true condition** for the first two is a quorum of one committee, each of whom is restored with its key folder, or has been down since, or lies. Of 25, that can be
 8 who slept, 8 liars and **one** restored machine. It is still f + 1 faults of that committee, but after a handover the liars may have left, and only one is the present committee's.
 
 The third holds for any program that would allow the first rescue. The fourth needs no lost disk, so it holds whether or not a log can be refilled.
 Asking a person does not change the view, unless that person knows more. One who does can already say so, with `--handovers`.
-[A `--trust-folder` that is left in place for a snapshot](bugs/rescues/log-anchors-another-history.md) is not covered: a flag that named its date would tell the runs apart, and we have not built one.
 
 ## A rescue is a choice
 
@@ -76,12 +79,11 @@ shares are erased already, and leavers are told to destroy their keys.
 
 ## What we tried
 
-Four parts are not covered by the argument. We built a fix for each, and kept none:
+These parts are not covered by the argument. We built a fix for each, and kept none:
 
 - [Reviving an amendment that a signer still holds](bugs/rescues/rescue-undoes-amendments.md).
 - [Asking the log before every answer](bugs/rescues/liar-passes-off-a-replaced-batch.md).
 - [Saying "cannot tell" until the rescued mesh has made a batch](bugs/rescues/log-hides-a-rescue.md).
-- [Starting an empty log only on its operator's word](bugs/handovers/retired-keys-answer-the-roll-call.md).
 
 ## Tests
 

@@ -1,13 +1,17 @@
-# A restored quorum that cannot reach the log makes second batches
+# A restored quorum that could not reach the log made second batches
 
-**Status:** open.  **Found by:** the outside check.
+**Status:** fixed for copies of files.  **Found by:** the outside check.
 
-**How it shows.** Machines go back to backups, key folders and all. With those who slept since, and liars, they are a quorum. They make rival batches and void receipts until they hear the log.
+**How it showed.** Machines went back to backups, key folders and all. With those who slept since, and liars, they were a quorum. They made rival batches and void receipts until they heard the log.
 
-**Cause.** Nothing that they hold or hear is later than the backups.
+**Cause.** Nothing that they held or heard was later than the backups, and they did not look whether their files were copies.
 
-**Why it stays open.** They [see what they would after a power cut](../../what-cannot-be-known.md#restored-machines), when they must resume. [With the log in reach](quorum-from-backups.md), or their key folders intact, they stop.
+**Fix.** The key folder has a stamp, and [a copy waits](../../copies.md) for a quorum of others or for the log.
 
-**What to do.** Start a restored machine only where it reaches the log.
+**Our wrong guess.** We called this impossible to cure, and its test gave the validators nothing to go by, so no correct program could have passed.
+That holds only for [block snapshots](../../what-cannot-be-known.md#restored-machines).
 
-**Test.** `restored_machines_make_no_rival_although_the_log_is_down`, in `crates/protocol/tests/eras/unknowable.rs`, is expected to fail.
+**Cost.** A moved validator counts among the f until it has heard the log or a quorum.
+
+**Test.** `restored_machines_make_no_rival_although_the_log_is_down`, in `crates/protocol/tests/eras/copies.rs`, and `crates/tidemark/tests/disks/copies.rs`.
+`block_snapshots_make_no_rival_although_the_log_is_down` and `nor_if_the_log_has_been_down_since_their_backups` show the limits, and are expected to fail.

@@ -1,6 +1,6 @@
 # A retired committee's keys can answer an empty anchor log's roll call before any validator does
 
-**Status:** partly fixed: a limit remains, and is proved below.  **Found by:** a review.
+**Status:** fixed for an emptied log.  **Found by:** a review.
 
 **How it showed.** The log starts on an empty folder, without `--handovers`. Someone with a quorum of the founders' keys answers its
 roll call first, and says that there was never a handover. The log is then ready, and takes his batches.
@@ -10,8 +10,9 @@ forger sends the same bytes with their keys, and the real validators' messages a
 The folder need not be empty. The same holds for a backup from before the handover.
 
 **Fix.** The log keeps [spare handovers](../../spare-handovers.md) apart from its data folder. A lost or old data folder then needs no option.
+A log that has lost the spares too [counts no answer](../../copies.md) until its operator runs `tidemark vouch`, or gives it `--handovers`.
 
-**The limit.** A log can still be fooled if nothing that it holds shows the handover: it has lost or rolled back both folders, or it was down or cut off
+**The limit.** A log can still be fooled if nothing that it holds shows the handover: it has rolled back both folders, or it was down or cut off
 from before the handover until the keys leaked.
 
 **Why no fix is possible for that.** Such a log has the same bytes on its disks in both networks above, and receives the same messages.
@@ -20,7 +21,6 @@ The difference has to come from outside its disks and the network, and only the 
 - [Keys for each era](../../what-cannot-be-known.md#readers) would make a leak less likely, but a quorum can keep those too.
 - A wait only makes the forger cut the validators off for that long.
 - The log could ask the validators itself, but it knows only the founders' addresses and keys.
-- Telling a new network's first start from a lost disk does not help. The log may only have been cut off, and have lost nothing.
 - To close it for every folder, the operator would have to vouch at every start and after every partition. A log that is killed and restarted
   would then anchor nothing until a person came, though the whole mesh is well.
 
@@ -28,13 +28,12 @@ It takes a quorum of one committee's keys, which is beyond the f that [the promi
 
 **What was tried.** [One honest answer](retired-keys-fill-the-log.md) now keeps the founders from being counted, and rival
 handovers stop the log with an error. A log that starts with the handover, on its disk or from `--handovers`, takes nothing from the forger, even if
-[it is a snapshot](snapshot-of-the-log-takes-forged-last-batches.md), unless the new committee has yet to begin or `--trust-folder` was given in error.
+[it is a snapshot](snapshot-of-the-log-takes-forged-last-batches.md), unless the new committee has yet to begin or its operator has vouched in error.
 
-On the branch `attempt/empty-log-needs-its-operator` (`9a2ea523`), a log with no batch and no handover refuses to start without `--handovers`. The emptied log then takes nothing, even from honest validators, until
-a person comes. But one that was started with a list that was true, and was then cut off, still took the forged batch: `nor_do_they_in_a_log_that_has_heard_nobody_else_since_before_the_handover`, on that branch.
-And every new network's log needs the flag, against the released manual. Our first version excused a new network by the clock, and so was fooled whenever its clock called the network new.
+An earlier attempt had every empty log refuse to start without `--handovers`. We dropped it because each new network needed the flag, and because a log that was only cut off
+was still fooled. The second was no reason to leave the emptied log open. Now the founders give the word for a new network.
 
-**Cost.** After a change of validators, start a log that has lost both folders with `--handovers`.
+**Cost.** A log that has lost both folders anchors nothing until a person comes. The mesh goes on meanwhile.
 
 **Test.** `retired_keys_neither_fill_nor_stop_a_log_whose_data_folder_is_lost_or_old`, in `crates/anchor/tests/anchor_log/retired.rs`. Beside it,
-`retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` shows the limit, and is expected to fail.
+`retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` has lost both folders. `nor_do_they_in_a_log_that_has_heard_of_no_handover` shows the limit, and is expected to fail.

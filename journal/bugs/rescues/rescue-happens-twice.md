@@ -1,13 +1,17 @@
-# One rescue can happen twice
+# One rescue could happen twice
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed for copies of files.  **Found by:** a review.
 
-**How it shows.** The log and a quorum's key folders go back to before a rescue. It is signed again, and an epoch has two batches that both verify.
+**How it showed.** The log and a quorum's key folders went back to before a rescue. It was signed again, and an epoch had two batches that both verified.
 
-**Cause.** Nothing that the signers hold or hear is later than the backups.
+**Cause.** The restored signers told the restored log that it lacked nothing, and then counted as witnesses that no later batch existed.
 
-**Why it stays open.** They [see what they did the first time](../../what-cannot-be-known.md#restored-machines). If a server in reach proves the first rescue, [they now refuse](rescue-repeated-beside-its-proof.md).
+**Fix.** [A copy](../../copies.md) does neither. `rescue sign` refuses, and says what to bring back. Only `--give-up-before` goes on regardless.
+If a server in reach proves the first rescue, [it refuses even then](rescue-repeated-beside-its-proof.md).
 
-**What to do.** Back up each key folder and the log's spare handovers again after a rescue.
+**Cost.** After a restore of everything, each signer must give that flag.
 
-**Test.** `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it`, in `crates/protocol/tests/eras/unknowable.rs`, is expected to fail.
+**The limit.** Block snapshots of all of them [see what they did the first time](../../what-cannot-be-known.md#restored-machines). Take new ones after a rescue.
+
+**Test.** `a_network_that_is_restored_whole_goes_on_only_if_its_operators_give_up_what_came_later`, in `crates/tidemark/tests/disks/copies.rs`.
+`a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` shows the limit, and is expected to fail.
