@@ -313,6 +313,9 @@ class Mesh {
     for (const folder of spares) fs.rmSync(folder, { recursive: true });
   }
 
+  /** Gives the anchor log its operator's word, for this roll call. */
+  vouch = (rollCall) => run(this.opts.bin, ['vouch', rollCall, '--data-dir', this.disk('anchor')]);
+
   /** Puts back disks that were only mislaid: the backup was taken when the server had stopped. */
   findDisks = (servers) => this.rollBack(servers);
 

@@ -71,10 +71,18 @@ class Stage {
 
   async start(servers) {
     await this.act('start', servers);
+    if (!this.spares && servers.includes('anchor')) await this.#vouchIfAsked();
     for (const server of servers.filter((one) => !this.#followed.has(one))) {
       this.#followed.add(server);
       Promise.all([this.reader.follow(server), this.reader.pollLatest(server)]).then(() => this.#followed.delete(server));
     }
+  }
+
+  /** A log that has lost its spare handovers too waits for its operator, who here gives the word at once, even if it is false. */
+  async #vouchIfAsked() {
+    await this.expect('the log', 2, () => this.reader.isUp('anchor'));
+    const { json } = await this.reader.get('anchor', '/v1/status');
+    if (json.awaits_operator) await this.mesh.vouch(json.roll_call);
   }
 
   /** Waits for the next time that an epoch is `fraction` over, and sends a volley then. By default it is well clear of a cutoff. */

@@ -116,7 +116,9 @@ impl Network {
         }
 
         let outsider = &self.outsider;
-        outsider.write("genesis.json", self.operators[0].read("genesis.json"));
+        for file in ["genesis.json", "new-network"] {
+            outsider.write(file, self.operators[0].read(file));
+        }
         outsider.write("anchor.toml", format!("listen = '{}'", ports.anchor()));
         let url = |member: &serde_json::Value| {
             let seat = self
