@@ -48,7 +48,7 @@ use tokio::sync::mpsc;
 pub use word::Word;
 
 use crate::log::{Log, Rejection};
-use crate::timers::WAIT_FOR_VALIDATORS;
+use crate::timers::{WAIT_FOR_VALIDATORS, WORD_POLL};
 
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -72,7 +72,7 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     tokio::select! {
         () = tidemark_http::serve(ports, router, limits, count_busy, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
-        Err(Rejection::Disk(error)) = word::listen(log.clone()) => Err(error.into()),
+        Err(Rejection::Disk(error)) = hear_operator(log.clone()) => Err(error.into()),
         Err(Rejection::Disk(error)) = end_wait(log) => Err(error.into()),
     }
 }
@@ -82,4 +82,14 @@ async fn end_wait(log: Arc<Log>) -> Result<(), Rejection> {
     let ended = tokio::task::spawn_blocking(move || log.end_wait()).await;
     // The task is cancelled only when the process is stopping.
     ended.unwrap_or(Ok(()))
+}
+
+/// Takes each word that is given for this start. It returns only if the disk fails.
+async fn hear_operator(log: Arc<Log>) -> Result<(), Rejection> {
+    loop {
+        tokio::time::sleep(WORD_POLL).await;
+        let log = log.clone();
+        let look = move || word::answer(log.folder.path(), log.roll_call, |it| log.take_word(it));
+        tokio::task::spawn_blocking(look).await.unwrap_or(Ok(()))?;
+    }
 }

@@ -5,7 +5,6 @@
 //! log answers by renaming the file.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Instant;
 use std::{fs, thread};
 
@@ -13,7 +12,6 @@ use anyhow::{Context, bail, ensure};
 use tidemark_store::failed;
 use tidemark_types::Hash;
 
-use crate::log::{Log, Rejection};
 use crate::timers::{WORD_PATIENCE, WORD_POLL};
 
 /// What the operator vouches for.
@@ -69,22 +67,16 @@ impl Word {
     }
 }
 
-/// Takes each word that is given for this start. It returns only if the disk fails.
-pub async fn listen(log: Arc<Log>) -> Result<(), Rejection> {
-    loop {
-        tokio::time::sleep(WORD_POLL).await;
-        let log = log.clone();
-        // The task is cancelled only when the process is stopping.
-        let looked = tokio::task::spawn_blocking(move || look(&log)).await;
-        looked.unwrap_or(Ok(()))?;
-    }
-}
-
-fn look(log: &Log) -> Result<(), Rejection> {
+/// Passes each word that has been given for this roll call to `take`, and answers as that says.
+pub fn answer<E>(
+    folder: &Path,
+    roll_call: Hash,
+    take: impl Fn(Word) -> Result<bool, E>,
+) -> Result<(), E> {
     for word in [Word::Current, Word::Moved] {
-        let [given, taken, refused] = word.files(log.folder.path(), log.roll_call);
+        let [given, taken, refused] = word.files(folder, roll_call);
         if given.exists() {
-            let answer = if log.take_word(word)? { taken } else { refused };
+            let answer = if take(word)? { taken } else { refused };
             if let Err(error) = fs::rename(&given, answer).map_err(failed("rename", &given)) {
                 tracing::warn!(%error, "cannot answer the operator's word");
             }
