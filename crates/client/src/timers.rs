@@ -25,6 +25,10 @@ pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a ping may go unanswered before a new connection is tried.
 pub(crate) const PONG: Duration = Duration::from_secs(1);
+/// How long all of a connection's requests may fail before another way to the server is sought. That
+/// doubles each time, up to the longest, which is less than a usual epoch.
+pub(crate) const FRUITLESS: Duration = Duration::from_secs(2);
+pub(crate) const LONGEST_FRUITLESS: Duration = Duration::from_secs(8);
 /// The longest that a download may take, however steadily it comes.
 pub(crate) const LONGEST_DOWNLOAD: Duration = Duration::from_mins(10);
 /// How long a client that starts from one URL keeps asking, while that server says it is busy.

@@ -48,11 +48,14 @@ impl Block {
 
 enum Reply<T> {
     Answer(T),
+    /// The chain's node itself has refused the call.
+    Refusal(Error),
     OverTheLimit(Error, Duration),
 }
 
 pub struct Endpoint {
-    http: Client<HttpsConnector<Route>, Full<Bytes>>,
+    /// It holds the open connections, and is made anew after a failure.
+    http: tokio::sync::Mutex<Option<Client<HttpsConnector<Route>, Full<Bytes>>>>,
     uri: Uri,
     authorization: Option<String>,
     /// In lower case.
@@ -73,7 +76,7 @@ impl Endpoint {
         let words = forms.iter().flat_map(|it| it.split(ends_a_word));
         let secret_words = words.filter(|it| !it.is_empty()).map(str::to_lowercase);
         Ok(Self {
-            http: Client::builder(TokioExecutor::new()).build(connector("http/1.1")),
+            http: Default::default(),
             secret_words: secret_words.collect(),
             uri,
             authorization,
@@ -125,8 +128,14 @@ impl Endpoint {
     async fn insist<T: RpcRecv>(&self, body: Bytes, mut left: Duration) -> Result<T> {
         loop {
             let reply = timeout(PATIENCE, self.exchange(body.clone())).await;
+            if !matches!(reply, Ok(Ok(_))) {
+                // The endpoint may have moved, and left a proxy behind.
+                tidemark_client::try_elsewhere(&self.uri);
+                *self.http.lock().await = None;
+            }
             match reply.context("it timed out")?? {
                 Reply::Answer(value) => return Ok(value),
+                Reply::Refusal(error) => return Err(error),
                 Reply::OverTheLimit(error, _) if left.is_zero() => return Err(error),
                 Reply::OverTheLimit(_, pause) => {
                     sleep(pause.min(left)).await;
@@ -143,7 +152,9 @@ impl Endpoint {
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        let reply = self.http.request(request.body(body.into())?).await;
+        let fresh = || Client::builder(TokioExecutor::new()).build(connector("http/1.1"));
+        let http = self.http.lock().await.get_or_insert_with(fresh).clone();
+        let reply = http.request(request.body(body.into())?).await;
         let reply = reply.map_err(|it| anyhow!(in_plain_words(&it)))?;
         let asked = reply.headers().get(RETRY_AFTER);
         let asked = asked.and_then(|it| it.to_str().ok()?.parse().ok());
@@ -155,7 +166,11 @@ impl Endpoint {
             Ok(ResponsePayload::Success(value)) => return Ok(Reply::Answer(value)),
             Ok(ResponsePayload::Failure(error)) => {
                 is_limited |= error.is_retry_err();
-                anyhow!("{}", error.message)
+                let error = anyhow!("{}", error.message);
+                if !is_limited {
+                    return Ok(Reply::Refusal(error));
+                }
+                error
             }
             Err(error) if status.is_success() => anyhow!("its reply is malformed: {error}"),
             Err(_) => anyhow!("it answered {status}"),

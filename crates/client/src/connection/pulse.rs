@@ -148,7 +148,7 @@ impl Pulse {
 
 /// Whether a server answers a ping on a new connection.
 async fn answers_afresh(uri: &Uri) -> bool {
-    let Ok((_sender, mut pings, connection)) = handshake(uri.clone()).await else {
+    let Ok((_sender, mut pings, _, connection)) = handshake(uri.clone()).await else {
         return false;
     };
     tokio::select! {

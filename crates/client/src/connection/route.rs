@@ -10,11 +10,12 @@ use std::{env, io};
 
 use futures_util::future::BoxFuture;
 use hyper::header::{HeaderValue, USER_AGENT};
+use hyper::http::Extensions;
 use hyper::{HeaderMap, Uri};
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::legacy::connect::{Connection, HttpConnector, HttpInfo};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
@@ -22,7 +23,7 @@ use tidemark_types::api::Url;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
-use super::{SendError, in_plain_words, trust};
+use super::{SendError, in_plain_words, progress, trust};
 use crate::names::NAMES;
 use crate::timers::TIMEOUT;
 
@@ -83,11 +84,14 @@ impl Route {
                 .into()
             });
         }
-        match tune(HttpConnector::new_with_resolver(Resolver))
-            .call(server)
+        match tune(HttpConnector::new_with_resolver(Resolver(server.clone())))
+            .call(server.clone())
             .await
         {
-            Ok(socket) => Ok(MaybeHttpsStream::Http(socket)),
+            Ok(socket) => {
+                progress::note_reached(&server, socket.inner().peer_addr()?.ip());
+                Ok(MaybeHttpsStream::Http(socket))
+            }
             Err(error) if proxy.is_some() => {
                 let why = in_plain_words(&error);
                 Err(format!("{why}, and only https URLs go through your proxy").into())
@@ -97,8 +101,12 @@ impl Route {
     }
 
     async fn tunnel(self, proxy: &Intercept, server: Uri) -> Result<Stream, SendError> {
-        let to_proxy =
-            HttpsConnector::from((tune(HttpConnector::new_with_resolver(Resolver)), self.tls));
+        let to_proxy = HttpsConnector::from((
+            tune(HttpConnector::new_with_resolver(Resolver(
+                proxy.uri().clone(),
+            ))),
+            self.tls,
+        ));
         let agent = HeaderMap::from_iter([(USER_AGENT, HeaderValue::from_static(AGENT))]);
         let mut tunnel = Tunnel::new(proxy.uri().clone(), to_proxy).with_headers(agent);
         if let Some(password) = proxy.basic_auth() {
@@ -127,8 +135,18 @@ impl Service<Uri> for Route {
     }
 }
 
+/// The address of the server to which a stream leads, unless it goes through a proxy.
+pub(super) fn address_of(stream: &impl Connection, server: &Uri) -> Option<IpAddr> {
+    let is_secure = server.scheme_str() == Some("https");
+    let is_direct = !is_secure || is_this_machine(server) || PROXIES.intercept(server).is_none();
+    let mut facts = Extensions::new();
+    stream.connected().get_extras(&mut facts);
+    is_direct.then_some(facts.get::<HttpInfo>()?.remote_addr().ip())
+}
+
+/// Finds this server's addresses, with the most promising first.
 #[derive(Clone)]
-struct Resolver;
+struct Resolver(Uri);
 
 impl Service<Name> for Resolver {
     type Response = std::vec::IntoIter<SocketAddr>;
@@ -140,8 +158,11 @@ impl Service<Name> for Resolver {
     }
 
     fn call(&mut self, name: Name) -> Self::Future {
+        let server = self.0.clone();
         Box::pin(async move {
-            let found = NAMES.find(name.as_str()).await?.into_iter();
+            let mut found = NAMES.find(name.as_str()).await?;
+            progress::sort(&server, &mut found);
+            let found = found.into_iter();
             Ok(Vec::from_iter(found.map(|it| SocketAddr::new(it, 0))).into_iter())
         })
     }

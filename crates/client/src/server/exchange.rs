@@ -137,6 +137,7 @@ impl Server {
         // The server may have moved, and left a proxy or a hung process behind. A client keeps its
         // connections even so: it has other servers, and under a flood a new one may have to wait.
         if is_useless && self.0.known.is_none() {
+            crate::try_elsewhere(&self.0.submissions);
             self.0.lines.renew();
         }
         reply

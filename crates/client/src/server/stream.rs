@@ -15,7 +15,10 @@ impl Server {
     pub async fn stream(&self, from: Epoch) -> Result<BatchStream, Error> {
         let route = format!("stream?from={from}");
         let open = async { self.body_of(self.get_apart(&route).await?).await };
-        let body = self.in_time(open).await??.unattended();
+        let body = self.in_time(open).await.flatten();
+        let body = body
+            .inspect_err(|_| crate::try_elsewhere(&self.0.submissions))?
+            .unattended();
         Ok(BatchStream {
             server: self.clone(),
             body,
