@@ -102,6 +102,8 @@ metrics! {
     peer_received_bytes: ByLabel<Counter>,
     /// Connections ended because too much was waiting to be sent, by peer.
     peer_overflows: ByLabel<Counter>,
+    /// What is wrong with the link to each peer: 0 nothing, 1 no address, 2 no answer, 3 no handshake, 4 refused, 5 lossy, 6 slow.
+    peer_trouble: ByLabel<Gauge>,
     /// About how much is waiting to be sent, by peer.
     peer_backlog_bytes: ByLabel<Gauge>,
     /// UDP packets sent, by peer.

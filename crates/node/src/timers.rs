@@ -79,6 +79,24 @@ pub const RINGING: Duration = Duration::from_secs(4);
 /// two.
 pub const INTRODUCTION_GAP: Duration = Duration::from_millis(25);
 
+// A path that makes no progress.
+
+/// How long the usual calls are given before each from a new port. That grows, up to the longest.
+pub const FIRST_NEW_PORT: Duration = Duration::from_secs(2);
+pub const LONGEST_NEW_PORT: Duration = Duration::from_secs(6);
+/// The longest time over which a link's losses are counted.
+pub const LOSS_SAMPLE: Duration = Duration::from_secs(4);
+/// How long heavy loss may last before packets are sent singly, and before the connection is replaced.
+/// A wave's losses are over sooner.
+pub const SINGLY_AFTER: Duration = Duration::from_secs(2);
+pub const MOVE_AFTER: Duration = Duration::from_secs(5);
+/// The least time for which packets are then sent singly.
+pub const SINGLY_FOR: Duration = Duration::from_secs(10);
+/// The most, and the longest pause between two replacements of a lossy connection.
+pub const LONGEST_REMEDY: Duration = Duration::from_mins(10);
+/// A trouble that comes back within this time is taken for the same one.
+pub const STEADY_AFTER: Duration = Duration::from_secs(30);
+
 // A link to a peer.
 
 /// The round trip that is assumed until it has been measured, as the QUIC standard advises.

@@ -111,6 +111,7 @@ impl StatusCommand {
                  no validator has ever been ready."
             ));
         }
+        lines.extend(link_troubles(members, &validators));
         for (Member { name, .. }, answer) in members.iter().zip(&validators) {
             if let StatusOrError::Given(status) = answer {
                 lines.extend(duplicate_key_warning(name, status, members));
@@ -249,6 +250,33 @@ fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>])
             log.next
         )
     })
+}
+
+/// What the validators say is wrong with their links, in one line for each peer and cause.
+fn link_troubles(members: &[Member], answers: &[StatusOrError<api::Status>]) -> Vec<String> {
+    let mut reporters = std::collections::BTreeMap::<_, Vec<&str>>::new();
+    for (reporter, answer) in members.iter().zip(answers) {
+        let StatusOrError::Given(status) = answer else {
+            continue;
+        };
+        for Member { name, .. } in members {
+            let peer = status.peers.iter().find(|it| it.name == *name);
+            if let Some(why) = peer.and_then(|it| it.trouble.as_ref()) {
+                reporters
+                    .entry((name, why))
+                    .or_default()
+                    .push(&reporter.name);
+            }
+        }
+    }
+    let line = |((peer, why), names): ((_, &String), Vec<_>)| {
+        format!(
+            "The link to {peer} from {}: {}.",
+            names.join(", "),
+            printable(why)
+        )
+    };
+    reporters.into_iter().map(line).collect()
 }
 
 /// Warns if peers have seen a second process use this validator's key. A status is not trusted, so

@@ -129,8 +129,6 @@ impl Controller for LossTolerant {
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, outage: bool, lost: u64) {
         self.unforgiven += lost;
-        // An event with nothing lost means that a router has marked our packets as congested (ECN).
-        let marked = lost == 0;
         if outage {
             // An outage says nothing of how much the path carries, so start as a new connection
             // would.
@@ -138,7 +136,7 @@ impl Controller for LossTolerant {
                 delivered: self.delivered,
                 ..Self::new(now, self.mtu)
             };
-        } else if marked || self.unforgiven >= CHANCE * u64::from(self.mtu) {
+        } else if self.unforgiven >= CHANCE * u64::from(self.mtu) {
             self.unforgiven = 0;
             (self.rounds_until_calm, self.round_began) = (CALM_ROUNDS, now);
             self.cubic.on_congestion_event(now, sent, false, lost);

@@ -18,9 +18,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
 use super::address::Address;
+use super::crew::Crew;
 use super::formats::warn_if_other;
 use super::leash::Leashed;
 use super::quic::{Port, Session, last_found, look_up};
+use super::trouble::Report;
 use crate::timers::{BRIEF_CALL, HANDSHAKE, HEAD_START, KNOCKING, REDIAL};
 
 /// How many calls may be turned away before we log a warning. Around a handover, validators take
@@ -44,6 +46,10 @@ pub struct Dialer {
     pub was_found_elsewhere: AtomicBool,
     /// Where the last connection leads, if it came of a knock.
     pub called_back: Mutex<Option<SocketAddr>>,
+    /// How many [detours](super::detour) have been tried. Each goes to the next address.
+    pub detours: AtomicUsize,
+    pub crew: Crew,
+    pub report: Arc<Report>,
 }
 
 impl Dialer {
@@ -57,6 +63,7 @@ impl Dialer {
                 it = self.persist(HANDSHAKE) => (it, None),
                 it = async { sleep(REDIAL).await; self.persist(BRIEF_CALL).await } => (it, None),
                 it = self.call_back() => (it.clone(), Some(it.remote_address())),
+                session = self.detour(|from, to| self.call_from(from, to)) => return session,
             };
             // Only the winner opens its streams, and the other side adopts a connection only then.
             if let Ok(Ok(session)) = timeout(HANDSHAKE, Session::open(connection)).await {
@@ -166,16 +173,26 @@ impl Dialer {
     }
 
     async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Leashed> {
+        let (place, address) = (self.place(attempt), self.address(attempt).await?);
+        let connection = timeout(patience, self.port.call(address, self.peer)).await??;
+        self.answered_at.store(place, Ordering::Relaxed);
+        self.addresses[place].answered_at(address);
+        Ok(connection)
+    }
+
+    /// Where the next detour is to lead.
+    pub async fn next_address(&self) -> io::Result<SocketAddr> {
+        self.address(self.detours.fetch_add(1, Ordering::Relaxed))
+            .await
+    }
+
+    async fn address(&self, attempt: usize) -> io::Result<SocketAddr> {
         let (count, place) = (self.addresses.len(), self.place(attempt));
         let given = self.addresses.get(place).ok_or(io::ErrorKind::NotFound)?;
         let (endpoint, name) = (self.port.endpoint.clone(), given.name.clone());
         given.found_at(last_found(&endpoint, &name, attempt / count));
         let lookup = async move { look_up(&endpoint, &name, attempt / count).await };
-        let address = given.resolve(lookup).await?;
-        let connection = timeout(patience, self.port.call(address, self.peer)).await??;
-        self.answered_at.store(place, Ordering::Relaxed);
-        given.answered_at(address);
-        Ok(connection)
+        given.resolve(lookup).await
     }
 
     fn names(&self) -> String {

@@ -14,18 +14,20 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::crew::{Crew, Task};
+use super::packets::{RUNS, Runs};
 use crate::timers::PARTING;
 
 thread_local! {
     /// The leash for the task that the library is about to spawn. It gives us no other way to know
     /// which task belongs to which connection.
-    static NEXT: Cell<Option<oneshot::Receiver<()>>> = const { Cell::new(None) };
+    static NEXT: Cell<Option<(oneshot::Receiver<()>, Arc<Runs>)>> = const { Cell::new(None) };
 }
 
 /// A connection that is freed when the last clone of this is dropped.
 #[derive(Clone)]
 pub struct Leashed {
     connection: Connection,
+    pub runs: Arc<Runs>,
     _leash: Arc<oneshot::Sender<()>>,
 }
 
@@ -45,13 +47,18 @@ where
     H: Future<Output = Result<Connection, ConnectionError>> + Send + 'static,
 {
     let (leash, dropped) = oneshot::channel();
-    NEXT.set(Some(dropped));
+    let runs = Arc::<Runs>::default();
+    NEXT.set(Some((dropped, runs.clone())));
     let handshake = start();
     NEXT.take();
     handshake.map(|handshake| {
         async {
             let (connection, _leash) = (handshake.await?, Arc::new(leash));
-            Ok(Leashed { connection, _leash })
+            Ok(Leashed {
+                connection,
+                runs,
+                _leash,
+            })
         }
         .boxed()
     })
@@ -59,9 +66,10 @@ where
 
 /// Puts a task that the library spawns on its leash, and in the crew's care, if it is a connection's.
 pub fn attach(task: Task, crew: Option<&Crew>) -> Task {
-    let Some(dropped) = NEXT.take() else {
+    let Some((dropped, runs)) = NEXT.take() else {
         return task;
     };
+    let task: Task = Box::pin(RUNS.scope(runs, task));
     let task = match crew {
         Some(crew) => crew.assist(task),
         None => task,

@@ -11,21 +11,25 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use std::{io, iter};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use quinn::Connection;
 use tidemark_types::ValidatorId;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
-use tracing::debug;
+use tracing::{debug, info};
 
 use super::arrival::{Arrival, Deliver};
 use super::dial::{Dialer, Knocks};
 use super::health::{Gauges, Health};
+use super::leash::Leashed;
 use super::pipe::{Pipe, PipeError};
 use super::quic::Session;
+use super::remedy::{Packets, Remedies};
+use super::trouble::{Report, Trouble};
 use super::{congestion, duplicate};
 use crate::timers::{HEAD_START, LINK_CHECK, REDIAL};
 
@@ -33,6 +37,8 @@ use crate::timers::{HEAD_START, LINK_CHECK, REDIAL};
 const BEATS_AFTER_A_KNOCK: u32 = 25;
 /// An honest peer sends a keep-alive, and rarely an echo.
 const DATAGRAMS_A_BEAT: usize = 16;
+/// The datagram that asks the caller to replace the connection. Only a sender sees its own losses.
+const MOVE: &[u8] = &[1];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LinkState {
@@ -48,6 +54,10 @@ pub struct Link {
     pub state: watch::Sender<LinkState>,
     /// Where its last connection led.
     pub place: parking_lot::Mutex<Option<std::net::SocketAddr>>,
+    pub remedies: parking_lot::Mutex<Remedies>,
+    /// Notified at each check while either side wants the connection replaced from a new port.
+    pub move_asked: Notify,
+    pub report: Arc<Report>,
     pub gauges: Gauges,
     pub duplicates: duplicate::DuplicateReports,
 }
@@ -74,7 +84,15 @@ impl Link {
         loop {
             // A peer that reconnects is sent our votes again, so we limit how often it may do so.
             let earliest = Instant::now() + REDIAL;
-            *self.place.lock() = Some(session.connection.remote_address());
+            let (address, new_port) = (session.connection.remote_address(), session.new_port);
+            if self.place.lock().replace(address) != Some(address) || new_port.is_some() {
+                self.remedies.lock().on_moved(origin.elapsed());
+            }
+            if let Some(port) = new_port {
+                info!(peer = self.report.peer, %address, port, "reached a peer from a new port, after the last path had made no progress");
+            }
+            let singly = self.remedies.lock().sends_singly(origin.elapsed());
+            session.connection.runs.are_off.store(singly, Relaxed);
             self.start_afresh(LinkState::Live);
             deliver(Arrival::Connected(self.peer));
 
@@ -86,7 +104,10 @@ impl Link {
                     never = duplicate::echo(&knocks, &connection) => match never {},
                 };
                 debug!(peer = %self.peer, %error, "lost a connection");
-                self.duplicates.read(&connection);
+                // To the peer, our usual port looks like a second process beside a new one.
+                if new_port.is_none() {
+                    self.duplicates.read(&connection);
+                }
                 connection.close(0u8.into(), b"");
                 self.start_afresh(LinkState::Down);
                 pending().await
@@ -114,6 +135,7 @@ impl Link {
             ConnectionSource::Dial(dialer) => dialer,
             ConnectionSource::Accept(calls, dialer) => tokio::select! {
                 Some(session) = calls.recv() => return (session, true),
+                session = self.knock_from_new_ports(dialer) => return (session, false),
                 never = self.knock(dialer) => match never {},
             },
         };
@@ -121,6 +143,7 @@ impl Link {
         loop {
             tokio::select! {
                 session = dialer.reclaim() => return (session, true),
+                session = self.move_when_asked(dialer) => return (session, false),
                 _ = state.wait_for(|&state| state != LinkState::Live) => {}
             }
             tokio::select! {
@@ -129,6 +152,30 @@ impl Link {
             }
             if let Some(session) = dialer.dial_once().await {
                 return (session, false);
+            }
+        }
+    }
+
+    async fn move_when_asked(&self, dialer: &Dialer) -> Session {
+        loop {
+            self.move_asked.notified().await;
+            match dialer
+                .try_new_port(|from, to| dialer.call_from(from, to))
+                .await
+            {
+                Ok(session) => return session,
+                Err(_) => sleep(HEAD_START).await,
+            }
+        }
+    }
+
+    async fn knock_from_new_ports(&self, dialer: &Dialer) -> Session {
+        let mut state = self.state.subscribe();
+        loop {
+            let _ = state.wait_for(|&state| state != LinkState::Live).await;
+            tokio::select! {
+                session = dialer.detour(|from, to| dialer.knock_from(from, to)) => return session,
+                _ = state.wait_for(|&state| state == LinkState::Live) => {}
             }
         }
     }
@@ -160,16 +207,37 @@ impl Link {
         }
     }
 
-    async fn watch(&self, connection: &Connection, origin: Instant) -> PipeError {
+    /// Applies the [rule](super::remedy) to a live connection that has sent these packets since the
+    /// last check. Returns whether its path is lossy.
+    fn remedy(&self, connection: &Leashed, now: Duration, packets: Packets) -> bool {
+        let mut remedies = self.remedies.lock();
+        remedies.on_packets(now, packets);
+        let singly = remedies.sends_singly(now);
+        if !connection.runs.are_off.swap(singly, Relaxed) && singly {
+            info!(
+                peer = self.report.peer,
+                "many packets to a peer were lost, so for a while they are sent without segmentation offload"
+            );
+        }
+        if remedies.wants_to_move() {
+            self.move_asked.notify_waiters();
+            let _may_be_lost = connection.send_datagram(MOVE.into());
+        }
+        remedies.is_lossy()
+    }
+
+    async fn watch(&self, connection: &Leashed, origin: Instant) -> PipeError {
         let mut beats = interval_at(origin, LINK_CHECK);
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let (mut health, mut frames_sent) = (Health::new(&self.gauges), 0);
-        let mut live_beats = 0_u32;
+        let (mut live_beats, mut counted) = (0_u32, connection.stats().path);
         loop {
             beats.tick().await;
             let datagrams = iter::from_fn(|| connection.read_datagram().now_or_never()?.ok());
             for datagram in datagrams.take(DATAGRAMS_A_BEAT) {
-                if live_beats > BEATS_AFTER_A_KNOCK {
+                if datagram == MOVE {
+                    self.move_asked.notify_waiters();
+                } else if live_beats > BEATS_AFTER_A_KNOCK {
                     self.duplicates.note(&datagram);
                 }
             }
@@ -193,10 +261,23 @@ impl Link {
                 .sum();
             health.observe(stats, congestion::delivered(connection), written, queued);
             let state = if health.is_silent() {
-                live_beats = 0;
+                if std::mem::take(&mut live_beats) > 0 {
+                    self.remedies.lock().on_silence(origin.elapsed());
+                }
                 LinkState::Silent
             } else {
                 live_beats = live_beats.saturating_add(1);
+                let before = std::mem::replace(&mut counted, stats.path);
+                let packets = Packets {
+                    sent: stats.path.sent_packets - before.sent_packets,
+                    in_runs: connection.runs.packets.swap(0, Relaxed),
+                    lost: stats.path.lost_packets - before.lost_packets,
+                };
+                let lossy = self
+                    .remedy(connection, origin.elapsed(), packets)
+                    .then_some(Trouble::Lossy);
+                self.report
+                    .set(lossy.or(health.is_behind().then_some(Trouble::Slow)));
                 LinkState::Live
             };
             self.state

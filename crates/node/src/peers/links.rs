@@ -21,6 +21,7 @@ use super::link::{Caller, Callers, ConnectionSource, Link, LinkState};
 use super::oversize::Oversize;
 use super::pipe::Pipe;
 use super::quic::Port;
+use super::trouble::Report;
 use crate::metrics::Metrics;
 use crate::timers::BATCHES_WITHIN;
 
@@ -66,6 +67,8 @@ impl PeerLinks {
         let oversize = Arc::new(Oversize::new(genesis));
         let (mut links, mut callers) = (BTreeMap::new(), Callers::new());
         for (&peer, addresses) in addresses {
+            let peer_name = &genesis.council().validators[peer.index()].name;
+            let report = Arc::new(Report::new(metrics, peer_name));
             let dialer = Dialer {
                 port: port.clone(),
                 addresses: addresses.iter().map(Into::into).collect(),
@@ -75,6 +78,9 @@ impl PeerLinks {
                 knocks: Default::default(),
                 was_found_elsewhere: false.into(),
                 called_back: Default::default(),
+                detours: 0.into(),
+                crew: crew.clone(),
+                report: report.clone(),
             };
             let source = if me < peer {
                 callers.insert(peer, Caller::Knocks(dialer.knocks.clone()));
@@ -92,12 +98,14 @@ impl PeerLinks {
                     metrics.traffic(name(channel)),
                 )
             };
-            let peer_name = &genesis.council().validators[peer.index()].name;
             let link = Arc::new(Link {
                 peer,
                 pipes: CHANNELS.map(pipe),
                 state: watch::Sender::new(LinkState::Down),
                 place: Mutex::default(),
+                remedies: Mutex::default(),
+                move_asked: Default::default(),
+                report,
                 gauges: Gauges::new(metrics, peer_name),
                 duplicates: duplicate::DuplicateReports::new(metrics, peer_name),
             });

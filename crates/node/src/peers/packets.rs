@@ -3,6 +3,9 @@
 //! The library copies each read of the socket into one buffer. A read may hold 64 KiB: many datagrams,
 //! each with several packets. A byte that cannot be delivered yet keeps that whole buffer alive, but
 //! counts only as its own packet's payload. So here each packet is made a read of its own.
+//!
+//! This is also where two features of a path are turned off. [`Runs`] are, for one connection at a time.
+//! ECN always is, since some routers mark every packet that offers it, and some drop them all.
 
 use std::collections::VecDeque;
 use std::io::{self, Cursor, IoSliceMut};
@@ -10,6 +13,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
@@ -32,6 +36,20 @@ const PACKETS_A_DATAGRAM: usize = 4;
 const LONGEST_TOKEN: usize = 128;
 /// A packet whose first byte lacks this bit has no length, and takes the rest of its datagram.
 const LONG_HEADER: u8 = 0x80;
+
+/// One connection's use of *runs* of packets, which the kernel or the network card cuts apart. The
+/// library's own switch is fixed when a call is answered, before we know who has made it.
+#[derive(Default)]
+pub struct Runs {
+    pub are_off: AtomicBool,
+    /// How many packets have been sent in runs.
+    pub packets: AtomicU64,
+}
+
+tokio::task_local! {
+    /// Those of the connection whose task this is.
+    pub static RUNS: Arc<Runs>;
+}
 
 /// A socket from which each read is one packet.
 #[derive(Debug)]
@@ -123,7 +141,7 @@ impl AsyncUdpSocket for SinglePackets {
         }
         let count = received.packets.len().min(buffers.len());
         for (index, (packet, mut read)) in received.packets.drain(..count).enumerate() {
-            (read.len, read.stride) = (packet.len(), packet.len());
+            (read.len, read.stride, read.ecn) = (packet.len(), packet.len(), None);
             buffers[index][..read.len].copy_from_slice(&received.bytes[packet]);
             reads[index] = read;
         }
@@ -139,7 +157,14 @@ impl AsyncUdpSocket for SinglePackets {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        self.socket.try_send(transmit)
+        if let Some(size) = transmit.segment_size {
+            let count = transmit.contents.len().div_ceil(size) as u64;
+            _ = RUNS.try_with(|runs| runs.packets.fetch_add(count, Relaxed));
+        }
+        self.socket.try_send(&Transmit {
+            ecn: None,
+            ..*transmit
+        })
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -147,7 +172,10 @@ impl AsyncUdpSocket for SinglePackets {
     }
 
     fn max_transmit_segments(&self) -> usize {
-        self.socket.max_transmit_segments()
+        match RUNS.try_with(|runs| runs.are_off.load(Relaxed)) {
+            Ok(true) => 1,
+            _ => self.socket.max_transmit_segments(),
+        }
     }
 
     fn may_fragment(&self) -> bool {

@@ -48,6 +48,7 @@ const ACK_AFTER_PACKETS: u32 = 16;
 pub struct Port {
     pub(super) endpoint: Endpoint,
     genesis: Genesis,
+    tls: Tls,
     client: ClientConfig,
     pub(super) format_asker: ClientConfig,
 }
@@ -57,6 +58,8 @@ pub struct Session {
     pub connection: Leashed,
     /// The two streams, indexed by channel.
     pub streams: [Stream; 2],
+    /// Our port, if it is that of a [detour](super::detour).
+    pub new_port: Option<u16>,
 }
 
 type Stream = (SendStream, Box<dyn AsyncRead + Send + Sync + Unpin>);
@@ -75,6 +78,11 @@ pub(super) fn endpoint_of(key: &SecretKey, socket: UdpSocket, crew: Crew) -> io:
     let secret = Hash::tagged("tidemark/stateless-reset", &key.seed());
     let resets = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
     endpoint_with(socket, Some(crew), EndpointConfig::new(Arc::new(resets)))
+}
+
+/// The same for a [detour](super::detour).
+pub(super) fn spare_endpoint(socket: UdpSocket, crew: Crew) -> io::Result<Endpoint> {
+    endpoint_with(socket, Some(crew), EndpointConfig::default())
 }
 
 fn endpoint_with(
@@ -192,6 +200,7 @@ impl Port {
         Self {
             endpoint,
             genesis: genesis.clone(),
+            tls: tls.clone(),
             client: client(tls, tls::links_in(genesis)),
             format_asker: client(tls, tls::WHICH_FORMAT.into()),
         }
@@ -200,7 +209,21 @@ impl Port {
     /// Calls `peer` at this address, and fails unless it is that validator who answers. The error
     /// is `InvalidData` if whatever answered has another key or version, or no seat in this era.
     pub async fn call(&self, address: SocketAddr, peer: ValidatorId) -> io::Result<Leashed> {
-        let connection = call(&self.endpoint, &self.client, address).await?;
+        self.call_from(&self.endpoint, address, peer).await
+    }
+
+    /// Has another endpoint answer the calls for this era's links.
+    pub(super) fn answer_at(&self, endpoint: &Endpoint) {
+        answer_for(endpoint, &self.tls, vec![self.protocol()]);
+    }
+
+    pub(super) async fn call_from(
+        &self,
+        endpoint: &Endpoint,
+        address: SocketAddr,
+        peer: ValidatorId,
+    ) -> io::Result<Leashed> {
+        let connection = call(endpoint, &self.client, address).await?;
         let mismatch = io::Error::new(io::ErrorKind::InvalidData, "another key answered");
         (self.other_side(&connection) == Some(peer))
             .then_some(connection)
@@ -249,6 +272,7 @@ impl Session {
         Ok(Self {
             connection,
             streams,
+            new_port: None,
         })
     }
 }

@@ -46,6 +46,7 @@ pub fn key_of(connection: &quinn::Connection) -> Option<PublicKey> {
 }
 
 /// One process's TLS settings, as both client and server.
+#[derive(Clone)]
 pub struct Tls(Arc<CertifiedKey>);
 
 impl Tls {

@@ -153,6 +153,8 @@ json! {
         /// The validator from which this one receives the peer's lane. That is the peer itself,
         /// unless its stream has fallen behind and another validator is supplying the lane.
         pub lane_source: ValidatorId,
+        /// What is wrong with the link to it, in words. Null if nothing is known to be.
+        pub trouble: Option<String>,
     }
 
     /// One final batch, in brief.
