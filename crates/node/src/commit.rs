@@ -28,8 +28,9 @@ pub trait Sink: Disk<Error: std::error::Error + Send + Sync + 'static> + Send {
     /// sync.
     type Attachment: Send;
 
-    /// Delivers the output and attachments of some consecutive steps, which are now on disk.
-    fn release(&mut self, output: Output, attachments: Vec<Self::Attachment>);
+    /// Delivers the output and attachments of some consecutive steps, which are now on a disk with
+    /// these times.
+    fn release(&mut self, output: Output, attachments: Vec<Self::Attachment>, times: SyncTimes);
 }
 
 /// The handle through which the driver commits its steps.
@@ -43,6 +44,7 @@ struct CommitState<S> {
     /// How many steps have been handed to the second thread, and not yet released.
     handed_over: AtomicUsize,
     last_sync_was_slow: AtomicBool,
+    times: Mutex<SyncTimes>,
 }
 
 /// Consecutive steps that share a sync.
@@ -61,6 +63,7 @@ pub fn with_committer<S: Sink, T>(
         sink: Mutex::new(sink),
         handed_over: AtomicUsize::new(0),
         last_sync_was_slow: AtomicBool::new(false),
+        times: Mutex::default(),
     };
     let (queue, waiting) = sync_channel(MAX_WAITING);
     thread::scope(|scope| {
@@ -100,39 +103,37 @@ impl<S: Sink> Committer<'_, S> {
 
 impl<S: Sink> CommitState<S> {
     fn sync_in_groups(&self, waiting: &Receiver<SyncGroup<S>>) -> Result<(), S::Error> {
-        let (mut left_over, mut times) = (None, SyncTimes::default());
+        let mut left_over = None;
         while let Some(mut group) = left_over.take().or_else(|| waiting.recv().ok()) {
+            let times = *self.times.lock();
             left_over = group.gather(waiting, times);
             if let Some(chain) = group.unsynced.take_chain(times) {
                 chain.sync(&mut *self.sink.lock())?;
                 left_over = left_over.or_else(|| group.gather(waiting, times));
             }
             let steps = group.attachments.len();
-            if let Some(took) = self.finish(group)? {
-                times.note(took.as_millis() as u64);
-            }
+            self.finish(group)?;
             self.handed_over.fetch_sub(steps, SeqCst);
         }
         Ok(())
     }
 
-    /// Returns how long the sync took, if there was one.
     fn finish(
         &self,
         SyncGroup {
             unsynced,
             attachments,
         }: SyncGroup<S>,
-    ) -> Result<Option<Duration>, S::Error> {
+    ) -> Result<(), S::Error> {
         let mut sink = self.sink.lock();
         let started = unsynced.has_writes().then(Instant::now);
         let output = unsynced.sync(&mut *sink)?;
-        let took = started.map(|it| it.elapsed());
-        if let Some(took) = took {
+        if let Some(took) = started.map(|it| it.elapsed()) {
+            self.times.lock().note(took.as_millis() as u64);
             self.last_sync_was_slow.store(took > SLOW_SYNC, SeqCst);
         }
-        sink.release(output, attachments);
-        Ok(took)
+        sink.release(output, attachments, *self.times.lock());
+        Ok(())
     }
 }
 
@@ -204,7 +205,7 @@ mod tests {
     impl Sink for Scripted {
         type Attachment = u64;
 
-        fn release(&mut self, output: Output, steps: Vec<u64>) {
+        fn release(&mut self, output: Output, steps: Vec<u64>, _: SyncTimes) {
             assert!(
                 output
                     .replies

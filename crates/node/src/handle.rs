@@ -19,14 +19,18 @@ use crate::history::History;
 use crate::inbox::{Call, Inbox};
 use crate::metrics::labelled;
 use crate::report::Report;
-use crate::timers::STALE_STATUS;
+use crate::timers::ANSWER_GRACE;
 
 /// The driver's answer, or `busy` if it has no room, has stopped, or is stuck. It keeps the deadline for
-/// a request itself, but not while its disk hangs, since every answer waits for a sync.
+/// a request itself, but not while it waits for a disk that hangs.
 async fn in_time<T>(answer: oneshot::Receiver<T>) -> Result<T, Refusal> {
-    let patience = Duration::from_millis(Tuning::default().request_ms) + STALE_STATUS;
-    let answer = timeout(patience, answer).await.ok().and_then(Result::ok);
-    answer.ok_or(BusyReason::QueueFull.retry_after(250))
+    let patience = Duration::from_millis(Tuning::default().request_ms) + ANSWER_GRACE;
+    let reason = match timeout(patience, answer).await {
+        Ok(Ok(answer)) => return Ok(answer),
+        Ok(Err(_)) => BusyReason::QueueFull,
+        Err(_) => BusyReason::WaitedTooLong,
+    };
+    Err(reason.retry_after(250))
 }
 
 /// A handle to a running validator or observer. It shows only what is already synced to disk.

@@ -43,6 +43,7 @@ mod owner;
 mod peers;
 mod preflight;
 mod process;
+mod pulse;
 mod queries;
 pub mod readiness;
 mod reclaiming;

@@ -13,6 +13,10 @@ pub const PACKET_DELAY: Duration = Duration::from_millis(3);
 pub const CALL_DELAY: Duration = Duration::from_millis(50);
 /// After a sync that takes longer than this, syncs move to the second thread.
 pub const SLOW_SYNC: Duration = Duration::from_millis(5);
+/// How often we look for heartbeats to repeat.
+pub const PULSE_CHECK: Duration = Duration::from_millis(100);
+/// How long after a request's deadline we wait for the driver's own answer, which may hold some receipts.
+pub const ANSWER_GRACE: Duration = Duration::from_millis(200);
 /// A run of small batches ends after this long, so that the protocol need not wait for a full one.
 pub const LONGEST_RUN: Duration = Duration::from_millis(500);
 /// The pause between two rounds of the archive's upkeep.

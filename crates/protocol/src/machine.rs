@@ -92,6 +92,8 @@ pub enum Input {
     Malformed(ValidatorId),
     /// A new connection to this peer has been made, so earlier packets to it may have been lost.
     Connected(ValidatorId),
+    /// Our heartbeats are [stuck](crate::Pulse::stalled_eras) behind our own disk.
+    DiskStalled,
     /// A client wants receipts. Every request gets exactly one [`Reply`].
     Submit(Request),
     /// The process wants this peer's final batches, from this epoch on. It takes the answer out of
@@ -496,6 +498,8 @@ pub struct MachineStatus {
     pub phase: Phase,
     /// Whether it is in two-way contact with a quorum of serving validators, counting itself.
     pub quorum: bool,
+    /// Whether receipts cannot be expected of that quorum, since disks have stalled or acks are overdue.
+    pub is_stalled: bool,
     /// Whether it may lack more than the newest batch: others are further ahead, or it has yet to hear
     /// a quorum afresh after a pause or a cut.
     pub behind: bool,

@@ -38,14 +38,18 @@ impl SyncTimes {
         self.0 = [self.0[1], ms];
     }
 
-    /// Whether the disk is slow. One that has stalled only once is not.
+    /// How long a sync usually takes. A single stall does not change that.
+    pub(crate) fn usual_ms(self) -> u64 {
+        self.0[0].min(self.0[1])
+    }
+
     pub(crate) fn is_slow(self) -> bool {
-        self.0.iter().all(|ms| *ms >= SLOW_SYNC_MS)
+        self.usual_ms() >= SLOW_SYNC_MS
     }
 
     /// How long a sync may be put off, which is at most one sync's time.
     pub(crate) fn patience_ms(self, urgency: Urgency) -> u64 {
-        let sync_ms = self.0[0].min(self.0[1]);
+        let sync_ms = self.usual_ms();
         match urgency {
             _ if !self.is_slow() => 0,
             Urgency::Soon => sync_ms / 4,

@@ -56,6 +56,8 @@ busy_reasons! {
     TooManyWaiting = "too_many_waiting",
     /// The submission waited too long for a place in a parcel, or for its acks.
     WaitedTooLong = "waited_too_long",
+    /// A quorum is in touch, but too many of them are waiting for their disks.
+    DisksStalled = "disks_stalled",
     /// This validator's lane can carry no more in this epoch.
     LaneFull = "lane_full",
     /// Another lane has carried the submission for a while, and the limit on building receipts for

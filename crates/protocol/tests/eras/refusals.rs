@@ -94,9 +94,33 @@ fn but_never_in_a_sound_mesh_even_at_a_handover() {
     world.run_for(2);
     world.change_a_limit(&[0, 1, 2, 3]);
     world.run_until(|it| {
-        assert!(!it.seat(0).is_shut);
+        assert!(!it.seat(0).is_shut && !it.seat(0).is_stalled);
         it.log.genesis.at(it.log.next().minus(2)).number() == 1
     });
+}
+
+/// Validator 3 sends its heartbeats but no ack, and the link between 0 and 1 is cut.
+#[test]
+fn a_validator_whose_parcels_get_too_few_acks_says_so_until_they_do() {
+    let mut world = World::new();
+    world.run_for(2);
+    let is_withheld = |from, it: &Message| from == 3 && matches!(it, Message::Ack(..));
+    world.tamper = Box::new(move |from, to, it| from + to != 1 && !is_withheld(from, it));
+    let vote_for_ms = |world: &mut World, ms| {
+        for _ in 0..ms / 500 {
+            world.send(0, &[world.epoch()]);
+            world.run_for_ms(500);
+        }
+    };
+    vote_for_ms(&mut world, 4000);
+    for _ in 0..20 {
+        assert!(world.seat(0).quorum && world.seat(0).is_stalled);
+        assert!(!world.seat(2).is_stalled);
+        vote_for_ms(&mut world, 500);
+    }
+    world.tamper = Box::new(move |from, _, it| !is_withheld(from, it));
+    vote_for_ms(&mut world, 2000);
+    assert!(!world.seat(0).is_stalled);
 }
 
 #[test]

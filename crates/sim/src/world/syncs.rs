@@ -6,7 +6,7 @@ use tidemark_protocol::SyncTimes;
 
 #[derive(Default)]
 pub(super) struct SyncClock {
-    times: SyncTimes,
+    pub times: SyncTimes,
     /// When the steps at the head of the queue stop waiting for later ones.
     due_at: Option<u64>,
 }

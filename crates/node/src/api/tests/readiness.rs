@@ -72,3 +72,14 @@ async fn a_validator_whose_lane_is_shut_is_not_ready() {
     api.handle.report.stands(api.genesis(), &process);
     assert_eq!(api.request("/readyz").await.status(), 503);
 }
+
+#[tokio::test]
+async fn nor_is_one_whose_quorum_has_stalled() {
+    let api = Fixture::start();
+    let mut process = api.process(Phase::Serving, true, Vec::new());
+    for (is_stalled, status) in [(false, 200), (true, 503)] {
+        process.seat.as_mut().unwrap().1.is_stalled = is_stalled;
+        api.handle.report.stands(api.genesis(), &process);
+        assert_eq!(api.request("/readyz").await.status(), status);
+    }
+}

@@ -1,0 +1,233 @@
+//! The one rule for whether a validator has a quorum. Its refusals and its readiness both follow from it.
+//!
+//! A receipt needs three things of a quorum: their links must work, their disks must work, and they must
+//! ack our parcels. [`QuorumState`] names the first that is lacking. A delay of our own is never held
+//! against a peer.
+
+use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
+
+use super::{LastHeartbeat, Peers};
+use crate::context::Context;
+
+/// A step that makes a batch final takes several syncs in a row, and waits behind another step's. So a
+/// disk has stalled only once it has let out nothing for this many of its usual syncs.
+const SYNCS_IN_A_ROW: u64 = 10;
+
+/// How far a quorum, counting ourselves, is from giving receipts. The worst comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum QuorumState {
+    /// Too few serving peers are in touch with us.
+    Unreachable,
+    /// Enough are, but too many of them only [repeat](crate::pulse) an old heartbeat.
+    DisksStalled,
+    /// Enough are at work, but our parcels go without their acks. A heavy load looks the same, so
+    /// submissions are still taken. A parcel with no certificate may yet be counted.
+    AcksOverdue,
+    /// Nothing is known to be wrong.
+    Working,
+}
+
+/// A parcel of our own lane. Later ones are greater.
+type OwnParcel = (Epoch, Height);
+
+/// What our lane has lately shown of who acks.
+#[derive(Default)]
+pub(super) struct AckWatch {
+    wait: Option<Wait>,
+    /// The peers that had not acked when that wait was last seen to be too long.
+    withholders: ValidatorSet,
+}
+
+/// A wait for a certificate. It goes on from one epoch to the next, since epochs may be short.
+#[derive(Clone, Copy)]
+struct Wait {
+    parcel: OwnParcel,
+    since: u64,
+    /// When some parcel was last seen to lack a certificate.
+    seen_at: u64,
+}
+
+impl Peers {
+    pub fn quorum(&self, cx: &Context, is_serving: bool) -> QuorumState {
+        let suffice =
+            |peers: ValidatorSet| peers.len() + usize::from(is_serving) >= cx.committee().quorum();
+        let at_work = self.in_touch(cx, |last| {
+            let allowed_ms = self.silence_ms(cx).max(SYNCS_IN_A_ROW * last.sync_ms);
+            self.listened_ms(cx) < last.first_heard.max(self.own_stall) + allowed_ms
+        });
+        if !suffice(self.in_touch(cx, |_| true)) {
+            QuorumState::Unreachable
+        } else if !suffice(at_work) {
+            QuorumState::DisksStalled
+        } else if !suffice(at_work - self.acks.withholders) {
+            QuorumState::AcksOverdue
+        } else {
+            QuorumState::Working
+        }
+    }
+
+    /// Notes that our own disk has stalled. The peers' disks are not what we wait for meanwhile.
+    pub fn note_own_stall(&mut self, cx: &Context) {
+        self.own_stall = self.listened_ms(cx);
+    }
+
+    /// Follows our lane, at each heartbeat. `certified` is its last parcel with a certificate, and
+    /// `awaited` is the next that could get one, with those who have acked it.
+    pub fn watch_acks(
+        &mut self,
+        cx: &Context,
+        certified: Option<OwnParcel>,
+        awaited: Option<(OwnParcel, ValidatorSet)>,
+    ) {
+        let (now, silence_ms) = (self.listened_ms(cx), self.silence_ms(cx));
+        let allowed_ms = 2 * silence_ms.max(self.patience_ms(cx));
+        let (in_touch, watch) = (self.in_touch(cx, |_| true), &mut self.acks);
+        // Clients stay away from a validator that is not ready, so no parcel may ever come to show that
+        // all is well again. So the blame lapses.
+        let memory_ms = match watch.withholders.is_empty() {
+            true => silence_ms,
+            false => silence_ms.max(cx.epoch_ms()),
+        };
+        let is_over = |it: Wait| certified >= Some(it.parcel) || now >= it.seen_at + memory_ms;
+        if watch.wait.is_some_and(is_over) {
+            *watch = AckWatch::default();
+        }
+        // A peer that comes back after a restart or a cut gets a fresh start.
+        watch.withholders = watch.withholders & in_touch;
+        if let Some((parcel, ackers)) = awaited {
+            let wait = watch.wait.get_or_insert(Wait {
+                parcel,
+                since: now,
+                seen_at: now,
+            });
+            wait.seen_at = now;
+            if in_touch.len() + 1 < cx.committee().quorum() {
+                wait.since = now;
+            } else if now >= wait.since + allowed_ms {
+                watch.withholders = in_touch - ackers;
+            }
+        }
+    }
+
+    /// The clock by which a peer's silence is timed. It stands still while we take no steps, as when the
+    /// shell waits for a sync, since what the peers send meanwhile lies unread.
+    pub(super) fn listened_ms(&self, cx: &Context) -> u64 {
+        let stopped_at = self.ticked_at.map(|at| at + 2 * cx.tuning.heartbeat_ms);
+        cx.now.min(stopped_at.unwrap_or(u64::MAX)) - self.paused_ms
+    }
+
+    /// The serving peers with which heartbeats, or their repeats, pass both ways.
+    fn in_touch(&self, cx: &Context, wanted: impl Fn(LastHeartbeat) -> bool) -> ValidatorSet {
+        let counts = |peer: &ValidatorId| {
+            (self.of_living(cx, *peer)).is_some_and(|last| last.is_reachable() && wanted(last))
+        };
+        cx.peers().iter().filter(counts).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::QuorumState::{AcksOverdue, DisksStalled, Unreachable, Working};
+    use super::*;
+    use crate::Heartbeat;
+    use crate::fixtures::{Network, exchange_heartbeats};
+
+    fn sound() -> (Context, Peers) {
+        let mut cx = Network::new().context();
+        let mut peers = Peers::new(&cx, 0);
+        exchange_heartbeats(&mut cx, &mut peers, &[10; 3], 10);
+        assert_eq!(peers.quorum(&cx, true), Working);
+        (cx, peers)
+    }
+
+    /// How long the quorum lasts, and what becomes of it, if the peers fall silent or, given the time of
+    /// their syncs, only repeat themselves.
+    fn outcome(cx: &mut Context, peers: &mut Peers, sync_ms: Option<u32>) -> (u64, QuorumState) {
+        let start = cx.now;
+        while peers.quorum(cx, true) == Working {
+            beat(cx, peers, sync_ms);
+        }
+        (cx.now - start, peers.quorum(cx, true))
+    }
+
+    fn beat(cx: &mut Context, peers: &mut Peers, sync_ms: Option<u32>) {
+        cx.now += cx.tuning.heartbeat_ms;
+        for (peer, sync_ms) in cx.peers().iter().filter_map(|it| Some((it, sync_ms?))) {
+            let last = peers.peers[peer.index()].last.unwrap();
+            let repeat = Heartbeat {
+                phase: last.phase,
+                version: last.version,
+                next_epoch: last.next_epoch,
+                has_signed: false,
+                holds_from: Epoch(0),
+                ping: last.ping,
+                spare_ms: 0,
+                holdup_ms: 0,
+                sync_ms,
+                holdings: Vec::new(),
+            };
+            peers.on_heartbeat(cx, peer, &repeat);
+        }
+        peers.tick(cx, 0);
+    }
+
+    #[test]
+    fn repeats_keep_a_quorum_only_for_as_long_as_their_disks_usually_take() {
+        for (sync_ms, expected) in [
+            (None, (1500, Unreachable)),
+            (Some(0), (1500, DisksStalled)),
+            (Some(60), (1500, DisksStalled)),
+            (Some(500), (5000, DisksStalled)),
+        ] {
+            let (cx, peers) = &mut sound();
+            assert_eq!(outcome(cx, peers, sync_ms), expected);
+        }
+    }
+
+    #[test]
+    fn our_own_pause_is_not_the_peers_silence() {
+        let (cx, peers) = &mut sound();
+        cx.now += 5000;
+        assert_eq!(peers.quorum(cx, true), Working);
+        peers.tick(cx, 0);
+        assert_eq!(outcome(cx, peers, None), (1000, Unreachable));
+        cx.now += 5000;
+        assert_eq!(peers.quorum(cx, true), Unreachable, "it revives nobody");
+    }
+
+    #[test]
+    fn our_own_stall_excuses_the_peers_disks_but_not_their_silence() {
+        for (sync_ms, expected) in [(Some(0), Working), (None, Unreachable)] {
+            let (cx, peers) = &mut sound();
+            for _ in 0..8 {
+                beat(cx, peers, sync_ms);
+                peers.note_own_stall(cx);
+            }
+            assert_eq!(peers.quorum(cx, true), expected);
+        }
+    }
+
+    #[test]
+    fn withheld_acks_count_across_epochs_until_a_certificate_comes_or_an_idle_epoch_passes() {
+        for is_certified in [true, false] {
+            let (cx, peers) = &mut sound();
+            let ackers = ValidatorSet::of(ValidatorId(0));
+            for epoch in (0..=12).map(Epoch) {
+                assert_eq!(peers.quorum(cx, true), Working);
+                exchange_heartbeats(cx, peers, &[10; 3], 1);
+                peers.watch_acks(cx, None, Some(((epoch, Height(0)), ackers)));
+            }
+            let start = cx.now;
+            while peers.quorum(cx, true) == AcksOverdue {
+                exchange_heartbeats(cx, peers, &[10; 3], 1);
+                peers.watch_acks(cx, is_certified.then_some((Epoch(12), Height(0))), None);
+            }
+            let expected_ms = if is_certified {
+                250
+            } else {
+                cx.epoch_ms().max(1500)
+            };
+            assert_eq!(cx.now - start, expected_ms);
+        }
+    }
+}
