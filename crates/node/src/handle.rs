@@ -9,8 +9,8 @@ use tidemark_http::{BatchSource, Library, Loan};
 use tidemark_protocol::{Machine, Seats, Tuning};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
-    BusyReason, Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode,
-    Submission, ValidatorSet,
+    BusyReason, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode, Submission,
+    ValidatorSet,
 };
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
@@ -105,11 +105,6 @@ impl Handle {
     /// Counts why something was refused as `busy`, other than by [`submit`](Self::submit).
     pub fn count_busy(&self, reason: BusyReason) {
         labelled(&self.report.metrics.busy, "reason", reason.name()).inc();
-    }
-
-    /// Whether a parcel of an open epoch carries this claim.
-    pub async fn holds(&self, claim: Claim) -> Result<bool, Refusal> {
-        self.ask(move |machine| machine.holds(&claim)).await
     }
 
     /// The newest evidence against each validator that has forked.

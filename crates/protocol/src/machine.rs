@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, Receipt, Refusal, SignedAmendment,
+    Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, Receipt, Refusal, SignedAmendment,
     Submission, Terms, ValidatorId, ValidatorSet,
 };
 
@@ -32,9 +32,6 @@ pub trait Machine: Send {
     /// The validator's current status. Call this straight after a step, and publish the answer only
     /// once that step is synced. Otherwise it could report something that a crash would undo.
     fn status(&self, now: Now) -> MachineStatus;
-
-    /// Whether a parcel of an open epoch carries this claim.
-    fn holds(&self, claim: &Claim) -> bool;
 
     /// A batch from just before the last rescue, which the process should fetch ahead of older ones, even
     /// if the archive has it without its entries.
@@ -57,10 +54,6 @@ impl Machine for Box<dyn Machine> {
 
     fn status(&self, now: Now) -> MachineStatus {
         (**self).status(now)
-    }
-
-    fn holds(&self, claim: &Claim) -> bool {
-        (**self).holds(claim)
     }
 
     fn needed_batch(&self) -> Option<Epoch> {

@@ -3,6 +3,9 @@
 //! They use the registry of the epoch that is most likely to carry the claim. But a claim that a batch
 //! lists, or a parcel holds, was judged by an earlier one. Its client may have lost the reply, so such
 //! a *repeat* is let in whatever has changed since. It can then get the receipt, but no new parcel.
+//!
+//! Anyone can send a claim with a forged signature, so nothing here may depend on whether an open epoch
+//! holds its hash. Otherwise the refusal, or its timing, would confirm a guess at someone's vote.
 
 use std::collections::BTreeMap;
 
@@ -34,9 +37,14 @@ impl Desk {
         let (_, open) = likely.ok_or(RefusalCode::Recovering.retry_after(cx.tuning.silence_ms))?;
         let registry = &open.lanes.registry;
         let judged = self.judge(cx, registry, claim);
-        let former_keys = registry.former_keys(claim.submitter);
-        let is_repeat = || ledger.lists(claim) || epochs.values().any(|it| it.lanes.carries(claim));
-        if judged.is_ok() && former_keys.is_empty() || !is_repeat() {
+        let mut former_keys = registry.former_keys(claim.submitter);
+        let has_changed = judged.is_err() || !former_keys.is_empty();
+        let may_be_repeat = has_changed
+            && (ledger.lists(claim) || {
+                former_keys = still_in_force(former_keys, epochs, claim);
+                allowing(epochs, claim).any(|(open, _)| open.lanes.carries_any_of(claim.submitter))
+            });
+        if !may_be_repeat {
             return judged.map(|key| Pass {
                 key,
                 former_keys: &[],
@@ -78,4 +86,25 @@ impl Desk {
         }
         Ok(key)
     }
+}
+
+/// The open epochs that could carry a claim, each with the key that must have signed it there.
+fn allowing<'a>(
+    epochs: &'a BTreeMap<Epoch, OpenEpoch>,
+    claim: &Claim,
+) -> impl Iterator<Item = (&'a OpenEpoch, &'a PublicKey)> {
+    let epochs = epochs.range(claim.epoch..);
+    epochs.filter_map(|(_, open)| Some((open, open.lanes.registry.signer(claim).ok()?)))
+}
+
+/// Leaves out the keys that are too old for any open epoch. One of those may have been stolen, and a
+/// receipt would tell the thief what its owner has voted since.
+fn still_in_force<'a>(
+    former_keys: &'a [PublicKey],
+    epochs: &BTreeMap<Epoch, OpenEpoch>,
+    claim: &Claim,
+) -> &'a [PublicKey] {
+    let is_in_force = |key| allowing(epochs, claim).any(|(_, it)| it == key);
+    let oldest = former_keys.iter().rposition(is_in_force);
+    oldest.map_or(&[], |it| &former_keys[..=it])
 }

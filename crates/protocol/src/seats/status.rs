@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidemark_types::{Claim, Epoch, Evidence, PublicKey, ValidatorSet};
+use tidemark_types::{Epoch, Evidence, PublicKey, ValidatorSet};
 
 use super::Seats;
 use super::setup::SeatObstacle;
@@ -117,11 +117,6 @@ impl<M: Machine> Seats<M> {
             kept_from: self.follower.kept_from(),
             must_restart: self.must_restart,
         }
-    }
-
-    /// Whether a parcel of an open epoch carries this claim.
-    pub fn holds(&self, claim: &Claim) -> bool {
-        self.seats.values().any(|seat| seat.holds(claim))
     }
 
     /// The newest evidence against each validator that has forked, in the eras where we have a

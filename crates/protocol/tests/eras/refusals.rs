@@ -57,6 +57,36 @@ fn a_vote_that_the_mesh_has_gets_its_receipt_again_after_its_key_is_replaced() {
     }
 }
 
+/// What someone with this key is told of the submitter's real vote, and of another hash.
+fn answers_to_guesses(world: &mut World, key: SecretKey, epoch: Epoch) -> [Option<RefusalCode>; 2] {
+    world.submitter = key;
+    [world.vote, Hash([2; 32])].map(|guess| {
+        world.vote = guess;
+        world.submit_for(2, epoch).err().map(|it| it.code)
+    })
+}
+
+#[test]
+fn a_forgery_is_refused_alike_whether_or_not_it_has_guessed_an_open_vote() {
+    let (mut world, last) = in_the_last_epoch_of_a_key();
+    world.submit(0).unwrap();
+    world.tamper = Box::new(|_, _, it| !matches!(it, Message::Ballot(..)));
+    world.run_until(|it| it.epoch() > last);
+    let [right, wrong] = answers_to_guesses(&mut world, SecretKey::from_seed([7; 32]), last);
+    assert_eq!(right, wrong);
+}
+
+#[test]
+fn a_replaced_key_learns_nothing_of_its_successors_open_vote() {
+    let (mut world, last) = in_the_last_epoch_of_a_key();
+    world.run_until(|it| it.log.next() > last.next());
+    let stolen = mem::replace(&mut world.submitter, SecretKey::from_seed([101; 32]));
+    world.tamper = Box::new(|_, _, it| !matches!(it, Message::Ballot(..)));
+    let epoch = world.submit(0).unwrap().claim().epoch;
+    let answers = answers_to_guesses(&mut world, stolen, epoch);
+    assert_eq!(answers, [Some(RefusalCode::BadSignature); 2]);
+}
+
 /// The vote comes before the next seat exists, and a busy worker checks it only once the old era has ended.
 #[test]
 fn a_validator_that_stays_never_says_handed_over() {

@@ -16,7 +16,7 @@ use tidemark_protocol::{Input, Machine, MachineStatus, Now, Setup, Step};
 use tidemark_sim::liar::{Attack, AttackPlan, Liar, Plot, Relics};
 use tidemark_types::api::{BINARY, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
-    Claim, Epoch, Evidence, Genesis, Member, PublicKey, SecretKey, Submission, SubmitterId, encode,
+    Epoch, Evidence, Genesis, Member, PublicKey, SecretKey, Submission, SubmitterId, encode,
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -203,10 +203,6 @@ impl Machine for RealLiar {
 
     fn status(&self, now: Now) -> MachineStatus {
         self.liar.status(now)
-    }
-
-    fn holds(&self, claim: &Claim) -> bool {
-        self.liar.holds(claim)
     }
 
     fn needed_batch(&self) -> Option<Epoch> {

@@ -9,7 +9,7 @@ use tidemark_protocol::{
     Event, Freshness, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Pulse, Query,
     Seats, Server, ShellInput, Step, Unsynced, Validator, Writes,
 };
-use tidemark_types::{Claim, Epoch, Evidence, Genesis, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Evidence, Genesis, ValidatorId, ValidatorSet};
 
 use super::history::Retention;
 use super::inbox::{Arrival, SimInbox};
@@ -117,10 +117,6 @@ impl Machine for Program {
 
     fn status(&self, now: Now) -> MachineStatus {
         self.machine().status(now)
-    }
-
-    fn holds(&self, claim: &Claim) -> bool {
-        self.machine().holds(claim)
     }
 
     fn needed_batch(&self) -> Option<Epoch> {

@@ -17,7 +17,7 @@ use tidemark_protocol::{
     Disk, Input, Machine, MachineStatus, Message, Now, Step, Unsynced, VERSION, Validator, Writes,
 };
 use tidemark_types::api::{BatchReply, State};
-use tidemark_types::{Claim, Epoch, Evidence, FinalBatch};
+use tidemark_types::{Epoch, Evidence, FinalBatch};
 use tokio::sync::oneshot;
 
 use crate::rig::{Rig, VALIDATORS, until};
@@ -165,10 +165,6 @@ impl Machine for Withholder {
 
     fn status(&self, now: Now) -> MachineStatus {
         self.validator.status(now)
-    }
-
-    fn holds(&self, claim: &Claim) -> bool {
-        self.validator.holds(claim)
     }
 
     fn evidence(&self) -> Vec<Evidence> {
