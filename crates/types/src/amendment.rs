@@ -120,12 +120,14 @@ pub enum AmendmentError {
     NotReady(usize),
     #[error(
         "it needs {needed} bytes of the validators' memory, and the registrar has {left} left: \
-         the committee must name a new registrar, which brings more room"
+         the committee must name a new registrar, which brings more room. \
+         Until then it can only revoke keys, in a file with no other orders"
     )]
     NoRoom { needed: u64, left: u64 },
     #[error(
         "too many of the registrar's amendments were never applied, and there is no room to keep \
-         another: the committee must name a new registrar, which brings more room"
+         another: the committee must name a new registrar, which brings more room. \
+         Until then it can only revoke keys, in a file with no other orders"
     )]
     TooManyUnapplied,
     #[error(transparent)]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use crate::{
     Amendment, AmendmentError, AmendmentKind, AmendmentLog, Approval, Change, Charter, Committee,
     Council, Domain, Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey,
-    Registrar, Registry, SignedAmendment, ValidatorId,
+    Registrar, Registry, RegistryChange, SignedAmendment, ValidatorId,
 };
 
 /// One network's council and registry, after some amendments. It is cheap to clone.
@@ -38,6 +38,10 @@ impl Membership {
     ///
     /// That is enough for 1.5 million submitters with three projects each.
     pub const ROOM_PER_REGISTRAR: u64 = 512 << 20;
+
+    /// How much more the amendments that were never applied may weigh, if the last only revokes keys.
+    /// That is more than the largest amendment weighs.
+    const RESERVED_FOR_REVOCATIONS: u64 = 64 << 20;
 
     pub(crate) fn founded_by(charter: &Charter) -> Result<Self, GenesisError> {
         let (genesis_hash, council) = (
@@ -91,8 +95,8 @@ impl Membership {
     /// The part of [`judge`](Self::judge) that concerns what an amendment changes, and so can be done
     /// before anyone has signed it.
     pub fn judge_contents(&self, amendment: &Amendment) -> Result<Self, AmendmentError> {
-        self.check_room(amendment.weight())?;
         if let Change::Registry(change) = &amendment.change {
+            self.check_room_for(std::slice::from_ref(change))?;
             change.check_keys()?;
         }
         self.apply(amendment)
@@ -125,6 +129,18 @@ impl Membership {
         Ok(next)
     }
 
+    /// Checks that there is room to apply these changes. There always is if they only revoke keys. That
+    /// is bounded too, since each key can be revoked only once, and a new key needs room.
+    pub fn check_room_for(&self, changes: &[RegistryChange]) -> Result<(), AmendmentError> {
+        if changes
+            .iter()
+            .all(|it| self.registry.is_only_revoked_by(it))
+        {
+            return Ok(());
+        }
+        self.check_room(changes.iter().map(RegistryChange::weight).sum())
+    }
+
     /// Checks that there is room to apply amendments of this weight.
     ///
     /// [`apply`](Self::apply) leaves this out. Whoever rebuilds a membership applies all the registry's
@@ -144,9 +160,9 @@ impl Membership {
         log: &AmendmentLog,
         amendment: &Amendment,
     ) -> Result<(), AmendmentError> {
-        let left = self
-            .room
-            .saturating_sub(log.weight().saturating_sub(self.room_used));
+        let only_revokes = matches!(&amendment.change, Change::Registry(it) if self.registry.is_only_revoked_by(it));
+        let room = self.room + u64::from(only_revokes) * Self::RESERVED_FOR_REVOCATIONS;
+        let left = room.saturating_sub(log.weight().saturating_sub(self.room_used));
         if amendment.weight() > left && log.get(&amendment.hash()).is_none() {
             return Err(AmendmentError::TooManyUnapplied);
         }

@@ -195,6 +195,18 @@ impl Registry {
         Ok(next)
     }
 
+    /// Whether a change takes some present keys away, and does nothing else.
+    pub fn is_only_revoked_by(&self, change: &RegistryChange) -> bool {
+        let revokes = |new: &Registration| {
+            let old = self.submitter(new.submitter);
+            new.key.is_none()
+                && old.is_some_and(|it| it.key.is_some() && it.projects == new.projects)
+        };
+        change.projects.is_empty()
+            && !change.submitters.is_empty()
+            && change.submitters.iter().all(revokes)
+    }
+
     /// Adds or replaces one project's record. After an error the registry is as it was.
     pub fn put_project(&mut self, new: Project) -> Result<(), RegistryError> {
         let (number, old) = (new.project, self.project(new.project));

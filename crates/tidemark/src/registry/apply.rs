@@ -124,8 +124,12 @@ impl Apply {
         let changes = changes?;
         if changes.is_empty() {
             // An amendment that was signed earlier, here or with a copy of the key, may still be applied
-            // and undo what is said here. An empty one with the same number prevents that.
-            if let Some(key) = key {
+            // and undo what is said here. An empty one with the same number prevents that. If even that
+            // has no room, nothing but a revocation can still be applied.
+            let has_room = membership
+                .check_room_for(&[RegistryChange::default()])
+                .is_ok();
+            if let Some(key) = key.as_ref().filter(|_| has_room) {
                 let expires = client.current_epoch().plus(self.lifetime);
                 let empty = membership.draft(Change::Registry(Default::default()), expires);
                 self.send(client, &empty.sign(&membership, [key])).await?;
@@ -134,7 +138,7 @@ impl Apply {
                 .output
                 .show(&json!(null), "The registry already says all of that.");
         }
-        membership.check_room(changes.iter().map(RegistryChange::weight).sum())?;
+        membership.check_room_for(&changes)?;
         for change in changes {
             let summary = summary(membership.registry(), &change);
             let expires = client.current_epoch().plus(self.lifetime);

@@ -397,6 +397,48 @@ fn a_registrar_runs_out_of_room_and_the_committee_can_still_replace_it() {
 }
 
 #[test]
+fn a_revocation_fits_however_full_both_rooms_are_but_only_once_and_alone() {
+    let mut full = Membership::clone(&genesis(0));
+    let record = |key: Option<u8>, projects: &[u32]| Registration {
+        submitter: SubmitterId(genesis(0).registry().submitter_count()),
+        key: key.map(|it| secret(it).public()),
+        projects: projects.iter().copied().map(crate::ProjectId).collect(),
+    };
+    let amend = |before: &Membership, submitters| {
+        let projects = Vec::new();
+        signed(
+            before,
+            Change::Registry(RegistryChange {
+                projects,
+                submitters,
+            }),
+            &[REGISTRAR],
+        )
+    };
+    let added = amend(&full, vec![record(Some(77), &[])]);
+    full = full.judge(&added, Epoch(5)).unwrap();
+    full.room = 0;
+
+    let log = AmendmentLog::default();
+    let assert_refused = |before: &Membership, records| {
+        let other = amend(before, records);
+        assert!(matches!(
+            error(before, &other),
+            AmendmentError::NoRoom { .. }
+        ));
+        assert!(before.check_room_in(&log, &other.amendment).is_err());
+    };
+    assert_refused(&full, Vec::new());
+    assert_refused(&full, vec![record(Some(78), &[])]);
+    assert_refused(&full, vec![record(None, &[0])]);
+
+    let revocation = amend(&full, vec![record(None, &[])]);
+    assert_eq!(full.check_room_in(&log, &revocation.amendment), Ok(()));
+    let after = full.judge(&revocation, Epoch(5)).unwrap();
+    assert_refused(&after, vec![record(None, &[])]);
+}
+
+#[test]
 fn there_is_room_for_a_million_and_a_half_submitters_with_three_projects_each() {
     let submitter = Registration {
         submitter: SubmitterId(0),
