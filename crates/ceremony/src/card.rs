@@ -48,13 +48,8 @@ impl Card {
     }
 }
 
-/// Checks a validator's name. Few characters are allowed, because names are used as file names,
-/// TOML keys and metric labels.
 pub(crate) fn check_name(name: &str) -> Result<(), Error> {
-    let plain = name
-        .bytes()
-        .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
-    (plain && (1..=32).contains(&name.len()))
+    tidemark_types::Member::is_name(name)
         .then_some(())
         .ok_or_else(|| Error::Name(name.to_owned()))
 }

@@ -66,14 +66,18 @@ impl StatusCommand {
         } = roster.era.membership.council();
         let width = members
             .iter()
-            .map(|member| member.name.len())
+            .map(|member| member.shown_name().len())
             .fold("anchor log".len(), usize::max);
         let mut lines = vec![format!(
             "{:width$}  state       peers  next epoch  last lag  protocol  program           history",
             ""
         )];
         for (member, answer) in members.iter().zip(&validators) {
-            lines.push(format!("{:width$}  {}", member.name, answer.describe(row)));
+            lines.push(format!(
+                "{:width$}  {}",
+                member.shown_name(),
+                answer.describe(row)
+            ));
         }
         let log = |status: &AnchorStatus| {
             let state = match status.state {
@@ -130,12 +134,13 @@ impl StatusCommand {
         if let StatusOrError::Given(log) = &anchor {
             lines.extend(anchor_warning(log, &validators));
         }
-        let statuses = members
+        let names = Vec::from_iter(members.iter().map(|it| it.shown_name()));
+        let statuses = names
             .iter()
             .zip(&validators)
-            .map(|(member, answer)| match answer {
-                StatusOrError::Given(status) => (&*member.name, Some(status)),
-                StatusOrError::Failed { .. } => (&*member.name, None),
+            .map(|(name, answer)| match answer {
+                StatusOrError::Given(status) => (name.as_str(), Some(status)),
+                StatusOrError::Failed { .. } => (name.as_str(), None),
             });
         let keepers = Vec::from_iter(statuses.clone().map(|it| it.1.map(Keeper::from)));
         lines.extend(crate::upgrade::summary(&Vec::from_iter(statuses), quorum));
@@ -282,7 +287,7 @@ fn link_troubles(members: &[Member], answers: &[StatusOrError<api::Status>]) -> 
 /// Warns if peers have seen a second process use this validator's key. A status is not trusted, so
 /// only the names in it that belong to the committee are printed.
 fn duplicate_key_warning(name: &str, status: &api::Status, members: &[Member]) -> Option<String> {
-    let mut names: Vec<_> = members.iter().map(|member| member.name.clone()).collect();
+    let mut names: Vec<_> = members.iter().map(|member| member.shown_name()).collect();
     names.retain(|name| status.duplicate_key_reporters.contains(name));
     let names = names.join(", ");
     (!names.is_empty()).then(|| {

@@ -42,6 +42,27 @@ data! {
     }
 }
 
+impl Member {
+    /// Whether a new validator may have this name. Few characters are allowed, because names are used as
+    /// file names, TOML keys and metric labels.
+    pub fn is_name(name: &str) -> bool {
+        let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
+        (1..=32).contains(&name.len()) && name.bytes().all(is_plain)
+    }
+
+    /// Checks a new validator's name. The error is a sentence that says what is wrong.
+    pub fn check_name(&self) -> Result<(), String> {
+        let rule = "use 1 to 32 lower-case letters, digits and hyphens, and no control character";
+        let why = || format!("{:?} cannot be a validator's name: {rule}", self.name);
+        Self::is_name(&self.name).then_some(()).ok_or_else(why)
+    }
+
+    /// Its name, for a terminal. A network that already runs may have a name with any characters.
+    pub fn shown_name(&self) -> String {
+        self.name.escape_debug().to_string()
+    }
+}
+
 impl Council {
     /// The largest encoding that a council may have. It is bounded because a council is carried in
     /// digests and in a batch's header.

@@ -95,9 +95,14 @@ impl Membership {
     /// The part of [`judge`](Self::judge) that concerns what an amendment changes, and so can be done
     /// before anyone has signed it.
     pub fn judge_contents(&self, amendment: &Amendment) -> Result<Self, AmendmentError> {
-        if let Change::Registry(change) = &amendment.change {
-            self.check_room_for(std::slice::from_ref(change))?;
-            change.check_keys()?;
+        match &amendment.change {
+            Change::Registry(change) => {
+                self.check_room_for(std::slice::from_ref(change))?;
+                change.check_keys()?;
+            }
+            Change::Committee(next) => (next.missing_from(&self.council))
+                .try_for_each(Member::check_name)
+                .map_err(AmendmentError::Council)?,
         }
         self.apply(amendment)
     }

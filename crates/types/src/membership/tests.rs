@@ -533,3 +533,29 @@ fn an_amendments_weight_covers_its_signatures() {
         "it takes {bytes} bytes, more than it weighs"
     );
 }
+
+#[test]
+fn a_newcomer_needs_a_plain_name_and_any_other_is_shown_escaped() {
+    let start = genesis(0);
+    for name in [
+        "a\nb",
+        "\x1b[2J",
+        "a\u{2028}b",
+        "\u{202e}a",
+        "Ash",
+        "",
+        &"a".repeat(33),
+    ] {
+        let mut next = start.council().clone();
+        next.validators[0].name = name.into();
+        assert!(
+            next.validators[0]
+                .shown_name()
+                .bytes()
+                .all(|it| it.is_ascii_graphic())
+        );
+        let amendment = start.draft(Change::Committee(next), Epoch(5));
+        let why = start.judge_contents(&amendment).unwrap_err().to_string();
+        assert!(why.contains("cannot be a validator's name"), "{why}");
+    }
+}
