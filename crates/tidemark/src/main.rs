@@ -1,6 +1,10 @@
 //! The `tidemark` program. It parses the command line, calls the other crates and prints their
 //! results. No rule of the protocol is implemented here.
 
+// A macro is in scope only in the modules that come after it.
+#[macro_use]
+mod notices;
+
 mod amend;
 mod batch;
 mod blocking;

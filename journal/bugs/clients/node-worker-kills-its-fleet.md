@@ -8,6 +8,8 @@
 
 **Fix.** Every command's output, the servers' logs and the fleet's input wait until the pipe is ready. Clearing the flag would have changed the pipe under the other program, which can also set it again.
 
+That first fix missed notices, such as "Still waiting", for which Rust's `eprintln!` panics on a full pipe. The program now has its own macro of that name, so that no new notice can bring the bug back.
+
 **Cost.** Up to 5 ms whenever such a pipe was full or empty.
 
-**Test.** `all_gets_through_a_channel_that_is_non_blocking_at_both_ends`.
+**Tests.** `all_gets_through_a_channel_that_is_non_blocking_at_both_ends` and `a_notice_waits_for_a_standard_error_that_is_full_and_non_blocking`.

@@ -1,6 +1,5 @@
 //! What the ceremony's commands print: a proposal, and how far its ceremony has come.
 
-use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -122,7 +121,7 @@ impl<'a> Ticker<'a> {
             self.output.show(&progress, &text)?;
         }
         for trouble in troubles.iter().filter(|it| !self.troubles.contains(it)) {
-            writeln!(std::io::stderr(), "warning: {trouble}")?;
+            eprintln!("warning: {trouble}");
         }
         (self.text, self.troubles) = (text, troubles);
         Ok(())
