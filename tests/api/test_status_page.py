@@ -139,6 +139,17 @@ def test_evidence_names_the_validator_and_a_name_is_never_markup(
     expect(page.locator("b")).to_have_count(0)
 
 
+def test_a_leaver_counts_no_peers_and_a_log_that_takes_nothing_is_named(
+    page: Page, devnet: Devnet
+) -> None:
+    status = devnet.get("/v1/status") | {"state": "observing", "validator": None, "peers": []}
+    status |= {"next": status["next"] + 3, "anchor_next": status["next"]}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    expect(page.locator("#tiles")).to_contain_text("it has no seat")
+    expect(page.locator("#tiles")).not_to_contain_text("0 of 0")
+    expect(page.locator("#tiles")).to_contain_text("the anchor log is down")
+
+
 def test_evidence_of_an_earlier_era_accuses_nobody_who_has_that_number_now(
     page: Page, devnet: Devnet
 ) -> None:

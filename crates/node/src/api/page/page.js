@@ -101,14 +101,16 @@ function drawSummary() {
   const reachable = size - peers.filter((peer) => !peer.reachable).length;
   const before = (first) => (first ? `${first - 1}` : "–");
   const waiting = next - anchor_next;
-  const anchoring = waiting > 0 ? `${count(waiting)} waiting to be anchored` : "every final batch is anchored";
+  const cause = waiting > 2 ? ": the anchor log is down, out of reach or behind" : "";
+  const anchoring = waiting > 0 ? `${count(waiting)} waiting to be anchored${cause}` : "every final batch is anchored";
   const tile = (title, figure, detail, tone = "") =>
     make("div", make("dt.note", title), make(`dd.figure.${tone}`, figure), make("dd.note", detail));
   $("tiles").replaceChildren(
     tile("Latest final epoch", before(next), `epoch ${epoch} is in progress`),
     tile("Median lag", duration(lags[lags.length >> 1]), `worst of the last ${lags.length}: ${duration(lags.at(-1))}`),
-    tile("Validators reachable", `${reachable} of ${size}`, `a quorum is ${quorum}`,
-      reachable < quorum ? "bad" : reachable < size ? "warn" : ""),
+    size === 0 ? tile("Validators reachable", "–", "it has no seat, and so no peers")
+      : tile("Validators reachable", `${reachable} of ${size}`, `a quorum is ${quorum}`,
+        reachable < quorum ? "bad" : reachable < size ? "warn" : ""),
     tile("Anchored through", before(anchor_next),
       anchor_next == null ? "no answer from the anchor log" : anchoring, waiting > 1 ? "warn" : ""),
   );
