@@ -10,7 +10,7 @@ import { test } from "node:test";
 import { concat, keccak256, parseEther, parseGwei, parseTransaction, size, toHex } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { constructorArguments } from "../calls.js";
-import { compiled, expectedToFail, path, startChain, writtenByRust } from "./chain.js";
+import { compiled, path, startChain, writtenByRust } from "./chain.js";
 import { eventually, startDevnet, untilPosted } from "./devnet.js";
 
 const devnet = await startDevnet(0);
@@ -286,37 +286,44 @@ test("it refuses other code that gives the right answers, unless it is told that
   await relay("", birch).says("relaying");
 });
 
-// An open bug: journal/bugs/clients/relay-accepts-other-code.md
-test(
-  "it refuses the right code from a constructor that has stored a second key",
-  expectedToFail(/it took the contract/, async (context) => {
-    const { client, contract, contractAt, url } = await setUp(context);
-    const [code, thief] = [await client.getCode(contract), keccak256("0x01")];
-    const [slot, term] = [
-      keccak256(concat([thief, toHex(0, { size: 32 })])),
-      toHex((2n ** 64n - 1n) << 64n, { size: 32 }),
-    ];
-    // It stores the term, and returns the code that follows these 77 bytes.
-    const data = concat([
-      "0x7f",
-      term,
-      "0x7f",
-      slot,
-      "0x5561",
-      toHex(size(code), { size: 2 }),
-      "0x80604d5f395ff3",
-      code,
-    ]);
-    const { contractAddress } = await client.waitForTransactionReceipt({
-      hash: await client.sendTransaction({ data }),
-    });
-    assert.deepEqual(await contractAt("Tidemark", contractAddress).read("terms", thief), [0n, 2n ** 64n - 1n]);
-    const running = devnet.start(`relay --rpc ${url} --contract ${contractAddress} --key ${ash.file}`);
-    await eventually("a verdict", () => /relaying|error/.test(running.output));
-    await running.stop("SIGKILL");
-    assert.doesNotMatch(running.output, /relaying/, "it took the contract");
-  }),
-);
+test("it refuses the right code from a constructor that has stored a second key", async (context) => {
+  const { client, contract, contractAt, url } = await setUp(context);
+  const [code, thief] = [await client.getCode(contract), keccak256("0x01")];
+  const [slot, term] = [
+    keccak256(concat([thief, toHex(0, { size: 32 })])),
+    toHex((2n ** 64n - 1n) << 64n, { size: 32 }),
+  ];
+  // It stores the term, and returns the code that follows these 77 bytes.
+  const data = concat(["0x7f", term, "0x7f", slot, "0x5561", toHex(size(code), { size: 2 }), "0x80604d5f395ff3", code]);
+  const { contractAddress } = await client.waitForTransactionReceipt({
+    hash: await client.sendTransaction({ data }),
+  });
+  assert.deepEqual(await contractAt("Tidemark", contractAddress).read("terms", thief), [0n, 2n ** 64n - 1n]);
+  const running = devnet.start(`relay --rpc ${url} --contract ${contractAddress} --key ${ash.file}`);
+  await eventually("a verdict", () => /relaying|error/.test(running.output));
+  await running.stop("SIGKILL");
+  assert.doesNotMatch(running.output, /relaying/, "it took the contract");
+  assert.match(running.output, /created by another constructor/);
+});
+
+test("it checks an old contract on an endpoint with no old state, once it is told the block", async (context) => {
+  const { url, client, relay } = await setUp(context);
+  const block = await client.getBlockNumber({ cacheTime: 0 });
+  await client.mine({ blocks: 20 });
+  const pruned = await startProxy(url, ({ id, method, params }, response) => {
+    const isOld = method === "eth_getCode" && typeof params[1] === "string" && BigInt(params[1]) < block + 10n;
+    return (
+      isOld &&
+      response.end(JSON.stringify({ jsonrpc: "2.0", id, error: { code: -32000, message: "missing trie node" } }))
+    );
+  });
+  for (const flags of ["", `--created-in ${block + 1n}`]) {
+    const refusing = relay(flags, ash, pruned);
+    await eventually("a verdict", () => /relaying|error/.test(refusing.output));
+    assert.match(refusing.output, /give the number of its block with --created-in/);
+  }
+  await relay(`--created-in ${block}`, ash, pruned).says("relaying");
+});
 
 test("it refuses a delay after which no batch would be recent enough", async (context) => {
   const { url, contract } = await setUp(context);

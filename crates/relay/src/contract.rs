@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use alloy::primitives::{Address, B256, Bytes, TxKind, hex, keccak256};
+use alloy::primitives::{Address, Bytes, TxKind, hex, keccak256};
 use alloy::sol_types::{SolCall, SolValue};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidemark_types::attestation::{Attestation, Attesters};
 use tidemark_types::{Epoch, Genesis};
+use tracing::warn;
 
 use crate::endpoint::{Block, Endpoint};
+use crate::origin::{Origin, creating_input, first_block_with_code};
 use crate::wallet::Call;
 
 /// What `contracts/build.js` compiles. It is committed, so that building the relay needs no `solc`.
@@ -61,12 +63,11 @@ pub struct Contract<'a> {
 }
 
 impl<'a> Contract<'a> {
-    /// Checks that the contract at this address is this network's, and that its code is ours, or has the
-    /// hash that the operator names.
+    /// Checks that the contract at this address is this network's, and is genuine.
     pub async fn at(
         endpoint: &'a Endpoint,
         address: Address,
-        code_hash: Option<B256>,
+        origin: Origin,
         eras: &Genesis,
     ) -> Result<Self> {
         let mut contract = Self {
@@ -93,12 +94,13 @@ impl<'a> Contract<'a> {
         let code: Bytes = endpoint
             .call("eth_getCode", (address, block.clone()))
             .await?;
-        let is_known = match code_hash {
-            Some(hash) => keccak256(&code) == hash,
-            None => {
+        let key = Attesters::of(&era.membership)?.key().0.into();
+        let deployment = creation_with(eras, key)?.input;
+        let is_known = match origin {
+            Origin::Vouched(hash) => keccak256(&code) == hash,
+            Origin::Ours(_) => {
                 // A trial of the deployment returns the code, with this network's constants in it.
-                let key = Attesters::of(&era.membership)?.key().0.into();
-                let trial = json!({ "data": creation_with(eras, key)?.input });
+                let trial = json!({ "data": deployment });
                 let ours: Bytes = endpoint.call("eth_call", (trial, block)).await?;
                 let end = ours.len().saturating_sub(METADATA_BYTES);
                 code.len() == ours.len() && code[..end] == ours[..end]
@@ -109,7 +111,40 @@ impl<'a> Contract<'a> {
             "the code at {address} is not the code that this program deploys, and may take forged \
              batches: check the address. Only if you compiled it yourself, give its hash with --code-hash"
         );
+        if let Origin::Ours(block) = origin {
+            contract.check_creation(block, &deployment).await?;
+        }
         Ok(contract)
+    }
+
+    /// Checks that the transaction which created it is our deployment, but for the compiler's note.
+    async fn check_creation(&self, given: Option<u64>, ours: &[u8]) -> Result<()> {
+        let (endpoint, address) = (self.endpoint, self.address);
+        let block = match given {
+            Some(block) => block,
+            None => first_block_with_code(endpoint, address, self.block.number.to()).await,
+        };
+        let input = creating_input(endpoint, address, block).await?.with_context(|| {
+            format!(
+                "cannot find the transaction that created {address}, which is not in block {block}: \
+                 give the number of its block with --created-in. A block explorer shows it"
+            )
+        })?;
+        let arguments = hex::decode(BYTECODE.trim())?.len();
+        let note = arguments - METADATA_BYTES;
+        ensure!(
+            input.len() == ours.len()
+                && input[..note] == ours[..note]
+                && input[arguments..] == ours[arguments..],
+            "the contract at {address} was created by another constructor than ours, which may have \
+             stored a key that forges batches: check the address"
+        );
+        if given.is_none() {
+            warn!(
+                "give relays --created-in {block}, since most endpoints cannot find an old contract's block"
+            );
+        }
+        Ok(())
     }
 
     /// Forgets what was posted, unless the last block is still in the chain.

@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_secs(1);
 /// One call is given up after pauses of this much in all, which outlasts a limit for each minute.
 const MOST_PAUSED: Duration = Duration::from_secs(90);
-/// The largest reply is a block, with the hashes of its transactions.
+/// The largest reply is a block, with its transactions.
 const MOST_BYTES: usize = 16 << 20;
 /// A word of the URL that is this long is hidden even inside a longer word.
 const LONG_WORD: usize = 8;

@@ -8,6 +8,7 @@ mod backlog;
 mod contract;
 mod endpoint;
 mod fees;
+mod origin;
 mod wallet;
 
 use std::convert::Infallible;
@@ -25,6 +26,7 @@ use tracing::{info, warn};
 use self::backlog::Backlog;
 use self::contract::Contract;
 use self::endpoint::{Block, Endpoint};
+pub use self::origin::Origin;
 pub use self::wallet::Chain;
 use self::wallet::Wallet;
 
@@ -66,7 +68,7 @@ pub async fn deploy(client: &Client, chain: &Chain) -> Result<Address> {
             warn!("{error:#}");
         }
     }
-    Contract::at(&endpoint, address, None, &client.eras()).await?;
+    Contract::at(&endpoint, address, Origin::Ours(None), &client.eras()).await?;
     Ok(address)
 }
 
@@ -75,7 +77,7 @@ pub async fn run(
     client: &Client,
     chain: &Chain,
     address: Address,
-    code_hash: Option<B256>,
+    origin: Origin,
     choice: &Choice,
 ) -> Result<Infallible> {
     ensure!(
@@ -85,7 +87,7 @@ pub async fn run(
     let (endpoint, eras) = (&Endpoint::new(&chain.rpc)?, client.eras());
     let mut relay = Relay {
         wallet: Wallet::open(endpoint, chain, &eras).await?,
-        contract: Contract::at(endpoint, address, code_hash, &eras).await?,
+        contract: Contract::at(endpoint, address, origin, &eras).await?,
         backlog: Backlog::default(),
         client,
         endpoint,

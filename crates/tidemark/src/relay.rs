@@ -5,7 +5,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use tidemark_relay::{Address, B256, Chain, Choice};
+use tidemark_relay::{Address, B256, Chain, Choice, Origin};
 
 use crate::mesh::MeshArgs;
 use crate::serve::Logs;
@@ -27,7 +27,12 @@ pub struct RelayCommand {
     /// The contract's address.
     #[arg(long, value_name = "ADDRESS", required_unless_present = "deploy")]
     contract: Option<Address>,
-    /// The Keccak-256 of the contract's code, if you compiled it with other settings than ours.
+    /// The number of the block that created the contract, whose creation the relay checks. Without
+    /// this it looks for that block, which needs an endpoint that still has its state.
+    #[arg(long, value_name = "BLOCK", conflicts_with_all = ["deploy", "code_hash"])]
+    created_in: Option<u64>,
+    /// The Keccak-256 of the contract's code, if you deployed it yourself through another contract, or
+    /// compiled it with other settings than ours. Its creation is then not checked.
     #[arg(long, value_name = "HASH", conflicts_with = "deploy")]
     code_hash: Option<B256>,
     /// Only deploy a contract, and print its address.
@@ -77,8 +82,11 @@ impl RelayCommand {
             every: self.every,
             delay: self.delay,
         };
+        let origin = self
+            .code_hash
+            .map_or(Origin::Ours(self.created_in), Origin::Vouched);
         tokio::select! {
-            Err(error) = tidemark_relay::run(&client, &chain, contract, self.code_hash, &choice) => Err(error),
+            Err(error) = tidemark_relay::run(&client, &chain, contract, origin, &choice) => Err(error),
             () = tidemark_node::terminated() => Ok(()),
         }
     }

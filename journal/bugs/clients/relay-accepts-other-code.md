@@ -1,6 +1,6 @@
 # A relay accepted a back-doored copy of the contract
 
-**Status:** partly fixed.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
 **How it showed.** A relay posted to any contract that gave the right `GENESIS()` and `FIRST_KEY()`, although it might also take forged batches.
 
@@ -10,10 +10,16 @@
 
 **Cost.** Whoever compiled the contract with other settings must give `--code-hash`.
 
-**What is left.** Another constructor can put a second key in storage, and then return the right code. No call lists a contract's storage.
+**What that missed.** Another constructor can put a second key in storage, and then return the right code. No call lists a contract's storage.
 
 **What was tried.** On the branch `attempt/check-the-creation` (`47a0af90`), the relay finds the block that created the contract, and compares that transaction with its own.
 That catches the second key. But it needs old state, so it refused a sound contract of 300 blocks' age on a node that keeps 128, as most do. Passing when the endpoint cannot tell would only make a forger wait.
 
-**Test.** "it refuses other code that gives the right answers, unless it is told that code's hash", in `contracts/test/relay.test.js`.
-Beside it, "it refuses the right code from a constructor that has stored a second key" is expected to fail.
+Deploying by `CREATE2` would make the address itself the proof, but would do nothing for contracts that exist, and needs a factory that not every chain has.
+
+**Second fix.** Only finding the block needs old state, and reading its transactions needs none. So the relay takes the block's number as `--created-in`, and searches only without it. A wrong number proves nothing,
+since the transaction's sender and nonce must give the contract's address. We chose the block and not the transaction's hash, because nodes drop their index of old transactions too.
+
+**Its cost.** A start reads one whole block, after about 25 calls if it must search. On most endpoints an existing relay needs the new flag, and says so. `--code-hash` skips this check, since we have nothing to compare with.
+
+**Tests.** "it refuses other code that gives the right answers, unless it is told that code's hash" and the next two, in `contracts/test/relay.test.js`.
