@@ -4,8 +4,9 @@
 //! ack our parcels. [`QuorumState`] names the first that is lacking. A delay of our own is never held
 //! against a peer.
 
-use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
+use tidemark_types::{ValidatorId, ValidatorSet};
 
+use super::acks::OwnParcel;
 use super::{LastHeartbeat, Peers};
 use crate::context::Context;
 
@@ -25,26 +26,6 @@ pub(crate) enum QuorumState {
     AcksOverdue,
     /// Nothing is known to be wrong.
     Working,
-}
-
-/// A parcel of our own lane. Later ones are greater.
-type OwnParcel = (Epoch, Height);
-
-/// What our lane has lately shown of who acks.
-#[derive(Default)]
-pub(super) struct AckWatch {
-    wait: Option<Wait>,
-    /// The peers that had not acked when that wait was last seen to be too long.
-    withholders: ValidatorSet,
-}
-
-/// A wait for a certificate. It goes on from one epoch to the next, since epochs may be short.
-#[derive(Clone, Copy)]
-struct Wait {
-    parcel: OwnParcel,
-    since: u64,
-    /// When some parcel was last seen to lack a certificate.
-    seen_at: u64,
 }
 
 impl Peers {
@@ -81,32 +62,9 @@ impl Peers {
     ) {
         let (now, silence_ms) = (self.listened_ms(cx), self.silence_ms(cx));
         let allowed_ms = 2 * silence_ms.max(self.patience_ms(cx));
-        let (in_touch, watch) = (self.in_touch(cx, |_| true), &mut self.acks);
-        // Clients stay away from a validator that is not ready, so no parcel may ever come to show that
-        // all is well again. So the blame lapses.
-        let memory_ms = match watch.withholders.is_empty() {
-            true => silence_ms,
-            false => silence_ms.max(cx.epoch_ms()),
-        };
-        let is_over = |it: Wait| certified >= Some(it.parcel) || now >= it.seen_at + memory_ms;
-        if watch.wait.is_some_and(is_over) {
-            *watch = AckWatch::default();
-        }
-        // A peer that comes back after a restart or a cut gets a fresh start.
-        watch.withholders = watch.withholders & in_touch;
-        if let Some((parcel, ackers)) = awaited {
-            let wait = watch.wait.get_or_insert(Wait {
-                parcel,
-                since: now,
-                seen_at: now,
-            });
-            wait.seen_at = now;
-            if in_touch.len() + 1 < cx.committee().quorum() {
-                wait.since = now;
-            } else if now >= wait.since + allowed_ms {
-                watch.withholders = in_touch - ackers;
-            }
-        }
+        let in_touch = self.in_touch(cx, |_| true);
+        let times = (now, silence_ms, allowed_ms);
+        self.acks.update(cx, times, in_touch, certified, awaited);
     }
 
     /// The clock by which a peer's silence is timed. It stands still while we take no steps, as when the
@@ -127,6 +85,8 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_types::{Epoch, Height};
+
     use super::QuorumState::{AcksOverdue, DisksStalled, Unreachable, Working};
     use super::*;
     use crate::Heartbeat;
