@@ -17,7 +17,7 @@ The rule is in `crates/node/src/peers/remedy.rs`: send single packets, and then 
 - **ECN** could have been one more remedy, but some paths drop even the handshake that offers it. It is never used. A router that would have marked a packet now drops it.
 - **New ports.** Rebinding the endpoint would move every link, and close the port that peers call. So each try has a socket of its own. Only these tries back off, from 2 s to 6 s with jitter. The usual calls keep their pace, since a healed link must be back within a second.
 
-**Dead neighbours.** Packets that wait for ARP count against the one send buffer. Calls to three dead neighbours held at most 0 kB of it, and Linux's default grants 426 kB. If it does fill, the links fall silent and should move to new ports, which have buffers of their own. That has not been tested.
+**Dead neighbours.** Packets that wait for ARP count against the one send buffer. Calls to three dead neighbours held at most 130 kB of it, by `ss` over 15 s, and Linux's default grants 426 kB. So calls to two cannot fill it, but those to about ten would, and the guide's larger buffer has room for all. If it does fill, the links fall silent and should move to new ports, which have buffers of their own. That has not been tested.
 
 ## HTTP clients
 
