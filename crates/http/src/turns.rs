@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::ServerLimits;
 use crate::clients::OpenConnection;
+use crate::egress;
 use crate::ports::Newcomer;
 use crate::shallow::Shallow;
 use crate::timers::STALE_AFTER;
@@ -110,6 +111,7 @@ impl Turns {
         *backlog.since.lock() = is_backlogged.then_some(queued_at);
         let asked = usize::from(is_backlogged) * REQUESTS_A_TURN;
         backlog.asked.store(asked, Ordering::Relaxed);
+        egress::count_connection();
         Paced {
             socket: Shallow::new(socket, client.clone()),
             client,
@@ -214,6 +216,7 @@ impl AsyncRead for Paced {
         };
         backlog.set(read == room);
         if read > 0 {
+            egress::count_read(read);
             client.update_footprint(|footprint| footprint.received(read));
         }
         outcome
@@ -236,6 +239,9 @@ impl AsyncWrite for Paced {
     ) -> Poll<io::Result<usize>> {
         let was_blocked = self.socket.is_blocked();
         let outcome = self.socket.poll_write(context, slices);
+        if let Poll::Ready(Ok(written)) = outcome {
+            egress::count_write(written);
+        }
         if was_blocked && outcome.is_ready() {
             self.has_taken_more = true;
             // A read may have been put off while the write was blocked, and nothing else would wake

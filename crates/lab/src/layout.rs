@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use tidemark_client::unix_ms;
 use tidemark_types::LimitSetting;
 
-use crate::mesh::{Addresses, Network};
+use crate::mesh::{Addresses, Network, Node, TlsPort};
 use crate::workload::{DEFAULT_SEED, Trace, Workload, scale};
 
 /// Write the folders of a test network that runs on several machines, and start nothing.
@@ -60,6 +60,12 @@ pub struct Args {
     /// The address on which every server listens. The default is every interface.
     #[arg(long, value_name = "IP", default_value = "0.0.0.0")]
     listen: IpAddr,
+    // Off by default, because other programs must then be told to trust its authority. Turn it on to
+    // measure what handshakes cost. See journal/crowd-benchmark.md.
+    /// Have clients use TLS: on TCP port PORT + 2i + 1 of validator i, and for the anchor log on the
+    /// port after the last validator's. The certificates are signed by DIR/authority.pem.
+    #[arg(long)]
+    tls: bool,
 }
 
 impl Args {
@@ -102,6 +108,19 @@ impl Args {
             .map(|(i, host)| format!("{host}:{}", api_port(i)))
             .collect();
         network.publish(&apis, &anchor)?;
+        if self.tls {
+            let port_of = |node| {
+                let (index, host) = match node {
+                    Node::Validator(index) => (index, &self.hosts[index]),
+                    Node::Anchor => (self.hosts.len(), &self.anchor),
+                };
+                TlsPort {
+                    listen: listen(peer_port(index)),
+                    host: host.clone(),
+                }
+            };
+            network.serve_tls(port_of, [])?;
+        }
 
         writeln!(
             stdout(),

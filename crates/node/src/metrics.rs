@@ -1,6 +1,8 @@
 //! A validator's Prometheus metrics. Every name starts with `tidemark_`. The doc comment on each
 //! metric below is also the help text that `/metrics` serves.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -75,6 +77,10 @@ metrics! {
     waiting_submissions: Gauge,
     /// How long a new submission would stay in the waiting room.
     queue_seconds: Seconds,
+    /// Submissions whose signatures were checked here, for clients or in peers' parcels.
+    checked_submissions: Counter,
+    /// Bytes sent to clients, with TLS and an estimate for packets' headers.
+    api_egress_bytes: Counter,
 
     /// 1 for each peer that hears this validator and is heard by it.
     peer_reachable: ByLabel<Gauge>,
@@ -106,6 +112,8 @@ metrics! {
     peer_trouble: ByLabel<Gauge>,
     /// About how much is waiting to be sent, by peer.
     peer_backlog_bytes: ByLabel<Gauge>,
+    /// Bytes of UDP packets sent to peers, with their headers.
+    peer_egress_bytes: Counter,
     /// UDP packets sent, by peer.
     peer_sent_packets: ByLabel<Counter>,
     /// UDP packets that were lost on their way, by peer.
@@ -191,6 +199,7 @@ impl Metrics {
 
     /// All the metrics, in Prometheus's text format.
     pub fn render(&self) -> String {
+        (self.api_egress_bytes.inner()).fetch_max(tidemark_http::egress_bytes(), Relaxed);
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("writing to memory cannot fail");
         to_prometheus_format(&text)

@@ -9,8 +9,8 @@
 use std::sync::Arc;
 
 use tidemark_types::{
-    Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, Submission, ValidatorId,
-    bundles,
+    Bundle, Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, Submission,
+    ValidatorId, bundles,
 };
 
 use crate::message::Pull;
@@ -61,6 +61,13 @@ pub(crate) struct Unchecked {
 }
 
 impl Unchecked {
+    pub fn bundles_to_check(&self) -> impl Iterator<Item = Bundle<&[Submission]>> {
+        self.signatures.iter().map(|&place| {
+            let bundle = bundles(&self.parcel.submissions[place as usize..]).next();
+            bundle.expect("a bundle begins there")
+        })
+    }
+
     /// Whether the submitters' signatures in an authentic parcel are genuine.
     pub fn passes_recheck(self, genesis: &Genesis) -> bool {
         let header = *self.parcel.header();
@@ -166,7 +173,7 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
             let Certificate { parcel, acks } = &cover.1;
             acks.check(genesis, *parcel, &mut checks)?;
         }
-        for Unchecked {
+        for unchecked @ Unchecked {
             parcel,
             signatures,
             registry,
@@ -177,9 +184,7 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
             }
             let submitter = |&place: &u32| parcel.submissions[place as usize].claim.submitter;
             registry.prefetch(signatures.iter().map(submitter));
-            for &place in signatures {
-                let bundle = bundles(&parcel.submissions[place as usize..]).next();
-                let bundle = bundle.expect("a bundle begins there");
+            for bundle in unchecked.bundles_to_check() {
                 bundle.check(registry, &mut checks)?;
             }
         }

@@ -16,6 +16,11 @@ pub(super) static TRUST: LazyLock<Mutex<Trust>> = LazyLock::new(|| {
     Trust::new(file.map(Into::into)).into()
 });
 
+/// Has every client in this process take this PEM file in place of the one that `SSL_CERT_FILE` names.
+pub fn trust_authorities_in(file: &Path) {
+    *TRUST.lock() = Trust::new(Some(file.into()));
+}
+
 pub(super) struct Trust {
     file: Option<PathBuf>,
     /// The file's length and times when it was last read.

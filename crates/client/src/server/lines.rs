@@ -59,6 +59,11 @@ impl Lines {
             .for_each(Connection::renew);
     }
 
+    pub fn open(&self) -> usize {
+        let all = self.main.iter().chain(&self.for_reads);
+        all.filter(|it| it.is_open()).count()
+    }
+
     fn next(&self) -> usize {
         self.turn.fetch_add(1, Relaxed) % self.main.len()
     }

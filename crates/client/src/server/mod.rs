@@ -148,6 +148,10 @@ impl Server {
         )
     }
 
+    pub(crate) fn open_connections(&self) -> usize {
+        self.0.lines.open()
+    }
+
     /// Whether one is a clone of the other.
     pub(crate) fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

@@ -7,10 +7,11 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde::Serialize;
-use tidemark_client::{Client, Directory};
+use tidemark_client::Client;
 use tidemark_types::SubmitterId;
 
 use super::{Figures, Violation};
+use crate::mesh::read_directory;
 use crate::record::{self, RunRecord};
 
 /// Check what `tidemark load` recorded against Tidemark's five promises, and report performance.
@@ -23,6 +24,11 @@ pub struct Args {
     /// once, while the network is still running.
     #[arg(long, value_name = "FILE")]
     mesh: Option<PathBuf>,
+    // Off by default, because a network's URLs already say whether it has TLS. Turn it on in a script
+    // whose figures would mislead without TLS. See journal/crowd-benchmark.md.
+    /// Refuse to run unless the validators' URLs are https.
+    #[arg(long)]
+    tls: bool,
     // Off by default, because the audit then cannot notice an invented submitter. Turn it on to
     // audit a mesh that other clients use too, without false alarms. The gain was not measured. No
     // journal entry covers it.
@@ -48,7 +54,7 @@ impl Args {
     /// Runs the command. It fails if a promise was broken.
     pub fn run(self) -> Result<ExitCode> {
         if let Some(mesh) = &self.mesh {
-            let client = Client::open(&Directory::load(mesh)?)?;
+            let client = Client::open(&read_directory(mesh, self.tls)?)?;
             tokio::runtime::Runtime::new()?.block_on(record::collect(&client, &self.record[0]))?;
         }
         let mut record = RunRecord::open(&self.record)?;

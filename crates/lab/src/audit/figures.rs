@@ -41,6 +41,8 @@ pub struct Figures {
     pub worst_on_time_share: Option<f64>,
     /// How many times a validator was asked for each request, on average.
     pub asks_per_request: Option<f64>,
+    /// How many connections to validators a lone client held as the last epoch ended, on average.
+    pub connections_per_client: Option<f64>,
     /// From the cutoff until a submitter held the verified outcomes of a request, if it asked.
     pub outcome_ms: Option<Spread>,
     /// Requests whose submitter gave up waiting for that. They are in no percentile.
@@ -119,6 +121,11 @@ impl Figures {
             asks_per_request: Fraction {
                 some: record.asks.asks,
                 all: record.asks.requests,
+            }
+            .value(),
+            connections_per_client: Fraction {
+                some: record.held.connections,
+                all: record.held.clients,
             }
             .value(),
             resume_ms: outage::resume_ms(record, timeline),
@@ -268,6 +275,11 @@ impl fmt::Display for Figures {
             "asks",
             self.asks_per_request
                 .map(|asks| format!("{asks:.3} a request")),
+        )?;
+        line(
+            "connections",
+            self.connections_per_client
+                .map(|held| format!("{held:.2} a client")),
         )?;
         line("outcome wait", text(self.outcome_ms))?;
         line(

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use foldhash::HashSet;
 use futures_util::future::join_all;
 use serde::Serialize;
 use tidemark_client::unix_ms;
@@ -14,6 +15,7 @@ use tidemark_types::Epoch;
 
 use crate::clock::sleep_until_ms;
 use crate::mesh::{Mesh, Node};
+use crate::record::{RunRecord, Sent};
 use crate::workload::Spec;
 
 const PERIOD_MS: u64 = 1000;
@@ -32,6 +34,8 @@ pub struct EpochUsage {
     pub disk_mb: f64,
     /// What the busiest sent to its peers.
     pub outbound_mb_per_s: f64,
+    /// What all sent to peers and clients, with packets' headers.
+    pub egress_mb: f64,
     /// Copies of submissions received by validators from validators.
     pub deliveries_per_s: f64,
 }
@@ -41,6 +45,10 @@ pub struct EpochUsage {
 pub struct ResourceUsage {
     /// Copies received by validators from validators, for each distinct genuine submission.
     pub deliveries_per_submission: f64,
+    /// How many validators checked the signature of each listed submission.
+    pub checks_per_submission: Option<f64>,
+    /// What validators sent after the first epoch, for each lone client and epoch in which it voted.
+    pub egress_bytes_per_client: Option<f64>,
     /// CPU seconds a second, summed over validators.
     pub validator_cores: f64,
     /// The same for the clients and the links.
@@ -52,6 +60,33 @@ pub struct ResourceUsage {
     pub refused_by_validators: BTreeMap<String, u64>,
     /// The usage in each epoch.
     pub usage_by_epoch: Vec<EpochUsage>,
+}
+
+/// What a run asked of the validators, by which their usage is divided.
+pub struct Demand {
+    sent: u64,
+    listed: usize,
+    /// The pairs of a lone client and an epoch, other than the first, in which it voted.
+    client_epochs: usize,
+}
+
+impl Demand {
+    /// `sent` is the number of distinct genuine submissions.
+    pub fn of(record: &RunRecord, sent: u64, is_lone: impl Fn(&Sent) -> bool) -> Self {
+        let later = record.measured.start.next()..record.measured.end;
+        let voted: HashSet<_> = (record.sends.iter())
+            .filter(|it| !it.forged && is_lone(it))
+            .map(|it| (it.claim.submitter, record.genesis.epoch_at(it.at_ms)))
+            .filter(|(_, epoch)| later.contains(epoch))
+            .collect();
+        Self {
+            sent,
+            listed: (record.batches.iter().flat_map(|it| &it.entries))
+                .map(Vec::len)
+                .sum(),
+            client_epochs: voted.len(),
+        }
+    }
 }
 
 /// Watches one mesh.
@@ -67,6 +102,8 @@ pub struct Meter {
 struct Gauge {
     cpu_s: Counter,
     sent_bytes: Counter,
+    egress_bytes: Counter,
+    checks: Counter,
     deliveries: Counter,
     refusals: BTreeMap<String, Counter>,
     rss_bytes: f64,
@@ -132,6 +169,7 @@ impl Meter {
             };
             usage.validator_cores = rates(|gauge| &gauge.cpu_s).sum();
             usage.outbound_mb_per_s = most(rates(|gauge| &gauge.sent_bytes)) / MB;
+            usage.egress_mb = rates(|gauge| &gauge.egress_bytes).sum::<f64>() * seconds / MB;
             usage.deliveries_per_s = rates(|gauge| &gauge.deliveries).sum();
             let disks = (0..self.gauges.len()).map(|index| mesh.disk(Node::Validator(index)));
             usage.disk_mb = most(disks.map(|disk| disk.bytes() as f64)) / MB;
@@ -158,6 +196,15 @@ impl Meter {
             gauge
                 .sent_bytes
                 .read(process, field(&metrics, "tidemark_peer_sent_bytes_total"));
+            let egress = [
+                "tidemark_peer_egress_bytes_total",
+                "tidemark_api_egress_bytes_total",
+            ];
+            (gauge.egress_bytes).read(process, egress.iter().map(|it| field(&metrics, it)).sum());
+            (gauge.checks).read(
+                process,
+                field(&metrics, "tidemark_checked_submissions_total"),
+            );
             gauge.deliveries.read(
                 process,
                 field(&metrics, "tidemark_submission_deliveries_total"),
@@ -183,7 +230,8 @@ impl Meter {
 
     /// The totals for the run. All usage, including the work after the last cutoff, is divided by
     /// the load's duration and size.
-    pub fn usage(mut self, spec: &Spec, sent: u64) -> ResourceUsage {
+    pub fn usage(mut self, spec: &Spec, demand: &Demand) -> ResourceUsage {
+        let per = |total: f64, count: usize| (count > 0).then(|| total / count as f64);
         let seconds = spec.duration_ms() as f64 / 1000.0;
         let sum = |of: fn(&Gauge) -> f64| self.gauges.iter().map(of).sum::<f64>();
         self.epochs.truncate(spec.epochs as usize);
@@ -194,7 +242,13 @@ impl Meter {
         }
         ResourceUsage {
             refused_by_validators,
-            deliveries_per_submission: sum(|gauge| gauge.deliveries.total) / sent.max(1) as f64,
+            deliveries_per_submission: sum(|gauge| gauge.deliveries.total)
+                / demand.sent.max(1) as f64,
+            checks_per_submission: per(sum(|gauge| gauge.checks.total), demand.listed),
+            egress_bytes_per_client: per(
+                self.epochs.iter().skip(1).map(|it| it.egress_mb * MB).sum(),
+                demand.client_epochs,
+            ),
             validator_cores: sum(|gauge| gauge.cpu_s.total) / seconds,
             bench_cores: self
                 .load_cpu_s

@@ -17,13 +17,14 @@ use tidemark_types::{Epoch, SubmitterId, ValidatorId, ValidatorSet};
 use tokio::sync::mpsc;
 
 pub use self::args::Args;
-use self::meter::Meter;
+use self::meter::{Demand, Meter};
 use self::report::BenchReport;
 use self::shards::Shards;
 use crate::faults::{self, Chaos, Culprits, How, Player, Spell};
+use crate::links::Uplinks;
 use crate::load::{self, Plan, Progress};
 use crate::mesh::{Liars, Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
-use crate::record::{self, RunConditions, RunRecord};
+use crate::record::{self, RunConditions, RunRecord, Sent};
 use crate::workload::{Action, PlannedFault, Spec, Trace};
 use crate::{audit, interrupt};
 
@@ -34,7 +35,8 @@ const CALM_EPOCHS: u64 = 3;
 impl Args {
     /// Runs the benchmark and prints its report.
     pub fn run(self) -> Result<ExitCode> {
-        let Some(report) = interrupt::run(run(&self))? else {
+        let uplinks = self.uplink_mbit.map(Uplinks::enter).transpose()?;
+        let Some(report) = interrupt::run(run(&self, uplinks))? else {
             bail!("interrupted")
         };
         if self.json {
@@ -50,7 +52,7 @@ impl Args {
     }
 }
 
-async fn run(args: &Args) -> Result<BenchReport> {
+async fn run(args: &Args, uplinks: Option<Uplinks>) -> Result<BenchReport> {
     let trace = args.trace()?;
     let spec = &trace.spec;
     let scratch = tempfile::Builder::new()
@@ -69,7 +71,7 @@ async fn run(args: &Args) -> Result<BenchReport> {
     let faulty = culprits
         .as_ref()
         .map_or(Vec::new(), |(who, _)| who.validators());
-    let shards = Shards::of(&trace, scratch.path().join("shared-trace"))?;
+    let shards = Shards::of(args, &trace, scratch.path().join("shared-trace"))?;
     let folder = scratch.path().join("mesh");
     let mesh = start(
         args,
@@ -78,6 +80,7 @@ async fn run(args: &Args) -> Result<BenchReport> {
         shards.notice(),
         &folder,
         out.join("logs"),
+        uplinks,
     )
     .await?;
     let first = mesh.next_whole_epoch_after(shards.notice());
@@ -106,6 +109,10 @@ async fn run(args: &Args) -> Result<BenchReport> {
     };
     let faults = async { Ok(play(args, spec, culprits.as_ref(), &mesh, &player, first).await) };
     let ((), played) = tokio::try_join!(load, faults)?;
+
+    if let Some(uplinks) = uplinks {
+        fs::write(out.join("logs/uplinks.log"), uplinks.statistics()?)?;
+    }
 
     eprintln!("reading the batches back, and auditing");
     if mesh.process_id(Node::Anchor).is_none() {
@@ -144,16 +151,25 @@ async fn run(args: &Args) -> Result<BenchReport> {
 
     let record = RunRecord::open(&[record_dir])?;
     let figures = audit::figures(&record);
+    let is_lone = |it: &Sent| {
+        (args
+            .manners
+            .collector(args.seed, it.claim.submitter, it.first))
+        .is_none()
+    };
+    let demand = Demand::of(&record, figures.sent, is_lone);
     let report = BenchReport {
         workload: spec.name.clone(),
         validators: spec.validators,
         seed: args.seed,
         manners: args.manners,
+        tls: args.tls,
+        uplink_mbit: args.uplink_mbit,
         limits: record.genesis.charter().limits,
         faulty,
         violations: audit::violations(&record),
         failures,
-        usage: meter.usage(spec, figures.sent),
+        usage: meter.usage(spec, &demand),
         figures,
     };
     if let Some(out) = &args.out {
@@ -174,6 +190,7 @@ async fn start(
     notice: Duration,
     folder: &Path,
     logs: PathBuf,
+    uplinks: Option<Uplinks>,
 ) -> Result<Mesh> {
     let spec = &trace.spec;
     let conditions = args.conditions(trace)?;
@@ -203,6 +220,8 @@ async fn start(
         liars,
         own_clocks,
         newcomers,
+        tls: args.tls,
+        uplinks,
     };
     Mesh::start(network, setup).await
 }

@@ -16,6 +16,8 @@ pub struct BenchReport {
     pub seed: u64,
     #[serde(flatten)]
     pub manners: Manners,
+    pub tls: bool,
+    pub uplink_mbit: Option<u32>,
     pub limits: Limits,
     pub faulty: ValidatorSet,
     /// Broken promises.
@@ -51,6 +53,15 @@ impl fmt::Display for BenchReport {
             "deliveries",
             format_args!("{:.2} a submission", usage.deliveries_per_submission),
         )?;
+        if let Some(checks) = usage.checks_per_submission {
+            line("checks", format_args!("{checks:.2} a submission"))?;
+        }
+        if let Some(bytes) = usage.egress_bytes_per_client {
+            line(
+                "egress",
+                format_args!("{bytes:.0} bytes a lone client and epoch"),
+            )?;
+        }
         line(
             "validators' cores",
             format_args!("{:.2}", usage.validator_cores),

@@ -14,14 +14,16 @@ use tidemark_types::Epoch;
 use tokio::time::sleep;
 
 use super::Args;
-use crate::load::Shard;
+use crate::load::{Shard, all_cores};
 use crate::mesh::{Mesh, Process};
 use crate::workload::{Row, Spec, Trace};
 
-/// A process may be limited to 20,000 sockets, and a connection through a link takes three.
-const CONNECTIONS_PER_PROCESS: usize = 6_250;
-/// A submitter keeps a connection to each validator that it has lately had to ask. This many are
-/// allowed for, unless it sends more often than this in an epoch.
+/// A process may be limited to 20,000 files. This leaves some for its other needs.
+const SOCKETS_PER_PROCESS: usize = 18_750;
+/// A connection through a link has two more sockets there.
+const SOCKETS_THROUGH_A_LINK: usize = 3;
+/// A submitter keeps a connection to each server that it has lately had to ask. In a sound mesh that
+/// is this many at most, unless it sends more often than this in an epoch.
 const USUAL_CONNECTIONS: usize = 5;
 /// Time for the processes to start and read the genesis, beyond what one load needs.
 const NOTICE: Duration = Duration::from_secs(3);
@@ -39,9 +41,23 @@ pub(super) struct Running(Vec<(String, Process)>);
 
 impl Shards {
     /// Divides a trace, and leaves it in `folder` if other processes will need it.
-    pub(super) fn of(trace: &Trace, folder: PathBuf) -> Result<Self> {
+    pub(super) fn of(args: &Args, trace: &Trace, folder: PathBuf) -> Result<Self> {
         let count = match trace.spec.await_outcomes {
-            true => processes_for(&connections(trace.rows()?, &trace.spec)?),
+            true => {
+                let spec = &trace.spec;
+                // After faults or an overload, clients have on average met up to half of the
+                // validators. They also have two connections to the anchor log.
+                let each = spec.validators.min(spec.validators / 2 + USUAL_CONNECTIONS) + 2;
+                let links = args
+                    .conditions(trace)?
+                    .map_or(0, |_| spec.validators.pow(2));
+                let sockets = SOCKETS_PER_PROCESS.saturating_sub(links);
+                let room = args
+                    .rtt
+                    .as_ref()
+                    .map_or(sockets, |_| sockets / SOCKETS_THROUGH_A_LINK);
+                processes_for(&connections(trace.rows()?, spec, each)?, room)
+            }
             false => 1,
         };
         if count > 1 {
@@ -62,7 +78,9 @@ impl Shards {
     /// How much longer than usual before its first epoch this load must be started.
     pub(super) fn notice(&self) -> Duration {
         if self.count > 1 {
-            self.preparation + NOTICE
+            // Each process reads the whole genesis and the trace, and they take turns at the cores.
+            let turns = usize::from(self.count).div_ceil(all_cores());
+            self.preparation * 2 * turns as u32 + NOTICE
         } else {
             self.preparation
         }
@@ -109,6 +127,7 @@ impl Shards {
 fn connections(
     rows: impl Iterator<Item = Result<Row>>,
     spec: &Spec,
+    at_least: usize,
 ) -> Result<HashMap<u32, usize>> {
     let (mut connections, mut sends) = (HashMap::default(), HashMap::default());
     for row in rows {
@@ -120,7 +139,7 @@ fn connections(
             *count = 0;
         }
         *count += usize::from(std::mem::replace(last_ms, at_ms) != at_ms);
-        let held = connections.entry(submitter).or_insert(USUAL_CONNECTIONS);
+        let held = connections.entry(submitter).or_insert(at_least);
         if *count > USUAL_CONNECTIONS {
             // It soon meets every validator, and does so again if it is moved for flooding.
             *held = 2 * spec.validators;
@@ -130,13 +149,13 @@ fn connections(
 }
 
 /// The fewest processes of which none has too many connections. They take the submitters in turn.
-fn processes_for(connections: &HashMap<u32, usize>) -> u16 {
+fn processes_for(connections: &HashMap<u32, usize>, room: usize) -> u16 {
     let are_enough = |&count: &u16| {
         let mut sums = vec![0; count.into()];
         for (submitter, held) in connections {
             sums[(submitter % u32::from(count)) as usize] += held;
         }
-        sums.iter().all(|&sum| sum <= CONNECTIONS_PER_PROCESS)
+        sums.iter().all(|&sum| sum <= room)
     };
     (1..u16::MAX).find(are_enough).unwrap_or(u16::MAX)
 }
@@ -186,7 +205,8 @@ mod tests {
         let senders = |at_ms| (0..1_250).step_by(if at_ms == 0 { 1 } else { 3 });
         let moments = (0..120_000).step_by(interval_ms);
         let rows = moments.flat_map(|at_ms| senders(at_ms).map(move |it| row(at_ms, it)));
-        processes_for(&connections(rows, &Workload::Outcomes.spec(25, 10)).unwrap())
+        let spec = Workload::Outcomes.spec(25, 10);
+        processes_for(&connections(rows, &spec, USUAL_CONNECTIONS).unwrap(), 6_250)
     }
 
     #[test]

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
 
-use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
@@ -17,12 +16,11 @@ const UNDER_WAY: usize = 16 << 20;
 /// The most that one read gives: a run of packets that the kernel has kept together.
 const READ_BYTES: usize = 64 << 10;
 
-/// One end of a link. It reads and writes runs of packets whole, which saves most system calls.
-pub(super) struct End {
+/// The one socket of a link, to which both of its ends send. It reads and writes runs of packets
+/// whole, which saves most system calls.
+pub(super) struct LinkSocket {
     socket: UdpSocket,
     state: UdpSocketState,
-    /// Who last sent to this end, or is expected to. What leaves this end goes there.
-    neighbour: Mutex<Option<SocketAddr>>,
 }
 
 /// Packets of `size` bytes each, though the last may be shorter.
@@ -31,15 +29,14 @@ struct Run {
     size: usize,
 }
 
-impl End {
-    pub fn open(neighbour: Option<SocketAddr>) -> io::Result<Self> {
-        let socket = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+impl LinkSocket {
+    pub fn open(address: Ipv4Addr) -> io::Result<Self> {
+        let socket = std::net::UdpSocket::bind((address, 0))?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), UNDER_WAY)?;
         Ok(Self {
             socket: UdpSocket::from_std(socket)?,
             state,
-            neighbour: neighbour.into(),
         })
     }
 
@@ -47,7 +44,7 @@ impl End {
         self.socket.local_addr()
     }
 
-    async fn receive(&self, buffer: &mut [u8]) -> io::Result<Run> {
+    async fn receive(&self, buffer: &mut [u8]) -> io::Result<(Run, SocketAddr)> {
         let mut about = [RecvMeta::default()];
         let read = || {
             self.state.recv(
@@ -62,17 +59,14 @@ impl End {
                 addr, len, stride, ..
             },
         ] = about;
-        *self.neighbour.lock() = Some(addr);
-        Ok(Run {
+        let run = Run {
             bytes: buffer[..len].to_vec(),
             size: stride,
-        })
+        };
+        Ok((run, addr))
     }
 
-    fn send(&self, Run { bytes, size }: &Run) {
-        let Some(destination) = *self.neighbour.lock() else {
-            return;
-        };
+    fn send(&self, Run { bytes, size }: &Run, destination: SocketAddr) {
         let segment_size = (*size < bytes.len()).then_some(*size);
         let run = Transmit {
             destination,
@@ -85,31 +79,65 @@ impl End {
     }
 }
 
-/// Carries both directions for ever. `link` leads from the near end to the far one.
-pub(super) async fn serve(near: End, far: End, link: RelayLink) {
-    let back = link.reversed();
-    tokio::join!(carry(&near, &far, &link), carry(&far, &near, &back));
+/// The packets that are under way in one direction.
+struct Direction {
+    link: RelayLink,
+    destination: Option<SocketAddr>,
+    under_way: VecDeque<(Instant, Run)>,
+    bytes: usize,
 }
 
-async fn carry(source: &End, sink: &End, link: &RelayLink) {
-    let (mut buffer, mut bytes) = (vec![0; READ_BYTES], 0);
-    let mut under_way = VecDeque::<(Instant, Run)>::new();
-    loop {
-        let now = Instant::now();
-        while let Some((_, run)) = under_way.pop_front_if(|(due, _)| *due <= now) {
-            bytes -= run.bytes.len();
-            if !link.is_cut() {
-                sink.send(&run);
+impl Direction {
+    fn new(link: RelayLink, destination: Option<SocketAddr>) -> Self {
+        Self {
+            link,
+            destination,
+            under_way: VecDeque::new(),
+            bytes: 0,
+        }
+    }
+
+    fn take(&mut self, run: Run) {
+        if self.bytes < UNDER_WAY && !self.link.is_cut() {
+            self.bytes += run.bytes.len();
+            self.under_way
+                .push_back((Instant::now() + self.link.delay(), run));
+        }
+    }
+
+    /// Sends what is due, and returns when more will be.
+    fn deliver(&mut self, socket: &LinkSocket, now: Instant) -> Option<Instant> {
+        while let Some((_, run)) = self.under_way.pop_front_if(|(due, _)| *due <= now) {
+            self.bytes -= run.bytes.len();
+            if let Some(destination) = self.destination
+                && !self.link.is_cut()
+            {
+                socket.send(&run, destination);
             }
         }
-        let next = under_way.front().map(|(due, _)| *due);
+        self.under_way.front().map(|(due, _)| *due)
+    }
+}
+
+/// Carries both directions for ever. `link` leads to `target`, whose packets go to whoever else
+/// sent last.
+pub(super) async fn serve(socket: LinkSocket, target: SocketAddr, link: RelayLink) {
+    let mut back = Direction::new(link.reversed(), None);
+    let mut out = Direction::new(link, Some(target));
+    let mut buffer = vec![0; READ_BYTES];
+    loop {
+        let now = Instant::now();
+        let next = [out.deliver(&socket, now), back.deliver(&socket, now)];
+        let next = next.into_iter().flatten().min();
         tokio::select! {
             () = sleep_until(next.unwrap_or(now)), if next.is_some() => {}
-            run = source.receive(&mut buffer) => {
-                if let Ok(run) = run && bytes < UNDER_WAY && !link.is_cut() {
-                    bytes += run.bytes.len();
-                    under_way.push_back((Instant::now() + link.delay(), run));
+            received = socket.receive(&mut buffer) => match received {
+                Ok((run, sender)) if sender == target => back.take(run),
+                Ok((run, sender)) => {
+                    back.destination = Some(sender);
+                    out.take(run);
                 }
+                Err(_lost) => {}
             }
         }
     }
@@ -135,7 +163,9 @@ mod tests {
             ..Default::default()
         })
         .unwrap();
-        let address = links.route_peers(0, 1, echo.local_addr().unwrap()).unwrap();
+        let address = links
+            .route_peers(Ipv4Addr::LOCALHOST, 0, 1, echo.local_addr().unwrap())
+            .unwrap();
         tokio::spawn(async move {
             let mut byte = [0];
             while let Ok((_, from)) = echo.recv_from(&mut byte).await {

@@ -10,6 +10,7 @@ mod datagrams;
 mod regions;
 mod relay;
 mod rtt;
+mod uplinks;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -20,8 +21,9 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{oneshot, watch};
 
 pub use conditions::{Conditions, LinkEnd};
-pub(crate) use regions::{NO_LINK, seen_from_regions};
+pub(crate) use regions::{NO_LINK, client_link_addresses, seen_from_regions};
 pub use rtt::RoundTrips;
+pub use uplinks::Uplinks;
 
 /// Every link of one mesh. Dropping it closes them all.
 pub struct Links {
@@ -44,13 +46,19 @@ impl Links {
         })
     }
 
-    /// Opens a TCP link, and returns the address at which `from` reaches `to`, who listens on
-    /// `target`.
-    pub fn route(&self, from: LinkEnd, to: LinkEnd, target: SocketAddr) -> io::Result<SocketAddr> {
+    /// Opens a TCP link that listens on `near`, and returns the address at which `from` reaches `to`,
+    /// who listens on `target`.
+    pub fn route(
+        &self,
+        near: SocketAddr,
+        from: LinkEnd,
+        to: LinkEnd,
+        target: SocketAddr,
+    ) -> io::Result<SocketAddr> {
         let shard = self.next_shard();
         let _inside = shard.runtime.enter();
         let socket = TcpSocket::new_v4()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        socket.bind(near)?;
         let listener = socket.listen(1024)?;
         let address = listener.local_addr()?;
         let link = relay::RelayLink {
@@ -65,24 +73,22 @@ impl Links {
     /// The same for the UDP packets between two validators.
     pub fn route_peers(
         &self,
+        near: Ipv4Addr,
         from: usize,
         to: usize,
         target: SocketAddr,
     ) -> io::Result<SocketAddr> {
         let shard = self.next_shard();
         let _inside = shard.runtime.enter();
-        let (near, far) = (
-            datagrams::End::open(None)?,
-            datagrams::End::open(Some(target))?,
-        );
-        let address = near.address()?;
+        let socket = datagrams::LinkSocket::open(near)?;
+        let address = socket.address()?;
         let (from, to) = (LinkEnd::Validator(from), LinkEnd::Validator(to));
         let link = relay::RelayLink {
             from,
             to,
             conditions: self.conditions.subscribe(),
         };
-        shard.runtime.spawn(datagrams::serve(near, far, link));
+        shard.runtime.spawn(datagrams::serve(socket, target, link));
         Ok(address)
     }
 

@@ -1,5 +1,8 @@
 //! The directory that each region's clients go by, which leads through their own links.
 
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+
 use anyhow::{Context, Result};
 use tidemark_client::Directory;
 
@@ -16,12 +19,12 @@ pub(crate) fn seen_from_regions(
 ) -> Result<Vec<Directory>> {
     let seen_from = |region| {
         let reach = |(index, base): (usize, &String)| {
-            let target = base
-                .strip_prefix("http://")
-                .and_then(|address| address.parse().ok());
-            let target = target.with_context(|| format!("a link can't lead to {base}"))?;
-            let near_end = links.route(LinkEnd::Clients(region), LinkEnd::Validator(index), target);
-            Ok(format!("http://{}", near_end.context(NO_LINK)?))
+            let (scheme, target) = (base.split_once("://"))
+                .and_then(|(scheme, address)| Some((scheme, address.parse().ok()?)))
+                .with_context(|| format!("a link can't lead to {base}"))?;
+            let (from, to) = (LinkEnd::Clients(region), LinkEnd::Validator(index));
+            let near_end = on_a_free_port(|near| links.route(near, from, to, target));
+            Ok(format!("{scheme}://{}", near_end.context(NO_LINK)?))
         };
         let validators = directory.validators.iter().enumerate().map(reach);
         Ok(Directory {
@@ -30,4 +33,20 @@ pub(crate) fn seen_from_regions(
         })
     };
     (0..regions).map(seen_from).collect()
+}
+
+/// The loopback addresses on which clients' links listen.
+pub(crate) fn client_link_addresses() -> impl Iterator<Item = Ipv4Addr> {
+    (1..=16).map(|last| Ipv4Addr::new(127, 0, 2, last))
+}
+
+/// A large load has tens of thousands of links. If the kernel chose their ports, it would have none
+/// left for connections. So they take ports below its range, on several addresses.
+fn on_a_free_port<T>(open: impl Fn(SocketAddr) -> io::Result<T>) -> io::Result<T> {
+    let mut tries = (0..16)
+        .flat_map(|_| client_link_addresses())
+        .map(|address| open((address, rand::random_range(10_000..32_768)).into()));
+    let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+    (tries.find(|tried| !tried.as_ref().is_err_and(is_taken)))
+        .unwrap_or(Err(io::ErrorKind::AddrInUse.into()))
 }

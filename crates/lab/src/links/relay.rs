@@ -193,7 +193,14 @@ mod tests {
         let echo = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let links = Links::start(distant()).unwrap();
         let (from, to) = (LinkEnd::Validator(0), LinkEnd::Validator(1));
-        let address = links.route(from, to, echo.local_addr().unwrap()).unwrap();
+        let address = links
+            .route(
+                ([127, 0, 0, 1], 0).into(),
+                from,
+                to,
+                echo.local_addr().unwrap(),
+            )
+            .unwrap();
         tokio::spawn(async move {
             let (mut from, mut to) = echo.accept().await?.0.into_split();
             tokio::io::copy(&mut from, &mut to).await

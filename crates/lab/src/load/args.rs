@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidemark_client::{Directory, Options, unix_ms};
+use tidemark_client::{Options, unix_ms};
 use tidemark_types::{Epoch, Genesis};
 use tokio::sync::mpsc;
 
 use super::{Plan, Progress, Shard};
 use crate::links::{Conditions, Links, RoundTrips, seen_from_regions};
+use crate::mesh::read_directory;
 use crate::workload::{self, Manners, Trace, Workload};
 
 /// The least time before the first epoch begins, which is enough to make and sign the first
@@ -84,6 +85,11 @@ pub struct Args {
     /// The mesh's epoch in which to begin [default: the next].
     #[arg(long, value_name = "EPOCH")]
     first_epoch: Option<Epoch>,
+    // Off by default, because a network's URLs already say whether it has TLS. Turn it on in a script
+    // whose figures would mislead without TLS. See journal/crowd-benchmark.md.
+    /// Refuse to run unless the validators' URLs are https.
+    #[arg(long)]
+    tls: bool,
     /// Spread the requests over this many connections or more.
     #[arg(long, value_name = "N", default_value_t = 1)]
     connections: usize,
@@ -175,7 +181,7 @@ impl Args {
             return Ok(trace);
         };
         let assigned = trace.clone().assigned_by(charter);
-        if workload == Workload::Wave && assigned.assignments()? != trace.assignments()? {
+        if workload.is_wave() && assigned.assignments()? != trace.assignments()? {
             eprintln!(
                 "warning: this network's projects were not assigned for this `wave`, so every fifth \
                  epoch will be lighter than it should. Give `tidemark layout` the same workload and scale."
@@ -194,7 +200,7 @@ impl Args {
     }
 
     fn plan(&self) -> Result<Plan> {
-        let directory = Directory::load(&self.mesh)?;
+        let directory = read_directory(&self.mesh, self.tls)?;
         let genesis = Arc::new(directory.read_genesis()?);
         let trace = self.trace(Some(&genesis))?;
         let next = genesis

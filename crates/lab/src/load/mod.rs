@@ -33,6 +33,7 @@ use std::time::Duration;
 use anyhow::Result;
 pub use args::Args;
 pub use plan::Plan;
+pub(crate) use plan::all_cores;
 pub use reader::Progress;
 pub use shard::Shard;
 use tidemark_client::{Client, Options, unix_ms};
@@ -84,6 +85,7 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     let Recorded {
         outcome_waits,
         asks,
+        held,
     } = tokio::select! {
         finished = load => finished?,
         error = until_out_of_sockets(), if plan.has_private_connections() => return Err(error),
@@ -104,6 +106,7 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
         per_region: plan.shard.per_region().into(),
         manners: plan.manners,
         asks,
+        held,
         measured: plan.measured(),
         anchored,
         reports,
@@ -183,6 +186,7 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
                 collectors: collectors.clone(),
                 manners: plan.manners,
                 await_outcomes: plan.trace.spec.await_outcomes,
+                end_ms: plan.genesis.start_ms(plan.measured().end),
                 recorder: to_recorder.clone(),
             };
             let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);

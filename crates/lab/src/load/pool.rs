@@ -40,17 +40,19 @@ impl ClientPool {
         {
             return idlest.clone();
         }
-        let added = self.private_client();
+        let added = self.clients[0].sibling(&self.directory);
+        let added = Arc::new(added.expect("this directory has served before"));
         self.clients.push(added.clone());
         added
     }
 
-    /// A client whose connections the pool gives to nobody else.
+    /// A client for one submitter, which shares no connection and must learn everything for itself.
     pub(super) fn private_client(&self) -> Arc<Client> {
+        let client = self.clients[0].independent();
         Arc::new(
-            self.clients[0]
-                .sibling(&self.directory)
-                .expect("this directory has served before"),
+            client
+                .expect("this directory has served before")
+                .merging(false),
         )
     }
 }

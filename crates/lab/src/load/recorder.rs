@@ -8,19 +8,21 @@ use anyhow::Result;
 use tidemark_types::Epoch;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
-use crate::record::{Asks, OutcomeWait, SendLog, SendOutcome, Sent};
+use crate::record::{Asks, HeldConnections, OutcomeWait, SendLog, SendOutcome, Sent};
 
 /// How many finished requests may wait to be recorded.
 pub(super) const BACKLOG: usize = 1 << 16;
 /// The thread polls at this interval, which saves each request the cost of waking it.
 const NAP: Duration = Duration::from_millis(20);
 
-/// What a sender has to tell of one request.
+/// What a sender has to tell.
 pub(super) enum Finished {
-    /// Each of its submissions has a receipt, or will get none.
+    /// Each submission of a request has a receipt, or will get none.
     Sends { sends: Vec<Sent>, asks: u32 },
     /// Its submitter has stopped waiting for their outcomes.
     Wait(OutcomeWait),
+    /// The last epoch has ended.
+    Held(HeldConnections),
 }
 
 /// What the recorder has kept, apart from the sends.
@@ -29,6 +31,7 @@ pub(super) struct Recorded {
     /// Empty unless a record is kept.
     pub outcome_waits: Vec<OutcomeWait>,
     pub asks: Asks,
+    pub held: HeldConnections,
 }
 
 /// Running totals of the sends that have finished.
@@ -80,6 +83,7 @@ pub(super) fn run(
             Ok(Finished::Wait(wait)) => {
                 recorded.outcome_waits.extend(log.is_some().then_some(wait))
             }
+            Ok(Finished::Held(held)) => recorded.held += held,
             Err(TryRecvError::Empty) => sleep(NAP),
             Err(TryRecvError::Disconnected) => {
                 return log.map_or(Ok(()), SendLog::finish).map(|()| recorded);

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use tidemark_client::{Answers, Client, Failure, First, Suspects};
 use tidemark_types::{Receipt, Submission, SubmitterId};
 use tokio::runtime::Builder;
@@ -20,11 +21,14 @@ use super::planner::PlannedRequest;
 use super::pool::ClientPool;
 use super::recorder::Finished;
 use super::signer::Signer;
-use crate::record::{SendOutcome, Sent};
+use crate::record::{HeldConnections, SendOutcome, Sent};
 use crate::workload::Manners;
 
 /// Each collector's client, which merges its submitters' requests, and what it has learned.
 type Collectors = Arc<[(Arc<Client>, Arc<Suspects>)]>;
+
+/// The clients of the lone submitters that have connections of their own.
+type OwnClients = Mutex<HashMap<SubmitterId, Arc<Client>>>;
 
 pub(super) struct Sender {
     pub signer: Arc<Signer>,
@@ -34,6 +38,8 @@ pub(super) struct Sender {
     pub manners: Manners,
     /// Whether submitters wait for their outcomes, and each lone one has its own connections.
     pub await_outcomes: bool,
+    /// The last epoch's cutoff, when those connections are counted.
+    pub end_ms: u64,
     pub recorder: mpsc::Sender<Finished>,
 }
 
@@ -110,19 +116,25 @@ impl Sender {
             slices,
             queue,
         ));
-        let mut own_clients = HashMap::default();
-        while let Some(slice) = prepared.recv().await {
-            for request in slice {
-                self.send_when_due(request, &mut own_clients).await;
+        let own_clients = OwnClients::default();
+        let (end, recorder) = (instant_of(self.end_ms), self.recorder.clone());
+        let count_connections = async {
+            sleep_until(end).await;
+            let held =
+                HeldConnections::of(own_clients.lock().values().map(|it| it.open_connections()));
+            recorder.send(Finished::Held(held)).await.ok()
+        };
+        let send_all = async {
+            while let Some(slice) = prepared.recv().await {
+                for request in slice {
+                    self.send_when_due(request, &own_clients).await;
+                }
             }
-        }
+        };
+        tokio::join!(send_all, count_connections);
     }
 
-    async fn send_when_due(
-        &mut self,
-        prepared: Prepared,
-        own_clients: &mut HashMap<SubmitterId, Arc<Client>>,
-    ) {
+    async fn send_when_due(&mut self, prepared: Prepared, own_clients: &OwnClients) {
         let request = &prepared.request;
         let due = instant_of(request.at_ms);
         if due > Instant::now() {
@@ -135,6 +147,7 @@ impl Sender {
         let client = if let Some(collector) = request.collector {
             self.collectors[collector.index()].0.clone()
         } else if await_outcomes {
+            let mut own_clients = own_clients.lock();
             let own = own_clients.entry(request.submitter);
             own.or_insert_with(|| pool.private_client()).clone()
         } else {

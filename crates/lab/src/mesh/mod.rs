@@ -7,6 +7,7 @@ mod liar;
 mod network;
 mod ports;
 mod process;
+mod tls;
 mod wiring;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +31,8 @@ pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
 pub use self::ports::Ports;
 pub use self::process::{Process, Tether};
-use crate::links::{Conditions, Links};
+pub(crate) use self::tls::{TlsPort, read_directory};
+use crate::links::{Conditions, Links, Uplinks};
 use crate::load::Plan;
 use crate::workload::{Spec, Trace};
 
@@ -58,6 +60,10 @@ pub struct MeshSetup {
     /// For each validator that may join later, the index of the founder that it replaces and whose
     /// links it copies. Newcomers are numbered after the founders.
     pub newcomers: Vec<usize>,
+    /// Whether clients reach the founders and the anchor log by TLS.
+    pub tls: bool,
+    /// The limit on what each validator sends, if any.
+    pub uplinks: Option<Uplinks>,
 }
 
 impl MeshSetup {
@@ -70,6 +76,8 @@ impl MeshSetup {
             liars: None,
             own_clocks: false,
             newcomers: Vec::new(),
+            tls: false,
+            uplinks: None,
         }
     }
 }
@@ -113,7 +121,7 @@ impl Mesh {
             directory,
             regions,
             links,
-        } = wiring::wire(&network, &ports, setup.conditions.clone(), &setup.newcomers)?;
+        } = wiring::wire(&network, &ports, &setup)?;
         let build_clocks = || {
             Clocks::build(
                 &network.folder.join("clocks"),

@@ -247,10 +247,18 @@ impl Network {
 
     /// Writes the directory file, given each `host:port`, and returns it as clients read it.
     pub fn publish(&self, validators: &[String], anchor: &str) -> Result<Directory> {
+        self.publish_urls(validators.iter().map(url).collect(), url(anchor))
+    }
+
+    pub(super) fn publish_urls(
+        &self,
+        validators: Vec<String>,
+        anchor: String,
+    ) -> Result<Directory> {
         let directory = Directory {
             genesis: GENESIS_FILE.into(),
-            validators: validators.iter().map(url).collect(),
-            anchor: url(anchor),
+            validators,
+            anchor,
         };
         directory.save(&self.directory_file())?;
         Ok(Directory::load(&self.directory_file())?)

@@ -5,6 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result};
 
+use super::Node;
+
 /// Below the ephemeral ports of any common system, so that no outgoing connection takes one of
 /// ours.
 const FIRST: u16 = 10_100;
@@ -50,6 +52,14 @@ impl Ports {
     /// Where an Ethereum node listens.
     pub fn chain(&self) -> SocketAddr {
         self.at(2)
+    }
+
+    /// Where a server listens for TLS. A validator's peers use only UDP, so that number is free.
+    pub fn tls(&self, node: Node) -> SocketAddr {
+        match node {
+            Node::Anchor => self.at(3),
+            Node::Validator(validator) => self.peer(validator),
+        }
     }
 
     /// Where a validator serves clients.

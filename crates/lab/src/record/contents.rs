@@ -26,6 +26,8 @@ pub struct RunRecord {
     pub outcome_waits: Vec<OutcomeWait>,
     /// How often clients asked validators for receipts.
     pub asks: Asks,
+    /// The connections that lone clients held as the last epoch ended.
+    pub held: HeldConnections,
     /// What a reader following the anchor log was given, in order of arrival.
     pub anchored: Vec<Sighting>,
     /// What validators said of single epochs, during the run and after it.
@@ -70,6 +72,31 @@ impl std::ops::AddAssign for Asks {
     fn add_assign(&mut self, other: Self) {
         self.requests += other.requests;
         self.asks += other.asks;
+    }
+}
+
+/// The connections to validators of those clients that have their own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldConnections {
+    /// How many such clients had sent anything.
+    pub clients: u64,
+    /// How many connections they held together.
+    pub connections: u64,
+}
+
+impl HeldConnections {
+    pub(crate) fn of(each_clients: impl ExactSizeIterator<Item = usize>) -> Self {
+        Self {
+            clients: each_clients.len() as u64,
+            connections: each_clients.sum::<usize>() as u64,
+        }
+    }
+}
+
+impl std::ops::AddAssign for HeldConnections {
+    fn add_assign(&mut self, other: Self) {
+        self.clients += other.clients;
+        self.connections += other.connections;
     }
 }
 

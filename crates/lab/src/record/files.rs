@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_types::{Epoch, FinalBatch, Genesis, Hash, files};
 
 use super::{
-    Asks, EpochReport, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions, RunRecord, Sent,
-    Sighting,
+    Asks, EpochReport, HeldConnections, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions,
+    RunRecord, Sent, Sighting,
 };
 use crate::workload::Manners;
 
@@ -45,6 +45,8 @@ pub(crate) struct Manifest {
     pub outcome_waits: Vec<OutcomeWait>,
     #[serde(default)]
     pub asks: Asks,
+    #[serde(default)]
+    pub held: HeldConnections,
     /// These two decide which shard sends for whom, so all shards must have the same.
     #[serde(default)]
     pub manners: Manners,
@@ -158,7 +160,7 @@ impl RunRecord {
         );
 
         let (mut sends, mut outcome_waits) = (Vec::new(), Vec::new());
-        let mut asks = Asks::default();
+        let (mut asks, mut held) = (Asks::default(), HeldConnections::default());
         for shard in 0..shards {
             let other = Manifest::open(folders, shard)?;
             let same_run =
@@ -169,6 +171,7 @@ impl RunRecord {
                 "shard {shard} was given other options than shard 0"
             );
             asks += other.asks;
+            held += other.held;
             SendLog::read(folders, shard, &mut sends)?;
             outcome_waits.extend(other.outcome_waits);
         }
@@ -193,6 +196,7 @@ impl RunRecord {
             sends,
             outcome_waits,
             asks,
+            held,
             anchored,
             reports,
             recoveries,

@@ -9,7 +9,7 @@ mod files;
 
 pub use collect::collect;
 pub use contents::{
-    Asks, EpochReport, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions, RunRecord,
-    SendOutcome, Sent, Sighting,
+    Asks, EpochReport, HeldConnections, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions,
+    RunRecord, SendOutcome, Sent, Sighting,
 };
 pub(crate) use files::{Manifest, SendLog};

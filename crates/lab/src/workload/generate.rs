@@ -153,7 +153,7 @@ impl Generator {
             })
             .collect();
         // These are drawn last, so that the usual habits are the same as under `quarry`.
-        if self.workload == Workload::Wave {
+        if self.workload.is_wave() {
             for habits in &mut all {
                 let extra = (habits.usual as f64 * EXTRA_PROJECTS + rng.random::<f64>()) as usize;
                 projects.fill(&mut habits.projects, habits.usual + extra, rng);
@@ -169,7 +169,7 @@ impl Generator {
 
     fn fill_epoch(&mut self, epoch: u64, habits: &[Habits], rows: &mut Vec<Row>) {
         let epoch_ms = self.spec.epoch_ms;
-        let (second_ms, is_wave) = (self.burst_length_ms(), self.workload == Workload::Wave);
+        let (second_ms, is_wave) = (self.burst_length_ms(), self.workload.is_wave());
         let burst_ms = self.rng.random_range(if is_wave {
             second_ms..=5 * second_ms
         } else {
@@ -239,7 +239,7 @@ impl Generator {
 
     /// When in its epoch a submitter sends, or after it if the submitter is late.
     fn offset_ms(&mut self, burst_ms: u64) -> u64 {
-        if self.workload == Workload::Wave {
+        if self.workload.is_wave() {
             let second_ms = self.burst_length_ms();
             let within = match self.rng.random_bool(IN_CREST) {
                 true => 0..second_ms,

@@ -22,9 +22,16 @@ pub enum Workload {
     /// Quarry, with 60% of each epoch sent within one second and the rest within the next two.
     /// Every fifth epoch has 1.4 times the submissions.
     Wave,
+    /// Wave, where each submitter has its own connections and waits for its verified outcomes.
+    Crowd,
 }
 
 impl Workload {
+    /// Whether each epoch's traffic comes within three seconds.
+    pub(crate) fn is_wave(self) -> bool {
+        matches!(self, Self::Wave | Self::Crowd)
+    }
+
     /// This workload at its full size. On a small machine, scale the result down before generating
     /// the traffic.
     pub fn spec(self, validators: usize, epochs: u64) -> Spec {
@@ -36,6 +43,7 @@ impl Workload {
             Self::Cutoff => ("cutoff", 1),
             Self::Outcomes => ("outcomes", 1),
             Self::Wave => ("wave", 1),
+            Self::Crowd => ("crowd", 1),
         };
         Spec {
             name: name.to_owned(),
@@ -44,7 +52,7 @@ impl Workload {
             projects: 2_000 * size,
             epochs,
             epoch_ms: 12_000,
-            await_outcomes: self == Self::Outcomes,
+            await_outcomes: matches!(self, Self::Outcomes | Self::Crowd),
             faults: Vec::new(),
         }
     }

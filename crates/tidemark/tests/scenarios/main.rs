@@ -8,6 +8,7 @@ mod attestations;
 mod clocks;
 mod committee;
 mod crashes;
+mod crowd;
 mod devnet;
 mod disks;
 mod faulty;

@@ -123,6 +123,7 @@ fn honest() -> RunRecord {
         sends: Vec::new(),
         outcome_waits: Vec::new(),
         asks: Default::default(),
+        held: Default::default(),
         anchored: Vec::new(),
         reports: Vec::new(),
         recoveries: Vec::new(),
