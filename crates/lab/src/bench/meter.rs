@@ -49,6 +49,8 @@ pub struct ResourceUsage {
     pub checks_per_submission: Option<f64>,
     /// What validators sent after the first epoch, for each lone client and epoch in which it voted.
     pub egress_bytes_per_client: Option<f64>,
+    /// What they sent in the whole run.
+    pub egress_mb: f64,
     /// CPU seconds a second, summed over validators.
     pub validator_cores: f64,
     /// The same for the clients and the links.
@@ -245,6 +247,7 @@ impl Meter {
             deliveries_per_submission: sum(|gauge| gauge.deliveries.total)
                 / demand.sent.max(1) as f64,
             checks_per_submission: per(sum(|gauge| gauge.checks.total), demand.listed),
+            egress_mb: sum(|gauge| gauge.egress_bytes.total) / MB,
             egress_bytes_per_client: per(
                 self.epochs.iter().skip(1).map(|it| it.egress_mb * MB).sum(),
                 demand.client_epochs,

@@ -17,11 +17,10 @@ fn what_validators_say_they_sent_to_a_crowd_is_about_what_passed_their_uplinks()
     let queues = run.read("logs/uplinks.log");
     let bytes = |text: &str| text.split(' ').next().unwrap().parse::<f64>().unwrap();
     let passed_mb = queues.split("Sent ").skip(1).map(bytes).sum::<f64>() / 1e6;
-    let said = |epoch| run.figure(&format!("/usage_by_epoch/{epoch}/egress_mb"));
-    let said_mb: f64 = (0..4).map(said).sum();
-    // The kernel also counts what was sent before the load and after it.
+    let said_mb = run.figure("/egress_mb");
+    // The kernel also counts Ethernet's headers, packets sent again, and the mesh's start.
     assert!(
-        (0.5..1.05).contains(&(said_mb / passed_mb)),
+        (0.75..1.05).contains(&(said_mb / passed_mb)),
         "{said_mb} MB of {passed_mb}"
     );
 }
