@@ -116,6 +116,8 @@ impl Args {
             None
         };
         let first = mesh.next_whole_epoch();
+        // The suggested vote gives the present as its block's time, which must fall in an epoch.
+        crate::clock::sleep_until_ms(mesh.network.genesis.start_ms(Epoch(0))).await;
         self.suggest(&mesh, first)?;
 
         let traffic = async {
