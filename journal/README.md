@@ -39,6 +39,8 @@ won, and our wrong guesses.
 | [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
 | [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
 | [what-cannot-be-known.md](what-cannot-be-known.md) | which losses after more than f faults no program can prevent |
+| [copies.md](copies.md) | how a restored folder knows that it is a copy |
+| [quorum.md](quorum.md) | one rule for whether there is a quorum |
 | [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
 
 ## Waves and overload
@@ -84,6 +86,7 @@ won, and our wrong guesses.
 | [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |
 | [packets.md](packets.md) | larger packets between validators, where the path takes them |
 | [link-threads.md](link-threads.md) | spare threads for the links, only during a surge |
+| [paths.md](paths.md) | replacing a network path that stops working |
 | [introductions.md](introductions.md) | finding a validator that missed a handover, and what strangers can cost the peer port |
 
 ## For users and operators
@@ -119,6 +122,7 @@ won, and our wrong guesses.
 | [links.md](links.md) | delays, cuts and processes without root |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [waves.md](waves.md) | waves and fleets in the benchmark |
+| [crowd-benchmark.md](crowd-benchmark.md) | lone clients, TLS and limited uplinks in the benchmark |
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [figures-with-the-gate.md](figures-with-the-gate.md) | all figures from before bundles and the waiting room |
@@ -153,12 +157,11 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [The anchor log can hide a rescue, or show one that was called off](bugs/rescues/log-hides-a-rescue.md) | tried | `the_log_cannot_hide_a_rescue`, `the_log_cannot_show_a_rescue_that_was_called_off` |
 | [A reader with one URL cannot tell whether there was a rescue](bugs/rescues/one-url-hides-a-rescue.md) | none is possible | `a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue` |
 | [The contract keeps a batch that a rescue gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
-| [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | none is possible | `restored_machines_make_no_rival_although_the_log_is_down` |
-| [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | none is possible | `nor_does_it_together_with_an_old_data_folder` |
+| [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | only block snapshots remain | `block_snapshots_make_no_rival_…` |
+| [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | only block snapshots remain | `nor_does_a_block_snapshot_of_both_folders` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
-| [A log on an old snapshot can anchor a replaced history, if `--trust-folder` was left on](bugs/rescues/log-anchors-another-history.md) | partial | `nor_on_a_snapshot_from_before_it_was_given` |
 | [A quorum of retired keys can forge its own era](bugs/handovers/retired-keys-forge-their-era.md) | none is possible | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
-| [A retired committee's keys can fill an emptied log with forgeries](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` |
+| [A retired committee's keys can plant forgeries in a log that has heard of no handover](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `nor_do_they_in_a_log_that_has_heard_of_no_handover` |
 | [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible | "retired shares cannot name another successor before their handover is posted" |
 
 ### Halts and hangs
@@ -194,7 +197,6 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
 | [An overload leaves more in flight at the cutoff than the gate did](bugs/load/overload-queues-at-the-cutoff.md) | not tried | `in_an_overload_little_is_left_queueing_at_the_cutoff`, `it_is_gone_although_cutoffs_pass_meanwhile` |
 | [On thin links and a busy machine, receipts come long after their wait](bugs/load/thin-links-delay-receipts.md) | not tried | none |
-| [With syncs of 2 s, votes are refused as `no_quorum`](bugs/load/slowest-syncs-pass-for-no-quorum.md) | not tried | none |
 | [After an outage or a start, a slow mesh opens an epoch too late for its votes](bugs/load/epoch-opens-too-late.md) | tried | `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted` |
 | [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | partial | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
 | [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |
@@ -220,9 +222,6 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [Over plain HTTP, two tabs can use up a browser's connections to a server](bugs/clients/followers-block-a-pages-reads.md) | partial | "two tabs leave one of a server's six connections free" |
 | [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
 | [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
-| [`--unmarked-keys` can publish one old key file in sixteen](bugs/secrets/old-key-file-passes-for-a-public-key.md) | none is possible | `nor_is_it_if_unmarked_keys_are_accepted` |
-| [A relay accepts a copy of the contract whose constructor planted a second key](bugs/clients/relay-accepts-other-code.md) | tried | "it refuses the right code from a constructor that has stored a second key" |
-| [`pip install tidemark` fetches a stranger's package](bugs/clients/python-name-is-a-strangers.md) | none is possible | `test_whoever_asks_pip_for_the_name_that_they_import_asks_for_this_package` |
 | [A later name cannot be looked up while every server is down](bugs/clients/no-names-without-servers.md) | none is possible | `a_new_client_finds_a_later_name_while_every_server_refuses` |
 | [A restarted validator, or a newcomer, knows of no submitter's debt](bugs/bounds/restart-forgives-debts.md) | not tried | `nor_does_a_restart` |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |

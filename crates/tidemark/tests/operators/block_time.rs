@@ -120,7 +120,8 @@ fn a_receipt_is_saved_or_nothing_is_signed() {
     let (desk, _processes) = (&network.outsider, network.start());
     let time = humantime::format_rfc3339(SystemTime::now());
     let submit = format!("submit --key 0.key --project 0 --block-time {time} --file");
-    desk.refuses(&format!("{submit} mesh.json --out no/r.json"), "no/r.json");
+    let mut unsaved = desk.command(&format!("{submit} mesh.json --out no/r.json"));
+    assert!(error_of(&mut unsaved).contains("no/r.json"));
 
     // This would be a second hash, if that run had signed.
     let mut unheard = desk.command(&format!("{submit} genesis.json --out r.json"));
