@@ -40,6 +40,7 @@ won, and our wrong guesses.
 | [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
 | [what-cannot-be-known.md](what-cannot-be-known.md) | which losses after more than f faults no program can prevent |
 | [copies.md](copies.md) | how a restored folder knows that it is a copy |
+| [unfinished.md](unfinished.md) | four cures that are written, and not in force |
 | [quorum.md](quorum.md) | one rule for whether there is a quorum |
 | [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
 
@@ -139,7 +140,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [Without its block's time, a slow run votes in the next epoch](bugs/clients/clock-moves-a-vote.md) | tried | `a_slow_run_votes_in_its_blocks_epoch_although_it_is_not_told_the_time` |
+| [After an outage, one late vote can decide a project](unfinished.md) | written | none |
 
 ### Lost data and wrong answers, after more than 8 have failed
 

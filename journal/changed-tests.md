@@ -135,3 +135,19 @@ These statements in the guides gave way to a fix:
 | After a rescue, those who lost their disks are `voting` at once. | They vote at once, but [say `recovering`](bugs/rescues/readyz-hides-the-last-copy.md) while the history is scarce. |
 | A rescued mesh waits at least 3 s for what absent disks kept. | [2 s](bugs/tests/rescue-check-measures-its-neighbours.md), if nobody in touch can add to it. It still waits for a whole epoch. |
 | A TypeScript read tries for 30 s. | [Up to five times that](bugs/clients/ts-hedging-floods-slow-link.md) while a long reply keeps arriving. |
+
+## Since `20459948`
+
+Nobody but its author has yet checked any of these changes.
+
+| test | change and reason |
+|---|---|
+| Every test and script that voted with no time | It gives one, which is now demanded. |
+| `a_slow_run_votes_in_its_blocks_epoch_…`, `the_clock_chooses_no_epoch_for_a_hash_that_cannot_be_recorded`, `a_file_that_comes_slowly_…` | They expect a refusal, or the block's epoch. They pinned the clock's default. |
+| `the_clock_is_read_before_the_file_is`, `nor_is_it_if_unmarked_keys_are_accepted` | Deleted with their features. `marked_keys.rs` expects the flag to fail. |
+| `a_vote_counts_for_its_own_epoch…`, and an accepted line in `vote_lines.rs` | A repeated key gets no counts, and a line may not mix separators. |
+| `test_a_liars_genesis_does_not_bloat_the_client` | It expects `Unavailable`, since an unreadable reply proves nothing. |
+| The expected failures for the Python name, the planted key, restored machines and an empty log's roll call | They are plain tests. The last two keep expected failures for their limits. |
+| Tests that gave `--trust-folder`, founded a log or lost both its folders | They run `tidemark vouch`, or hand over `new-network`. Five failed without that. |
+| `but_never_in_a_sound_mesh_even_at_a_handover` | It also asserts that nobody is stalled. |
+| `tests/outside/relay.js` | It drops packets from unknown ports, where it threw. So it never exercises a call from a new port. |

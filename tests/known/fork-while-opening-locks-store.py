@@ -29,7 +29,7 @@ async def main():
     worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=[20])
     worker.start()
     open("worker", "w").write(str(worker.pid))
-    await (await opening).vote([("0", 0, bytes(32))])
+    await (await opening).vote([("0", 0, bytes(32))], block_time=time.time())
     os.kill(os.getpid(), 9)
 
 asyncio.run(main())
