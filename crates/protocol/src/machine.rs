@@ -115,6 +115,8 @@ pub enum Input {
     Horizon(crate::Horizon),
     /// Replaces what the validator has been told of submitters' debts.
     Debts(Arc<crate::Debts>),
+    /// See [`ShellInput::UpgradeComplete`](crate::ShellInput::UpgradeComplete).
+    UpgradeComplete,
 }
 
 /// A number that matches a reply to its request. The shell never uses the same one twice.
@@ -498,6 +500,9 @@ pub struct MachineStatus {
     pub behind: bool,
     /// Whether its lane is closed in every open epoch, so that it must refuse new submissions.
     pub is_shut: bool,
+    /// Whether it is [on trial](crate::Tuning::is_on_trial), and can sign no more until its upgrade is
+    /// complete. It then has proof that an honest validator's is.
+    pub awaits_upgrade: bool,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
     /// Whether it has signed a batch for that epoch, which may therefore be final elsewhere.

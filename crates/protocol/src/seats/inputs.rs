@@ -54,6 +54,8 @@ pub enum ShellInput {
     Links(BTreeMap<Epoch, Hash>),
     /// The operator's shares of coins, read afresh.
     Shares(Vec<Vec<u8>>),
+    /// The process is no longer [on trial](crate::Tuning::is_on_trial), and its disk says so.
+    UpgradeComplete,
 }
 
 impl<M: Machine> Seats<M> {
@@ -149,6 +151,10 @@ impl<M: Machine> Seats<M> {
             ShellInput::Amendments(answer) => self.on_amendments(now, answer),
             ShellInput::Survey(hash, survey) => {
                 self.give_all(now, || Input::Survey(hash, survey.clone()))
+            }
+            ShellInput::UpgradeComplete => {
+                self.setup.tuning.is_on_trial = false;
+                self.give_all(now, || Input::UpgradeComplete);
             }
             ShellInput::Links(links) => self.follower.on_links(links),
             ShellInput::Rival(theirs) => self.follower.on_rival(&theirs),
