@@ -1,9 +1,5 @@
 //! Open bugs, in which nothing in reach shows what has happened. See `journal/what-cannot-be-known.md`.
 
-use std::sync::Arc;
-
-use tidemark_types::{Change, Registration, RegistryChange, SubmitterId};
-
 use crate::backups::{assert_makes_no_batch, roll_back};
 use crate::world::{FOUNDERS, World};
 
@@ -15,6 +11,7 @@ fn rescue_and_resume(world: &mut World, signers: &[usize]) {
 }
 
 #[test]
+<<<<<<< HEAD
 #[should_panic(expected = "a final batch was replaced")]
 fn a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach() {
     let mut world = World::new();
@@ -73,6 +70,8 @@ fn assert_a_revocation_outlasts_a_rescue(lost: &[usize]) {
 
 /// A limit of the fault model. A block snapshot keeps its stamp, so this is what a power cut looks like.
 #[test]
+=======
+>>>>>>> 28a1f2e1 (Give no receipt while a rescue could undo the handover)
 #[should_panic(expected = "it made a rival")]
 fn block_snapshots_make_no_rival_although_the_log_is_down() {
     let mut world = World::new();
