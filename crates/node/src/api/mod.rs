@@ -14,6 +14,7 @@ mod outcomes;
 mod outlines;
 mod page;
 mod read;
+mod settlement;
 mod shelf;
 mod state;
 mod submit;
@@ -98,6 +99,7 @@ fn router(
         .routes(routes!(outlines::outline))
         .routes(routes!(attestations::attestation))
         .routes(routes!(attestations::signature_parts))
+        .routes(routes!(settlement::settlement))
         .routes(routes!(wanted::wanted, wanted::offer))
         .routes(routes!(wanted::offer_piece))
         .routes(routes!(operate::directory))

@@ -13,6 +13,7 @@ mod projects;
 mod read;
 mod registry;
 mod roll_call;
+mod settlement;
 mod status;
 mod submit;
 mod url;
@@ -30,6 +31,7 @@ pub use read::{
 };
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use roll_call::{AnchorHeadersReply, Progress, RollCallAnswer};
+pub use settlement::{PREFER_SETTLED, Settlement};
 pub use status::{
     AnchorState, AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status,
     UpgradeStage, UpgradeStatus,
