@@ -46,6 +46,15 @@ test.each([
   }
 });
 
+test.each(vectors.redemptions)("redeeming: $why", ({ rescue, encoding, hash, claim, proofs, fate }) => {
+  expect(bytesToHex(F.rescue.encode(rescue.rescue))).toBe(encoding);
+  expect(F.rescueHash(rescue.rescue)).toBe(hash);
+  const rescued = new Network(vectors.genesis[0].value);
+  expect(rescued.learn([rescue], "log")).toBe(true);
+  if (fate) expect(rescued.verifyFate(claim, proofs).fate).toBe(fate);
+  else expect(() => rescued.verifyFate(claim, proofs)).toThrow();
+});
+
 test.each(vectors.registrars)("a genesis whose registrar has several keys", ({ value }) => {
   expect(F.parse(F.charter, value, "genesis")).toEqual(value);
 });

@@ -182,7 +182,9 @@ impl Tally {
                 Fate::NoConsensus => score.no_consensus += 1,
                 Fate::Conflict => score.conflict += 1,
                 Fate::Late => score.late += 1,
-                Fate::Pending | Fate::Absent | Fate::Unknown => unreachable!("it is listed"),
+                Fate::Pending | Fate::Absent | Fate::Redeemable | Fate::Unknown => {
+                    unreachable!("it is listed")
+                }
             }
         }
         for (score, has_voted) in self.scores.iter_mut().zip(has_voted) {

@@ -70,6 +70,7 @@ enum Move {
         ahead: u8,
         tips: [Option<(u8, i8)>; 4],
         clock: u64,
+        redeemed: Vec::new(),
     },
     /// Says that it holds so much of every lane, which may start a haul.
     Boast {
@@ -303,6 +304,7 @@ impl Liar {
                         distance_ms: (clock >> 32) as u32,
                     },
                     evidence: Vec::new(),
+                    redeemed: Vec::new(),
                 };
                 self.say(
                     to,

@@ -359,6 +359,7 @@ class Fate(StrEnum):
     CONFLICT = auto()
     PENDING = auto()
     ABSENT = auto()
+    REDEEMABLE = auto()
 
 
 @dataclass(frozen=True)

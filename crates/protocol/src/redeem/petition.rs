@@ -1,0 +1,109 @@
+//! The message in which a validator asks its peers to list old claims, and how it is checked.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::api::RedeemRequest;
+use tidemark_types::{
+    AmendmentLog, Checks, Claim, Committee, Editions, Epoch, Genesis, Hash, Receipt, Registry,
+    Submission, bundles,
+};
+
+use super::MOST_REDEEMED;
+use crate::message::SUBMISSION;
+
+/// Claims that a validator wants listed, with what shows that they are genuine.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Petition {
+    /// Receipts of reopened epochs.
+    pub receipts: Vec<Receipt>,
+    /// Bundles, each with the reopened epoch whose parcel carried it. A disk has no certificate for the
+    /// last parcels of a lane, so these are checked by their submitters' signatures.
+    pub bundles: Vec<(Epoch, Vec<Submission>)>,
+}
+
+/// A genuine claim, and how many of its submitter's claims for that epoch may be redeemed before it is
+/// turned down. Without that limit, a liar with a submitter's key could make the listings grow for ever.
+pub(super) type Granted = (Claim, usize);
+
+/// The registries of the reopened epochs, by the number of their edition. A key that has been replaced
+/// since was still good for the votes that it had signed by then.
+#[derive(Default)]
+pub(super) struct OldRegistries(BTreeMap<u64, Arc<Registry>>);
+
+impl OldRegistries {
+    fn of(&mut self, genesis: &Genesis, log: &AmendmentLog, epoch: Epoch) -> Option<&Registry> {
+        let restarts = genesis.redeemable_restarts();
+        let terms = (restarts.flat_map(|it| &it.schedule.open)).find(|it| it.epoch == epoch)?;
+        let (founding, registry) = (&genesis.eras()[0].membership, terms.editions.registry);
+        Some(match self.0.entry(registry.number) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let from = founding.editions();
+                let path = log.path(from, Editions { registry, ..from }).ok()?;
+                place.insert(founding.after(&path).registry().clone())
+            }
+        })
+    }
+}
+
+impl Petition {
+    /// The hash by which an answer names it.
+    pub fn hash(&self) -> Hash {
+        Hash::tagged("tidemark/petition", self)
+    }
+
+    /// Whole parcels are added to a petition until it would fill a digest.
+    fn most_submissions(genesis: &Genesis) -> usize {
+        let limits = genesis.eras().iter().map(|it| it.membership.limits());
+        MOST_REDEEMED + limits.fold(0, |most, it| most.max(it.parcel_submissions)) as usize
+    }
+
+    /// An upper bound on the encoding of an honest petition.
+    pub(crate) fn most_bytes(genesis: &Genesis) -> usize {
+        let receipt = 1024 + 64 * Committee::SIZES.end();
+        RedeemRequest::MOST * receipt + Self::most_submissions(genesis) * (12 + SUBMISSION)
+    }
+
+    pub(super) fn submissions(&self) -> usize {
+        self.bundles.iter().map(|it| it.1.len()).sum()
+    }
+
+    /// Its genuine claims, in order. Forged bundles are left out, since an honest disk stores parcels
+    /// unchecked. Returns `None` if no honest validator made it, or if we lack a registry to judge it by.
+    pub(super) fn grant(
+        &self,
+        genesis: &Genesis,
+        log: &AmendmentLog,
+        registries: &mut OldRegistries,
+    ) -> Option<Vec<Granted>> {
+        if self.receipts.len() > RedeemRequest::MOST
+            || self.submissions() > Self::most_submissions(genesis)
+        {
+            return None;
+        }
+        let receipts = RedeemRequest::of(&self.receipts);
+        receipts.verify(genesis).ok()?;
+        let mut granted = Vec::from_iter(receipts.claims().map(|it| (*it, usize::MAX)));
+        for (epoch, submissions) in &self.bundles {
+            let (registry, era) = (
+                registries.of(genesis, log, *epoch)?,
+                genesis.lanes_of(*epoch),
+            );
+            for bundle in bundles(submissions) {
+                let mut checks = Checks::new(era);
+                if bundle[0].claim.window(era).contains(epoch)
+                    && bundle.check(registry, &mut checks).is_ok()
+                    && checks.all_pass()
+                {
+                    let in_a_lane = registry.allowance(bundle.submitter(), era.limits());
+                    let most = in_a_lane as usize * era.committee().size();
+                    granted.extend(bundle.iter().map(|it| (it.claim, most)));
+                }
+            }
+        }
+        Some(granted)
+    }
+}
