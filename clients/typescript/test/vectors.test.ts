@@ -24,7 +24,7 @@ const verdict = (isValid: unknown): string => (isValid ? "valid" : "invalid");
 
 test("no section of the file is left out here", () => {
   const tested = `amendments attestations batch_headers batches certificates eras fates genesis parcel_headers receipts
-    bundles registrars rescue_records rescues results signatures submissions trees`;
+    bundles redemptions registrars rescue_records rescues results signatures submissions trees`;
   // This client signs each claim alone, so it never has to find where a bundle ends.
   expect(Object.keys(vectors).sort()).toEqual([...tested.split(/\s+/), "bundle_splits"].sort());
 });
