@@ -7,6 +7,7 @@
 //! `record`, which `audit` checks against the five promises.
 
 pub mod audit;
+mod authority;
 pub mod bench;
 mod chain;
 mod clock;

@@ -11,7 +11,7 @@ use tidemark_client::Client;
 use tidemark_types::SubmitterId;
 
 use super::{Figures, Violation};
-use crate::mesh::read_directory;
+use crate::authority::read_directory;
 use crate::record::{self, RunRecord};
 
 /// Check what `tidemark load` recorded against Tidemark's five promises, and report performance.

@@ -12,8 +12,8 @@ use tidemark_types::{Epoch, Genesis};
 use tokio::sync::mpsc;
 
 use super::{Plan, Progress, Shard};
+use crate::authority::read_directory;
 use crate::links::{Conditions, Links, RoundTrips, seen_from_regions};
-use crate::mesh::read_directory;
 use crate::workload::{self, Manners, Trace, Workload};
 
 /// The least time before the first epoch begins, which is enough to make and sign the first

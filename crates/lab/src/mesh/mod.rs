@@ -31,7 +31,7 @@ pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
 pub use self::ports::Ports;
 pub use self::process::{Process, Tether};
-pub(crate) use self::tls::{TlsPort, read_directory};
+pub(crate) use self::tls::TlsPort;
 use crate::links::{Conditions, Links, Uplinks};
 use crate::load::Plan;
 use crate::workload::{Spec, Trace};

@@ -5,17 +5,16 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, CustomExtension, DnType, IsCa, KeyPair,
 };
-use tidemark_client::{Directory, trust_authorities_in};
+use tidemark_client::Directory;
 
 use super::{Network, Node};
+use crate::authority::{AUTHORITY_FILE, read_directory};
 
-const AUTHORITY_FILE: &str = "authority.pem";
 /// A public authority's certificates also carry policies, URLs and proofs of logging. This much
 /// padding in each stands for those, so that a handshake costs about what a real one does.
 const PADDING_BYTES: usize = 450;
@@ -82,23 +81,4 @@ fn padded(mut params: CertificateParams) -> CertificateParams {
     let padding = CustomExtension::from_oid_content(PADDING_OID, vec![0; PADDING_BYTES]);
     params.custom_extensions.push(padding);
     params
-}
-
-/// Reads a network's `mesh.json`, and has this process trust the authority beside it, if there is one.
-pub(crate) fn read_directory(file: &Path, must_use_tls: bool) -> Result<Directory> {
-    let directory = Directory::load(file)?;
-    let uses_tls = directory
-        .validators
-        .iter()
-        .all(|it| it.starts_with("https://"));
-    ensure!(
-        uses_tls || !must_use_tls,
-        "--tls needs https URLs in {}; `tidemark layout --tls` makes such a network",
-        file.display()
-    );
-    let authority = file.with_file_name(AUTHORITY_FILE);
-    if authority.exists() {
-        trust_authorities_in(&authority);
-    }
-    Ok(directory)
 }
