@@ -7,6 +7,7 @@ mod liar;
 mod network;
 mod ports;
 mod process;
+mod setup;
 mod tls;
 mod wiring;
 
@@ -31,8 +32,9 @@ pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
 pub use self::ports::Ports;
 pub use self::process::{Process, Tether};
+pub use self::setup::MeshSetup;
 pub(crate) use self::tls::TlsPort;
-use crate::links::{Conditions, Links, Uplinks};
+use crate::links::Links;
 use crate::load::Plan;
 use crate::workload::{Spec, Trace};
 
@@ -44,43 +46,6 @@ const USUAL_START_MS: u64 = 2_000;
 const KEYS_PER_MS: u64 = 1_000;
 /// How long before its first epoch the load generator must be started.
 const NOTICE_MS: u64 = 2_000;
-
-/// How to run a network.
-pub struct MeshSetup {
-    /// The `tidemark` program.
-    pub program: PathBuf,
-    /// The folder for each process's log.
-    pub logs: PathBuf,
-    /// The state of the links at first. Without it there are none, and processes connect directly.
-    pub conditions: Option<Conditions>,
-    /// The validators that run another program.
-    pub liars: Option<Liars>,
-    /// Whether each process gets a wall clock of its own, which can be stepped.
-    pub own_clocks: bool,
-    /// For each validator that may join later, the index of the founder that it replaces and whose
-    /// links it copies. Newcomers are numbered after the founders.
-    pub newcomers: Vec<usize>,
-    /// Whether clients reach the founders and the anchor log by TLS.
-    pub tls: bool,
-    /// The limit on what each validator sends, if any.
-    pub uplinks: Option<Uplinks>,
-}
-
-impl MeshSetup {
-    /// Honest validators that connect directly and share the machine's clock.
-    pub fn plain(program: PathBuf, logs: PathBuf) -> Self {
-        Self {
-            program,
-            logs,
-            conditions: None,
-            liars: None,
-            own_clocks: false,
-            newcomers: Vec::new(),
-            tls: false,
-            uplinks: None,
-        }
-    }
-}
 
 /// The processes of one [`Network`]. Dropping it kills them.
 pub struct Mesh {
