@@ -133,7 +133,7 @@ won, and our wrong guesses.
 
 ## Open bugs
 
-[The README](../README.md#known-issues) says what each means for a user. An *expected failure* is a test that CI runs, and that passes only while the bug shows.
+[The README](../README.md#known-issues), [the known issues](../docs/known-issues.md) and [the fault model's limits](../docs/promises.md#what-is-not-promised) say what each means for a user. An *expected failure* is a test that CI runs, and that passes only while the bug shows.
 A fix was *tried* if one was built and fell short. After a *partial* one, the rest was not tried. Where *none is possible*, the page gives the argument.
 
 ### Lost data and wrong answers, with at most 8 faulty validators

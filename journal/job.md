@@ -18,7 +18,7 @@ Lag is easy to buy dishonestly, so it has guards:
 On `data/world-rtt.csv`, with no CPU or disk time, a receipt needs one round trip to a quorum: 259 ms for the
 worst-placed validator, and about 328 with 8 down. Lag needs about five all-to-all steps: 491 ms, and about
 766 with 8 down. The closest real system that we know, Powerloom's validator mesh, reported a median of 89
-to 97 s, of which 75 s were configured windows, and 2.26% of epochs missed.
+to 97 s, of which 75 s were configured windows, and 2.26% of epochs missed. Its network closed in 2026.
 
 We aimed for a worst lag of 1.25 s with all up and 2 s with 8 faulty, receipts in 350 and 500 ms, and then
 for 5 cores across the mesh. [docs/performance.md](../docs/performance.md) has what we reached.
