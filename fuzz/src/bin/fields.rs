@@ -4,12 +4,13 @@
 
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::sow;
-use tidemark_types::files::fields;
+use tidemark_types::files::{fields, fields_before_comment};
 
-const SEEDS: [&str; 3] = [
+const SEEDS: [&str; 4] = [
     "assign\t1\u{a0}203\t\t7\r\n",
     "\"60.5\";\"7\";near;;",
     " add  key a b",
+    "assign,1,7,# a comment,,",
 ];
 
 fuzz_target!(
@@ -18,6 +19,11 @@ fuzz_target!(
 );
 
 fn check(line: &str) {
+    if let Ok(read) = fields_before_comment(line) {
+        let (order, comment) = line.split_once('#').unwrap_or((line, " "));
+        assert!(read.is_empty() || comment.starts_with(' '));
+        assert_eq!(fields(order), Ok(read));
+    }
     let Ok(read) = fields(line) else {
         return;
     };

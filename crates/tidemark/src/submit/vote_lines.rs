@@ -109,6 +109,14 @@ mod tests {
     }
 
     #[test]
+    fn a_vote_line_has_no_comment_behind_which_a_failed_cell_could_hide() {
+        let hash = Hash::of(b"snapshot");
+        for line in [format!("60,7,3,{hash},#NV"), format!("### 7 3 {hash}")] {
+            assert!(parse(line.as_bytes()).is_err(), "{line}");
+        }
+    }
+
+    #[test]
     fn a_line_that_a_spreadsheet_saved_is_the_same_vote() {
         let hash = Hash::of(b"snapshot");
         for line in [
