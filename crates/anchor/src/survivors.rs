@@ -48,19 +48,25 @@ impl Survivors {
         }
     }
 
-    /// The entries of a batch, or nothing if nobody has left them.
-    pub fn entries(&self, epoch: Epoch) -> io::Result<Vec<u8>> {
-        match fs::read(entries_file(&self.folder.lock(), epoch)) {
+    /// The entries of a batch or one part of them, or nothing if nobody has left them.
+    pub fn entries(&self, epoch: Epoch, part: Option<u32>) -> io::Result<Vec<u8>> {
+        match fs::read(entries_file(&self.folder.lock(), epoch, part)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             read => read,
         }
     }
 
     /// Keeps a batch's verified entries, and drops what was left of the epochs before `oldest`.
-    pub fn add_entries(&self, epoch: Epoch, entries: &[u8], oldest: Epoch) -> io::Result<()> {
+    pub fn add_entries(
+        &self,
+        epoch: Epoch,
+        part: Option<u32>,
+        entries: &[u8],
+        oldest: Epoch,
+    ) -> io::Result<()> {
         let folder = self.folder.lock();
         drop_before(&folder, oldest)?;
-        let path = entries_file(&folder, epoch);
+        let path = entries_file(&folder, epoch, part);
         match fs::read(&path).is_ok_and(|held| held == entries) {
             true => sync_folder_of(&path),
             false => write_whole(&path, entries).map_err(io::Error::other),
@@ -219,8 +225,9 @@ impl Lane {
     }
 }
 
-fn entries_file(folder: &Path, epoch: Epoch) -> PathBuf {
-    folder.join(format!("{PREFIX}{}-entries", epoch.0))
+fn entries_file(folder: &Path, epoch: Epoch, part: Option<u32>) -> PathBuf {
+    let part = part.map(|it| format!("-{it}")).unwrap_or_default();
+    folder.join(format!("{PREFIX}{}-entries{part}", epoch.0))
 }
 
 fn drop_before(folder: &Path, oldest: Epoch) -> io::Result<()> {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidemark_client::{Error, Server};
 use tidemark_protocol::{Disk, Record, Remains, ShellInput, Writes};
 use tidemark_store::Folder;
@@ -23,8 +23,6 @@ use crate::timers::{OFFER_RETRY, SALVAGE_RETRY};
 use crate::{Handle, survivors};
 
 /// A signer's part. `end` is the first epoch that the anchor log lacks.
-///
-/// What the log refuses, such as a huge batch's entries, stops no rescue, since it stays on this disk.
 pub async fn save_the_last_batches(
     log: &Server,
     (eras, key): (&Genesis, &SecretKey),
@@ -57,9 +55,9 @@ pub async fn save_the_last_batches(
     let held = last.filter_map(|it| history.batch(it));
     for batch in held.filter(|it| !it.entries.is_empty() && it.signed.verify(eras).is_ok()) {
         let epoch = batch.epoch();
-        if let Err(error) = log.offer_entries(epoch, &batch.entries).await {
-            warn!(%epoch, %error, "cannot leave a batch's entries with the anchor log: start with the others");
-        }
+        (log.offer_entries(epoch, &batch.entries).await).with_context(|| {
+            format!("cannot leave the entries of epoch {epoch} with the anchor log: sign again")
+        })?;
     }
     Ok(())
 }
@@ -102,12 +100,11 @@ pub async fn left_with(
     eras: &Genesis,
     epoch: Epoch,
 ) -> Result<Option<FinalBatch>, Error> {
-    let bytes = match log.left_entries(epoch).await {
-        Err(Error::Problem(it)) if it.retry_after_ms.is_none() => return Ok(None),
-        bytes => bytes?,
-    };
     let Offer { batch, results } = log.outline_at(&format!("batches/{epoch}"), eras).await?;
-    let entries = batch.header.read_entries(&bytes).ok();
+    let entries = match log.left_entries(&batch.header).await {
+        Err(Error::Problem(it)) if it.retry_after_ms.is_none() => None,
+        entries => entries?,
+    };
     Ok(entries.map(|entries| FinalBatch {
         entries,
         ..FinalBatch::hollow(batch, results)

@@ -39,8 +39,14 @@ impl Tree {
 
     /// The siblings between a leaf and the root, lowest first.
     pub fn path(&self, index: usize) -> Vec<Hash> {
+        self.path_above(0, index)
+    }
+
+    /// The same for a node that is `height` levels above the leaves.
+    pub(crate) fn path_above(&self, height: usize, index: usize) -> Vec<Hash> {
         self.levels
             .iter()
+            .skip(height)
             .enumerate()
             .filter_map(|(depth, level)| level.get((index >> depth) ^ 1))
             .copied()
@@ -122,23 +128,32 @@ impl Hasher {
 /// `leaves`. Returns `None` if the index is out of range or the path has the wrong length.
 pub fn root_from(
     item: &impl BorshSerialize,
-    mut index: u32,
-    mut leaves: u32,
+    index: u32,
+    leaves: u32,
     path: &[Hash],
 ) -> Option<Hash> {
-    if index >= leaves {
+    root_above(Hash::of(&crate::encode(&(LEAF, item))), index, leaves, path)
+}
+
+/// The same from the hash of node `index`, in a level that has `nodes` of them.
+pub(crate) fn root_above(
+    mut hash: Hash,
+    mut index: u32,
+    mut nodes: u32,
+    path: &[Hash],
+) -> Option<Hash> {
+    if index >= nodes {
         return None;
     }
-    let mut hash = Hash::of(&crate::encode(&(LEAF, item)));
     let mut siblings = path.iter();
-    while leaves > 1 {
+    while nodes > 1 {
         if index % 2 == 1 {
             hash = node(siblings.next()?, &hash);
-        } else if index + 1 < leaves {
+        } else if index + 1 < nodes {
             hash = node(&hash, siblings.next()?);
         }
         index /= 2;
-        leaves = leaves.div_ceil(2);
+        nodes = nodes.div_ceil(2);
     }
     siblings.next().is_none().then_some(hash)
 }

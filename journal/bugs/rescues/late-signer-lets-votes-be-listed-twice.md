@@ -10,7 +10,10 @@ surviving parcel held too, was listed again as late. Once the fourth started, bo
 **Fix.** `rescue sign` leaves the entries of the last batches with the log, which checks them against its headers. Each validator that lacks them fetches them when it starts.
 If no signer has them, or the log is down too, [the bug remains](lost-entries-are-listed-again.md).
 
-**Cost.** One more route, and about 360 kB on the log's disk for each of seven batches at the rated load. Nothing changes outside a rescue. If the log refuses entries, as it does over 8 MiB,
-`rescue sign` warns and goes on.
+**Cost.** One more route, and about 360 kB on the log's disk for each of seven batches at the rated load. Nothing changes outside a rescue.
+
+**Large batches.** At first the log refused over 8 MiB or 1.5 million entries, and `rescue sign` only warned. A genesis allows 75 million, or 4 GiB. Raising the limit would let a stranger fill the log's memory, and
+unchecked pieces would let one spoil a signer's upload. So a batch of over 131,072 entries goes in parts of that many. Each is a subtree of the entries' Merkle tree, which at most ten hashes prove, and takes under 8 MiB.
+A signer now fails if the log does not take its entries. `a_signer_leaves_two_million_entries_with_the_log_which_takes_no_false_part` checks it.
 
 **Test.** `nothing_is_listed_twice_although_the_only_good_disk_signs_and_does_not_start`, in `crates/tidemark/tests/disks/last_entries.rs`.

@@ -14,9 +14,9 @@ use tidemark_types::api::{
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
-    Entries, Epoch, Evidence, Handover, Hash, Invalid, MissingAmendments, Parcel, RefusalCode,
-    SignedAmendment, SignedHeader, SignedRescue, SignedTestimony, ValidatorId, ValidatorSet,
-    decode, encode,
+    BatchHeader, Entries, EntriesBuilder, Epoch, Evidence, Handover, Hash, Invalid,
+    MissingAmendments, Parcel, RefusalCode, SignedAmendment, SignedHeader, SignedRescue,
+    SignedTestimony, ValidatorId, ValidatorSet, decode, encode,
 };
 use tokio::time::timeout;
 
@@ -205,17 +205,35 @@ impl Server {
 
     /// Leaves the entries of one of its last batches with the anchor log, for a rescue.
     pub async fn offer_entries(&self, epoch: Epoch, entries: &Entries) -> Result<(), Error> {
-        let route = format!("entries/{epoch}");
-        self.post(&route, entries.to_bytes()).await.map(drop)
+        if entries.len() <= Entries::PART {
+            let route = format!("entries/{epoch}");
+            return self.upload(&route, entries.to_bytes()).await.map(drop);
+        }
+        for (part, bytes) in entries.proved_parts().enumerate() {
+            self.upload(&format!("entries/{epoch}?part={part}"), bytes)
+                .await?;
+        }
+        Ok(())
     }
 
-    /// The entries that were left with the anchor log, or nothing. They are not verified.
-    pub async fn left_entries(&self, epoch: Epoch) -> Result<Vec<u8>, Error> {
-        let request = self.get_request(&format!("entries/{epoch}"))?;
-        Ok(self
-            .fetch(request, Deposit::MOST_ENTRIES_BYTES)
-            .await?
-            .into())
+    /// The entries of this batch, if the anchor log has them all and they match the header.
+    pub async fn left_entries(&self, header: &BatchHeader) -> Result<Option<Entries>, Error> {
+        let get = async |query: &str| {
+            let request = self.get_request(&format!("entries/{}{query}", header.epoch))?;
+            let patience = TIMEOUT + MEBIBYTE_TIME * (Entries::MOST_PART_BYTES >> 20) as u32;
+            (self.fetch_within(request, Entries::MOST_PART_BYTES, patience)).await
+        };
+        if let Ok(whole) = header.read_entries(&get("").await?) {
+            return Ok(Some(whole));
+        }
+        let mut all = EntriesBuilder::with_capacity(0);
+        for part in 0..header.entry_parts() {
+            match Entries::read_unproved_part(&get(&format!("?part={part}")).await?) {
+                Ok(part) if !part.is_empty() => part.iter().for_each(|it| all.push(it)),
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(all.finish()).filter(|it| it.commitment() == header.entries))
     }
 
     /// Sends an amendment to a validator, which stores it and passes it on.

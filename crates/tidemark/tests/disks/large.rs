@@ -66,6 +66,33 @@ async fn a_batch_of_over_64_mib_reaches_a_validator_that_catches_up_and_one_that
     assert!(holds_it());
 }
 
+#[tokio::test]
+async fn a_signer_leaves_two_million_entries_with_the_log_which_takes_no_false_part() {
+    let rig = Rig::start_with(|it| (it.epoch_ms, it.limits.late_window) = (6000, 9)).await;
+    let batch = large_batch(&rig);
+    invented::restart_with(&rig, &[batch.to_bytes()], 4).await;
+    let (log, header) = (rig.client.anchor(), batch.header());
+    until("it to be anchored", async || {
+        log.header(Epoch(0)).await.ok()?
+    })
+    .await;
+    rig.mesh.kill(&VALIDATORS);
+
+    let first = batch.entries.proved_parts().next().unwrap();
+    let mut altered = first.clone();
+    *altered.last_mut().unwrap() ^= 1;
+    for (part, bytes) in [(0, altered), (1, first.clone()), (16, first.clone())] {
+        let route = format!("entries/0?part={part}");
+        assert!(log.upload(&route, bytes).await.is_err(), "{part}");
+    }
+    log.upload("entries/0?part=0", first).await.unwrap();
+    assert!(log.left_entries(header).await.unwrap().is_none());
+
+    rig.sign_rescue(VALIDATORS[3], &["--accept-the-risk"]);
+    let left = log.left_entries(header).await.unwrap();
+    assert!(left.as_ref() == Some(&batch.entries), "the log lacks them");
+}
+
 /// No validator knows the observer's URL, and each is ready to do without the entries.
 #[tokio::test]
 async fn a_batch_of_several_mib_that_only_an_observer_has_comes_back_after_every_disk_is_lost() {

@@ -155,9 +155,9 @@ async fn the_log_keeps_only_the_true_entries_of_a_batch_that_it_has_anchored() {
             .await
             .is_err()
     );
-    assert_eq!(
-        log.left_entries(epoch).await.unwrap(),
-        batch.entries.to_bytes()
-    );
-    assert!(log.left_entries(epoch.plus(99)).await.unwrap().is_empty());
+    let mut header = batch.header().clone();
+    let left = log.left_entries(&header).await.unwrap();
+    assert_eq!(left, Some(batch.entries));
+    header.epoch = epoch.plus(99);
+    assert_eq!(log.left_entries(&header).await.unwrap(), None);
 }

@@ -24,9 +24,6 @@ encodable! {
 }
 
 impl Deposit {
-    /// The most that the log keeps of one batch's entries. A wave of ten times the rated load takes half of it.
-    pub const MOST_ENTRIES_BYTES: usize = 8 << 20;
-
     /// The anchored epochs of which a log that needs `next` takes parcels and entries. Those are the ones
     /// that a working validator may lack as final, and the ones from which it would compute them.
     pub fn last_anchored(genesis: &Genesis, next: Epoch) -> Range<Epoch> {

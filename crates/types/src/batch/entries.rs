@@ -22,7 +22,7 @@ const RECENT_STATEMENTS: usize = 8;
 pub struct Entries {
     pub(super) rows: Vec<EntryRow>,
     pub(super) statements: Vec<Statement>,
-    tree: Tree,
+    pub(super) tree: Tree,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@ mod compact;
 mod entries;
 mod header;
 mod paged;
+mod parts;
 
 use std::sync::Arc;
 
