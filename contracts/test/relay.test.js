@@ -7,7 +7,7 @@ import { createServer } from "node:http";
 import net from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { concat, keccak256, parseEther, parseGwei, parseTransaction, size, toHex } from "viem";
+import { concat, getCreate2Address, keccak256, parseEther, parseGwei, parseTransaction, size, toHex } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { constructorArguments } from "../calls.js";
 import { compiled, path, startChain, writtenByRust } from "./chain.js";
@@ -268,18 +268,40 @@ async function getsPastLosses(context, unknownMethod) {
   }
 }
 
-test("it refuses other code that gives the right answers, unless it is told that code's hash", async (context) => {
+/** The factory that anvil has from the start. It takes a salt and then the code to run. */
+const FACTORY = "0x4e59b44847b379578588920cA78FbF26c0B4956C";
+const ourBytecode = new URL("../../crates/relay/src/Tidemark.hex", import.meta.url).pathname;
+
+/** The input with which `setUp` has just deployed its contract. */
+const deploymentOf = async (client) => (await client.getBlock({ includeTransactions: true })).transactions[0].input;
+
+async function create(client, data) {
+  const hash = await client.sendTransaction({ data });
+  return (await client.waitForTransactionReceipt({ hash })).contractAddress;
+}
+
+/** What a relay prints until it has taken or refused a contract. */
+async function verdict(url, address, flags) {
+  const running = devnet.start(`relay --rpc ${url} --contract ${address} --key ${ash.file} ${flags}`.trim());
+  await eventually("a verdict", () => /relaying|error/.test(running.output));
+  await running.stop("SIGKILL");
+  return running.output;
+}
+
+test("it refuses other code that gives the right answers, unless it is given that bytecode", async (context) => {
   const { url, client, contract, relay } = await setUp(context);
   const { address } = contract;
   const code = await client.getCode({ address });
-  const other = code.replace(keccak256(toHex("BadSignature()")).slice(2, 10), "00000000");
-  await client.setCode({ address, bytecode: other });
+  const altered = (hex) => hex.replace(keccak256(toHex("BadSignature()")).slice(2, 10), "00000000");
+  await client.setCode({ address, bytecode: altered(code) });
   const refusing = relay();
   await eventually("a verdict", () => /relaying|error/.test(refusing.output));
   assert.match(refusing.output, /is not the code that this program deploys/);
-  const command = `relay --rpc ${url} --contract ${address} --key ${ash.file} --code-hash ${keccak256(code)}`;
-  assert.match(await devnet.run(command, { code: 1 }), /is not the code/);
-  await relay(`--code-hash ${keccak256(other)}`).says("relaying");
+  assert.match(await verdict(url, address, `--bytecode ${ourBytecode}`), /is not the code/);
+  const file = devnet.inFolder("altered.hex");
+  writeFileSync(file, altered(readFileSync(ourBytecode, "utf8")));
+  const other = await create(client, altered(await deploymentOf(client)));
+  assert.match(await verdict(url, other, `--bytecode ${file}`), /relaying/);
 
   // A checkout with other line ends compiles to the same code, with another hash of the source at its end.
   await client.setCode({ address, bytecode: code.slice(0, -86) + "11".repeat(32) + code.slice(-22) });
@@ -295,15 +317,28 @@ test("it refuses the right code from a constructor that has stored a second key"
   ];
   // It stores the term, and returns the code that follows these 77 bytes.
   const data = concat(["0x7f", term, "0x7f", slot, "0x5561", toHex(size(code), { size: 2 }), "0x80604d5f395ff3", code]);
-  const { contractAddress } = await client.waitForTransactionReceipt({
-    hash: await client.sendTransaction({ data }),
-  });
-  assert.deepEqual(await contractAt("Tidemark", contractAddress).read("terms", thief), [0n, 2n ** 64n - 1n]);
-  const running = devnet.start(`relay --rpc ${url} --contract ${contractAddress} --key ${ash.file}`);
-  await eventually("a verdict", () => /relaying|error/.test(running.output));
-  await running.stop("SIGKILL");
-  assert.doesNotMatch(running.output, /relaying/, "it took the contract");
-  assert.match(running.output, /created by another constructor/);
+  const address = await create(client, data);
+  assert.deepEqual(await contractAt("Tidemark", address).read("terms", thief), [0n, 2n ** 64n - 1n]);
+  for (const [flags, refusal] of [
+    ["", /created by another constructor/],
+    [`--bytecode ${ourBytecode}`, /created by another constructor/],
+    [`--factory ${FACTORY} --salt ${thief}`, /do not give/],
+    [`--code-hash ${keccak256(code)}`, /unexpected argument/],
+  ]) {
+    const output = await verdict(url, address, flags);
+    assert.doesNotMatch(output, /relaying/, "it took the contract");
+    assert.match(output, refusal);
+  }
+});
+
+test("it checks a contract that a factory has created by its address", async (context) => {
+  const { client, url } = await setUp(context);
+  const [bytecode, salt] = [await deploymentOf(client), keccak256("0x02")];
+  const hash = await client.sendTransaction({ to: FACTORY, data: concat([salt, bytecode]) });
+  await client.waitForTransactionReceipt({ hash });
+  const address = getCreate2Address({ from: FACTORY, salt, bytecode });
+  assert.match(await verdict(url, address, ""), /give --factory and --salt/);
+  assert.match(await verdict(url, address, `--factory ${FACTORY} --salt ${salt}`), /relaying/);
 });
 
 test("it checks an old contract on an endpoint with no old state, once it is told the block", async (context) => {

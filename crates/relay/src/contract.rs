@@ -1,6 +1,7 @@
 //! The calls of `contracts/src/Tidemark.sol`, and a cache of which epochs it holds.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use alloy::primitives::{Address, Bytes, TxKind, hex, keccak256};
 use alloy::sol_types::{SolCall, SolValue};
@@ -11,7 +12,7 @@ use tidemark_types::{Epoch, Genesis};
 use tracing::warn;
 
 use crate::endpoint::{Block, Endpoint};
-use crate::origin::{Origin, creating_input, first_block_with_code};
+use crate::origin::{Creation, Origin, creating_input, first_block_with_code};
 use crate::wallet::Call;
 
 /// What `contracts/build.js` compiles. It is committed, so that building the relay needs no `solc`.
@@ -40,16 +41,26 @@ alloy::sol! {
 /// The transaction that deploys a network's contract.
 pub fn creation(genesis: &Genesis) -> Result<Call> {
     let key = Bytes::from(Attesters::of(&genesis.eras()[0].membership)?.key().0);
-    creation_with(genesis, key)
-}
-
-fn creation_with(genesis: &Genesis, key: Bytes) -> Result<Call> {
-    let arguments = (genesis.hash().0, key).abi_encode_params();
     Ok(Call {
         to: TxKind::Create,
-        input: [hex::decode(BYTECODE.trim())?, arguments].concat().into(),
+        input: [our_bytecode()?, arguments(genesis, key)].concat().into(),
         epoch: None,
     })
+}
+
+fn our_bytecode() -> Result<Vec<u8>> {
+    Ok(hex::decode(BYTECODE.trim())?)
+}
+
+fn arguments(genesis: &Genesis, key: Bytes) -> Vec<u8> {
+    (genesis.hash().0, key).abi_encode_params()
+}
+
+/// Whether two codes are the same, apart from the bytes in these places.
+fn is_same_but_for(note: Range<usize>, one: &[u8], other: &[u8]) -> bool {
+    one.len() == other.len()
+        && one[..note.start] == other[..note.start]
+        && one[note.end..] == other[note.end..]
 }
 
 /// A contract as it is in one block.
@@ -67,7 +78,7 @@ impl<'a> Contract<'a> {
     pub async fn at(
         endpoint: &'a Endpoint,
         address: Address,
-        origin: Origin,
+        origin: &Origin,
         eras: &Genesis,
     ) -> Result<Self> {
         let mut contract = Self {
@@ -95,30 +106,41 @@ impl<'a> Contract<'a> {
             .call("eth_getCode", (address, block.clone()))
             .await?;
         let key = Attesters::of(&era.membership)?.key().0.into();
-        let deployment = creation_with(eras, key)?.input;
-        let is_known = match origin {
-            Origin::Vouched(hash) => keccak256(&code) == hash,
-            Origin::Ours(_) => {
-                // A trial of the deployment returns the code, with this network's constants in it.
-                let trial = json!({ "data": deployment });
-                let ours: Bytes = endpoint.call("eth_call", (trial, block)).await?;
-                let end = ours.len().saturating_sub(METADATA_BYTES);
-                code.len() == ours.len() && code[..end] == ours[..end]
-            }
+        // Another compiler's note may have any length or none, so all of its bytecode must match.
+        let (bytecode, note_bytes) = match &origin.bytecode {
+            None => (our_bytecode()?, METADATA_BYTES),
+            Some(theirs) => (theirs.clone(), 0),
         };
+        let note_in = |code: &[u8]| code.len().saturating_sub(note_bytes)..code.len();
+        let deployment = Bytes::from([&bytecode[..], &arguments(eras, key)].concat());
+        // A trial of the deployment returns the code, with this network's constants in it.
+        let trial = json!({ "data": deployment });
+        let ours: Bytes = endpoint.call("eth_call", (trial, block)).await?;
         ensure!(
-            is_known,
+            is_same_but_for(note_in(&ours), &ours, &code),
             "the code at {address} is not the code that this program deploys, and may take forged \
-             batches: check the address. Only if you compiled it yourself, give its hash with --code-hash"
+             batches: check the address. Only if you compiled it yourself, give the result with --bytecode"
         );
-        if let Origin::Ours(block) = origin {
-            contract.check_creation(block, &deployment).await?;
+        let note = note_in(&bytecode);
+        match origin.creation {
+            Creation::Somewhere => contract.check_creation(None, &deployment, note).await?,
+            Creation::InBlock(it) => contract.check_creation(Some(it), &deployment, note).await?,
+            Creation::ByFactory(factory, salt) => ensure!(
+                factory.create2_from_code(salt, &deployment) == address,
+                "that factory and salt do not give {address} with our constructor, and another may \
+                 have stored a key that forges batches: check all three"
+            ),
         }
         Ok(contract)
     }
 
     /// Checks that the transaction which created it is our deployment, but for the compiler's note.
-    async fn check_creation(&self, given: Option<u64>, ours: &[u8]) -> Result<()> {
+    async fn check_creation(
+        &self,
+        given: Option<u64>,
+        ours: &[u8],
+        note: Range<usize>,
+    ) -> Result<()> {
         let (endpoint, address) = (self.endpoint, self.address);
         let block = match given {
             Some(block) => block,
@@ -127,15 +149,12 @@ impl<'a> Contract<'a> {
         let input = creating_input(endpoint, address, block).await?.with_context(|| {
             format!(
                 "cannot find the transaction that created {address}, which is not in block {block}: \
-                 give the number of its block with --created-in. A block explorer shows it"
+                 give the number of its block with --created-in. A block explorer shows it. If another \
+                 contract created it, give --factory and --salt"
             )
         })?;
-        let arguments = hex::decode(BYTECODE.trim())?.len();
-        let note = arguments - METADATA_BYTES;
         ensure!(
-            input.len() == ours.len()
-                && input[..note] == ours[..note]
-                && input[arguments..] == ours[arguments..],
+            is_same_but_for(note, ours, &input),
             "the contract at {address} was created by another constructor than ours, which may have \
              stored a key that forges batches: check the address"
         );

@@ -15,7 +15,7 @@ use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-pub use alloy::primitives::{Address, B256};
+pub use alloy::primitives::{Address, B256, Bytes};
 use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::Client;
 use tidemark_types::Epoch;
@@ -26,7 +26,7 @@ use tracing::{info, warn};
 use self::backlog::Backlog;
 use self::contract::Contract;
 use self::endpoint::{Block, Endpoint};
-pub use self::origin::Origin;
+pub use self::origin::{Creation, Origin};
 pub use self::wallet::Chain;
 use self::wallet::Wallet;
 
@@ -68,7 +68,7 @@ pub async fn deploy(client: &Client, chain: &Chain) -> Result<Address> {
             warn!("{error:#}");
         }
     }
-    Contract::at(&endpoint, address, Origin::Ours(None), &client.eras()).await?;
+    Contract::at(&endpoint, address, &Origin::default(), &client.eras()).await?;
     Ok(address)
 }
 
@@ -77,7 +77,7 @@ pub async fn run(
     client: &Client,
     chain: &Chain,
     address: Address,
-    origin: Origin,
+    origin: &Origin,
     choice: &Choice,
 ) -> Result<Infallible> {
     ensure!(

@@ -7,13 +7,25 @@ use serde::Deserialize;
 
 use crate::endpoint::Endpoint;
 
-/// How a relay is to know that a contract is genuine.
-#[derive(Clone, Copy)]
-pub enum Origin {
-    /// Our own deployment created it, in this block if the operator knows which.
-    Ours(Option<u64>),
-    /// The operator compiled and deployed it, and its code has this hash.
-    Vouched(B256),
+/// What a contract is said to have been made from, and where the relay can check that.
+#[derive(Clone, Default)]
+pub struct Origin {
+    /// The bytecode that the operator compiled, if it is not the one that we deploy.
+    pub bytecode: Option<Vec<u8>>,
+    /// How it was created.
+    pub creation: Creation,
+}
+
+/// How a contract was created. Either way, its constructor can be checked with no old state.
+#[derive(Clone, Copy, Default)]
+pub enum Creation {
+    /// By a transaction, whose block the relay must look for.
+    #[default]
+    Somewhere,
+    /// By a transaction in this block.
+    InBlock(u64),
+    /// By this contract's `CREATE2` with this salt, so that its address commits to its constructor.
+    ByFactory(Address, B256),
 }
 
 #[derive(Debug, Deserialize)]

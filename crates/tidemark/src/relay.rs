@@ -1,11 +1,12 @@
 //! `tidemark relay`, which deploys the contract and posts batches to it.
 
+use std::fs;
 use std::io::{Write, stdout};
 use std::num::{NonZeroU64, NonZeroUsize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use tidemark_relay::{Address, B256, Chain, Choice, Origin};
+use anyhow::{Context, Result, ensure};
+use tidemark_relay::{Address, B256, Bytes, Chain, Choice, Creation, Origin};
 
 use crate::mesh::MeshArgs;
 use crate::serve::Logs;
@@ -29,12 +30,23 @@ pub struct RelayCommand {
     contract: Option<Address>,
     /// The number of the block that created the contract, whose creation the relay checks. Without
     /// this it looks for that block, which needs an endpoint that still has its state.
-    #[arg(long, value_name = "BLOCK", conflicts_with_all = ["deploy", "code_hash"])]
+    #[arg(long, value_name = "BLOCK", conflicts_with_all = ["deploy", "factory"])]
     created_in: Option<u64>,
-    /// The Keccak-256 of the contract's code, if you deployed it yourself through another contract, or
-    /// compiled it with other settings than ours. Its creation is then not checked.
-    #[arg(long, value_name = "HASH", conflicts_with = "deploy")]
-    code_hash: Option<B256>,
+    /// The contract that created yours by CREATE2, if one did.
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        conflicts_with = "deploy",
+        requires = "salt"
+    )]
+    factory: Option<Address>,
+    /// The salt that it gave to CREATE2.
+    #[arg(long, value_name = "HEX", requires = "factory")]
+    salt: Option<B256>,
+    /// A file with the bytecode that you compiled, in hex and without the constructor's arguments, if
+    /// you used other settings than ours.
+    #[arg(long, value_name = "FILE", conflicts_with = "deploy")]
+    bytecode: Option<PathBuf>,
     /// Only deploy a contract, and print its address.
     #[arg(long, conflicts_with = "contract")]
     deploy: bool,
@@ -63,9 +75,15 @@ fn wei(gwei: &str) -> Result<u128> {
     Ok(wei as u128)
 }
 
+fn read_bytecode(file: &Path) -> Result<Vec<u8>> {
+    let read = || anyhow::Ok(fs::read_to_string(file)?.trim().parse::<Bytes>()?.into());
+    read().with_context(|| format!("cannot read bytecode in hex from {}", file.display()))
+}
+
 impl RelayCommand {
     pub async fn run(self) -> Result<()> {
         self.logs.start();
+        let bytecode = self.bytecode.as_deref().map(read_bytecode).transpose()?;
         let client = self.mesh.client().await?;
         let chain = Chain {
             rpc: self.rpc.trim().into(),
@@ -82,9 +100,12 @@ impl RelayCommand {
             every: self.every,
             delay: self.delay,
         };
-        let origin = self
-            .code_hash
-            .map_or(Origin::Ours(self.created_in), Origin::Vouched);
+        let creation = match (self.factory.zip(self.salt), self.created_in) {
+            (Some((factory, salt)), _) => Creation::ByFactory(factory, salt),
+            (None, Some(block)) => Creation::InBlock(block),
+            (None, None) => Creation::Somewhere,
+        };
+        let origin = &Origin { bytecode, creation };
         tokio::select! {
             Err(error) = tidemark_relay::run(&client, &chain, contract, origin, &choice) => Err(error),
             () = tidemark_node::terminated() => Ok(()),

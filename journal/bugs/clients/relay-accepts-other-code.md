@@ -8,7 +8,7 @@
 
 **Fix.** It has the endpoint try its own deployment, and compares the code that this returns with the contract's, less the compiler's note at the end.
 
-**Cost.** Whoever compiled the contract with other settings must give `--code-hash`.
+**Cost.** Whoever compiled the contract with other settings had to give `--code-hash`.
 
 **What that missed.** Another constructor can put a second key in storage, and then return the right code. No call lists a contract's storage.
 
@@ -20,6 +20,10 @@ Deploying by `CREATE2` would make the address itself the proof, but would do not
 **Second fix.** Only finding the block needs old state, and reading its transactions needs none. So the relay takes the block's number as `--created-in`, and searches only without it. A wrong number proves nothing,
 since the transaction's sender and nonce must give the contract's address. We chose the block and not the transaction's hash, because nodes drop their index of old transactions too.
 
-**Its cost.** A start reads one whole block, after about 25 calls if it must search. On most endpoints an existing relay needs the new flag, and says so. `--code-hash` skips this check, since we have nothing to compare with.
+**Its cost.** A start reads one whole block, after about 25 calls if it must search. On most endpoints an existing relay needs the new flag, and says so.
 
-**Tests.** "it refuses other code that gives the right answers, unless it is told that code's hash" and the next two, in `contracts/test/relay.test.js`.
+**Third fix.** `--code-hash` skipped that check, since a hash of the code says nothing of the constructor. And a forger's contract has the right hash, so it needed only to have its users give the flag.
+The flag is gone, and nothing skips the check. `--bytecode` gives what the operator compiled, and the relay compares with that. For a factory's `CREATE2`, the address commits to the constructor, so `--factory` and `--salt` prove it.
+A factory's plain `CREATE` leaves no input in the block, and tracing it needs old state, so such a contract must be deployed again.
+
+**Tests.** "it refuses other code that gives the right answers, unless it is given that bytecode" and the next three, in `contracts/test/relay.test.js`.
