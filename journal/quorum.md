@@ -30,6 +30,10 @@ could give no receipt any sooner if its peers were quick, so it now judges their
 We also thought that the age of the oldest parcel without a certificate would show withheld acks. But each batch drops its epoch's parcels, so `/readyz` would pass again in every epoch, and always with epochs under 3 s.
 The wait now goes on until a certificate comes.
 
+The first version still blamed the quorum for a stall of our own disk, once it had lasted 7.5 s. The repeats end after 6 s, the peers' heartbeats stop echoing ours, and that looked like a cut.
+Repeating for ever would cure it, but a hung validator would then stay `reachable` on every status page, and would hold each vote for 15 s. So a validator that hears a serving quorum, and has been held up itself within the last 1.5 s, says `busy`.
+The price is that a cut in one direction, at a validator whose disk keeps stalling too, is named by the second of its two causes.
+
 ## The cost
 
 - A heartbeat is 4 bytes longer, and one more thread wakes ten times a second.

@@ -56,7 +56,7 @@ busy_reasons! {
     TooManyWaiting = "too_many_waiting",
     /// The submission waited too long for a place in a parcel, or for its acks.
     WaitedTooLong = "waited_too_long",
-    /// A quorum is in touch, but too many of them are waiting for their disks.
+    /// A quorum is in touch, but this validator or too many of its peers are waiting for their disks.
     DisksStalled = "disks_stalled",
     /// This validator's lane can carry no more in this epoch.
     LaneFull = "lane_full",

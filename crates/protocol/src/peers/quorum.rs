@@ -9,6 +9,7 @@ use tidemark_types::{ValidatorId, ValidatorSet};
 use super::acks::OwnParcel;
 use super::{LastHeartbeat, Peers};
 use crate::context::Context;
+use crate::event::Phase;
 
 /// A step that makes a batch final takes several syncs in a row, and waits behind another step's. So a
 /// disk has stalled only once it has let out nothing for this many of its usual syncs.
@@ -19,7 +20,8 @@ const SYNCS_IN_A_ROW: u64 = 10;
 pub(crate) enum QuorumState {
     /// Too few serving peers are in touch with us.
     Unreachable,
-    /// Enough are, but too many of them only [repeat](crate::pulse) an old heartbeat.
+    /// Enough are, but too many of them only [repeat](crate::pulse) an old heartbeat. Or they have stopped
+    /// hearing us, because our own disk has stalled for longer than we repeat ours.
     DisksStalled,
     /// Enough are at work, but our parcels go without their acks. A heavy load looks the same, so
     /// submissions are still taken. A parcel with no certificate may yet be counted.
@@ -36,7 +38,7 @@ impl Peers {
             let allowed_ms = self.silence_ms(cx).max(SYNCS_IN_A_ROW * last.sync_ms);
             self.listened_ms(cx) < last.first_heard.max(self.own_stall) + allowed_ms
         });
-        if !suffice(self.in_touch(cx, |_| true)) {
+        if !suffice(self.in_touch(cx, |_| true) | self.kept_waiting(cx)) {
             QuorumState::Unreachable
         } else if !suffice(at_work) {
             QuorumState::DisksStalled
@@ -50,6 +52,25 @@ impl Peers {
     /// Notes that our own disk has stalled. The peers' disks are not what we wait for meanwhile.
     pub fn note_own_stall(&mut self, cx: &Context) {
         self.own_stall = self.listened_ms(cx);
+        self.excused_until = self.own_stall + self.silence_ms(cx);
+    }
+
+    /// Whether we have taken no step for a while, and have yet to send a heartbeat since.
+    pub(super) fn is_waking(&self, cx: &Context) -> bool {
+        self.listened_ms(cx) + self.paused_ms < cx.now
+    }
+
+    /// The serving peers that we hear, if we have only just been held up ourselves. That they do not
+    /// hear us is then no fault of theirs or of the links.
+    fn kept_waiting(&self, cx: &Context) -> ValidatorSet {
+        let is_excused = self.is_waking(cx) || self.listened_ms(cx) < self.excused_until;
+        let serves = |peer: &ValidatorId| {
+            (self.of_living(cx, *peer)).is_some_and(|last| last.phase == Phase::Serving)
+        };
+        cx.peers()
+            .iter()
+            .filter(|it| is_excused && serves(it))
+            .collect()
     }
 
     /// Follows our lane, at each heartbeat. `certified` is its last parcel with a certificate, and
@@ -113,22 +134,25 @@ mod tests {
     fn beat(cx: &mut Context, peers: &mut Peers, sync_ms: Option<u32>) {
         cx.now += cx.tuning.heartbeat_ms;
         for (peer, sync_ms) in cx.peers().iter().filter_map(|it| Some((it, sync_ms?))) {
-            let last = peers.peers[peer.index()].last.unwrap();
-            let repeat = Heartbeat {
-                phase: last.phase,
-                version: last.version,
-                next_epoch: last.next_epoch,
-                has_signed: false,
-                holds_from: Epoch(0),
-                ping: last.ping,
-                spare_ms: 0,
-                holdup_ms: 0,
-                sync_ms,
-                holdings: Vec::new(),
-            };
-            peers.on_heartbeat(cx, peer, &repeat);
+            peers.on_heartbeat(cx, peer, &repeat(peers, peer, sync_ms));
         }
         peers.tick(cx, 0);
+    }
+
+    fn repeat(peers: &Peers, peer: ValidatorId, sync_ms: u32) -> Heartbeat {
+        let last = peers.peers[peer.index()].last.unwrap();
+        Heartbeat {
+            phase: last.phase,
+            version: last.version,
+            next_epoch: last.next_epoch,
+            has_signed: false,
+            holds_from: Epoch(0),
+            ping: last.ping,
+            spare_ms: 0,
+            holdup_ms: 0,
+            sync_ms,
+            holdings: Vec::new(),
+        }
     }
 
     #[test]
@@ -164,6 +188,42 @@ mod tests {
                 peers.note_own_stall(cx);
             }
             assert_eq!(peers.quorum(cx, true), expected);
+        }
+    }
+
+    /// Each peer sends a new heartbeat, which shows that it does not hear us.
+    fn hear_deaf_peers(cx: &Context, peers: &mut Peers) {
+        for peer in cx.peers().iter() {
+            let mut heartbeat = repeat(peers, peer, 0);
+            (heartbeat.ping.stamp, heartbeat.ping.echo) = (cx.now, None);
+            peers.on_heartbeat(cx, peer, &heartbeat);
+        }
+    }
+
+    #[test]
+    fn peers_that_stop_hearing_us_while_we_are_held_up_are_no_missing_quorum() {
+        for takes_steps in [true, false] {
+            let (cx, peers) = &mut sound();
+            for _ in 0..80 {
+                cx.now += cx.tuning.heartbeat_ms;
+                if takes_steps {
+                    peers.note_own_stall(cx);
+                    hear_deaf_peers(cx, peers);
+                    peers.tick(cx, 0);
+                }
+            }
+            let start = cx.now;
+            hear_deaf_peers(cx, peers);
+            while peers.quorum(cx, true) == DisksStalled {
+                peers.tick(cx, 0);
+                cx.now += cx.tuning.heartbeat_ms;
+                hear_deaf_peers(cx, peers);
+            }
+            // If they still do not hear us once we have been at work again, the links are at fault.
+            assert_eq!(
+                (cx.now - start, peers.quorum(cx, true)),
+                (1500, Unreachable)
+            );
         }
     }
 
