@@ -32,6 +32,9 @@ fn a_hash_is_signed_for_the_epoch_of_its_block() {
     }
     desk.refuses(&format!("{sign} {ms}"), "check its unit");
     desk.refuses(&format!("{sign} 21000000"), "before the network began");
+    desk.refuses(&format!("{sign} 21000000"), "not the block's number");
+    let just_before = decimal(genesis.start_ms(Epoch(0)) - 1);
+    desk.refuses(&format!("{sign} {just_before}"), "so no epoch has it");
 }
 
 #[test]
