@@ -45,6 +45,16 @@ impl Identity {
             || is_founder && (folder.final_before().0 > 0 || folder.ended_before() > 0)
     }
 
+    /// Refuses a founder that would begin a network with a name against the rule. A network that already
+    /// runs with one can never correct its genesis, so its validators and newcomers still start.
+    pub fn check_new_names(&self) -> Result<()> {
+        let is_founder = self.genesis.validator_with(&self.key.public()).is_some();
+        match is_founder && !self.has_voted() {
+            true => self.genesis.check_names().map_err(anyhow::Error::msg),
+            false => Ok(()),
+        }
+    }
+
     fn check_founder(&self, config: &Config) -> Result<()> {
         let Self {
             genesis,

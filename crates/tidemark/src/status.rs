@@ -259,18 +259,18 @@ fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>])
 
 /// What the validators say is wrong with their links, in one line for each peer and cause.
 fn link_troubles(members: &[Member], answers: &[StatusOrError<api::Status>]) -> Vec<String> {
-    let mut reporters = std::collections::BTreeMap::<_, Vec<&str>>::new();
+    let mut reporters = std::collections::BTreeMap::<_, Vec<String>>::new();
     for (reporter, answer) in members.iter().zip(answers) {
         let StatusOrError::Given(status) = answer else {
             continue;
         };
-        for Member { name, .. } in members {
-            let peer = status.peers.iter().find(|it| it.name == *name);
+        for member in members {
+            let peer = status.peers.iter().find(|it| it.name == member.name);
             if let Some(why) = peer.and_then(|it| it.trouble.as_ref()) {
                 reporters
-                    .entry((name, why))
+                    .entry((member.shown_name(), why))
                     .or_default()
-                    .push(&reporter.name);
+                    .push(reporter.shown_name());
             }
         }
     }

@@ -7,8 +7,11 @@
 
 **Fix.** There is one rule, `Member::is_name`. `init` applies it to a new network, and validators to each newcomer. Those commands escape the names that they print.
 
+**What that missed.** `tidemark genesis`, with which operators check an edited file, passed such a name. The lines on links in `status`, and the reports on amendments, printed it as it was.
+And `init` refused a *newcomer* to a network that already had such a founder. Now `genesis` refuses the name until the network's start, only a founder's `init` does, and those places escape it.
+
 **Why not when a genesis is parsed.** A genesis can never be corrected, since its hash is the network's identity. Refusing it there would lock a running network out of its own data.
 
 **Cost.** None for a network that a ceremony founded.
 
-**Test.** `a_newcomer_needs_a_plain_name_and_any_other_is_shown_escaped`.
+**Tests.** `a_newcomer_needs_a_plain_name_and_any_other_is_shown_escaped`, and `such_a_name_fails_the_check_of_a_genesis_but_keeps_nobody_out_of_an_old_network`.

@@ -154,7 +154,7 @@ impl Bench {
                 Err(_) => ("has not signed, and does not answer".into(), false),
             };
             Some((
-                (member.name.clone(), why),
+                (member.shown_name(), why),
                 !(stays(member) && is_merely_down),
             ))
         });
@@ -200,7 +200,7 @@ async fn astray(client: &Client, present: &Council, next: &Council) -> Vec<(Stri
             Ok(new) => (crate::status::validator(client, member, &new).await).is_ok(),
             Err(_) => false,
         };
-        (!answers).then(|| (member.name.clone(), format!("does not answer at {url}")))
+        (!answers).then(|| (member.shown_name(), format!("does not answer at {url}")))
     };
     let asking = Vec::from_iter(roster.validators().map(|(member, old)| ask(member, old)));
     let silent = Vec::from_iter(join_all(asking).await.into_iter().flatten());

@@ -50,7 +50,7 @@ impl AmendmentReport {
                 .validators
                 .iter()
                 .filter(|it| !signed.is_signed_by(&it.key));
-            silent.map(|member| member.name.clone()).collect()
+            silent.map(|member| member.shown_name()).collect()
         };
         let (newcomers, readiness_needed) = present.unready(signed);
         let not_agreed = silent(present.council());
@@ -72,7 +72,7 @@ impl AmendmentReport {
             not_agreed,
             not_ready: silent(next),
             readiness_needed,
-            newcomers_not_ready: newcomers.iter().map(|member| member.name.clone()).collect(),
+            newcomers_not_ready: newcomers.iter().map(|member| member.shown_name()).collect(),
             lacks_signatures: matches!(obstacle, Some(TooFewSignatures { .. } | NotReady(_))),
             obstacle: (obstacle.map(|it| it.to_string())).or(expiry.map(|it| it.to_string())),
             bench: None,
@@ -83,7 +83,7 @@ impl AmendmentReport {
 /// One line for each difference between two councils.
 pub fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
     let mut changes = Vec::new();
-    let named = |Member { name, key }: &Member| format!("{name} ({key})");
+    let named = |it: &Member| format!("{} ({})", it.shown_name(), it.key);
     changes.extend(
         old.missing_from(new)
             .map(|member| format!("removes {}", named(member))),
@@ -96,10 +96,17 @@ pub fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
         .contacts
         .iter()
         .filter(|contact| !old.contacts.contains(contact));
-    changes.extend(moved.map(|it| format!("places {} at {} and {}", it.name, it.peer, it.api)));
+    changes.extend(moved.map(|it| {
+        format!(
+            "places {} at {} and {}",
+            it.name.escape_debug(),
+            it.peer,
+            it.api
+        )
+    }));
     let is_dropped = |name: &&String| new.member(name).is_some() && new.contact(name).is_none();
     let dropped = old.contacts.iter().map(|it| &it.name).filter(is_dropped);
-    changes.extend(dropped.map(|name| format!("drops the address of {name}")));
+    changes.extend(dropped.map(|name| format!("drops the address of {}", name.escape_debug())));
     if old.coin != new.coin {
         changes.push("brings in a new coin".into());
     }

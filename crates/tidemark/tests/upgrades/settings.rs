@@ -80,3 +80,25 @@ fn no_network_begins_with_a_control_character_in_a_name() {
         "{said}"
     );
 }
+
+#[test]
+fn such_a_name_fails_the_check_of_a_genesis_but_keeps_nobody_out_of_an_old_network() {
+    let folder = layout();
+    let file = folder.path().join("mesh/genesis.json");
+    let mut genesis: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    genesis["validators"][1]["name"] = "ash\n\u{1b}[2J".into();
+    fs::write(&file, genesis.to_string()).unwrap();
+    assert_eq!(error(&folder, "genesis ../genesis.json", &[]), None);
+    assert_eq!(error(&folder, "keygen new.key", &[]), None);
+    let config = folder.path().join("mesh/validator-0/validator.toml");
+    let settings = fs::read_to_string(&config)
+        .unwrap()
+        .replace("newcomer = false\n", "");
+    fs::write(config, format!("newcomer = true\n{settings}")).unwrap();
+    assert_eq!(error(&folder, "init --key new.key", &[]), None);
+
+    genesis["start_ms"] = 4_000_000_000_000u64.into();
+    fs::write(&file, genesis.to_string()).unwrap();
+    let said = error(&folder, "genesis ../genesis.json", &[]).expect("it passed");
+    assert!(said.contains("cannot be a validator's name"), "{said}");
+}
