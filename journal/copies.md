@@ -45,6 +45,34 @@ A validator reads one small file at each start, and writes two at its first. Not
 A moved validator counts among the f until it hears the log or a quorum of others. So if the log and f others are down, it cannot complete the quorum, where it used to.
 With the log up, any number can move, and the scripted mesh makes a batch within two epochs. Moving everything at once takes one command, and so does a log that has lost both its folders.
 
+## Against promise 5
+
+The brief's faults are crashes, pauses, restarts and partitions. None makes a copy, so for those the promise is as it was. A move does make one, and we looked again at two cases.
+
+**A moved validator counts among the f until it is confirmed.** We feared that it could not be confirmed at all if the mesh had gone on during the move, and then lost its quorum, since it is then behind the log.
+That was wrong: it fetches the batches while it waits, and the mesh resumes within two epochs (`a_validator_that_fell_behind_while_it_was_moved_completes_a_bare_quorum`). So the pause needs three things at once: a move, f others down, and no log in reach.
+
+No rule can end that pause safely. Compare two meshes of four, in each of which validator 0 is a copy, and hears neither 3 nor the log.
+
+| | validator 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| a move | copied after its last stop | sound | sound | down |
+| a restore | copied earlier, and then ran on with 2 and 3 | cut off since the backup | lies, or is a block snapshot | down |
+
+Validator 0 reads the same bytes and gets the same answers in both. If it goes on in the first, it signs a rival of an anchored batch in the second. Its clock cannot tell either, since a move may take as long as a backup lies.
+The second mesh has more than f faults, so we could have given it up, and counted up to f copies toward a quorum. We chose the pause, since it ends when the log or any one validator returns, and a rival is for ever.
+
+**Backups after which nothing was anchored look like a move.** Stop every validator and copy them. In one history, start the copies. In another, first let the originals run while the log is out of reach, and destroy them.
+The copies and the log hold the same bytes in both, and only a client's receipt knows better. So no server can stop in one and go on in the other.
+
+| what could narrow it | why not |
+|---|---|
+| The log confirms no copy if it has restarted since its last batch | A cut leaves no such trace, nor does a loss within one epoch of the backup. And a move would pause after a mere restart of the log. |
+| More than f copies always need an operator's word | Whoever restores them is asked just what whoever moves them is, and every such move would then pause, though the log is up. |
+| Mark the folder at a clean stop | A careful backup is taken at a clean stop too. |
+
+The two cases are one limit, which [the promises](../docs/promises.md#what-is-not-promised) state. Each has a test that is expected to fail.
+
 ## What is left
 
 [The limits](../docs/promises.md#what-is-not-promised) are block snapshots, backups from before the stamps, and backups after which nothing was anchored.

@@ -119,3 +119,30 @@ fn moved_validators_resume_within_two_epochs_of_the_logs_return() {
     world.run_for(2);
     assert!(world.hosts[0].data.next() > epoch);
 }
+
+/// Moves a machine while the mesh goes on, and brings it back once another has stopped.
+fn assert_completes_a_bare_quorum_after_a_slow_move(log_is_up: bool) {
+    let mut world = World::new();
+    world.run_for(3);
+    mark_as_copies(&mut world, &[0]);
+    world.run_for(12);
+    world.stop(&[3]);
+    world.run_for(2);
+    world.log_is_up = log_is_up;
+    world.start(&[0]);
+    let epoch = world.epoch();
+    world.run_for(2);
+    assert!(world.hosts[0].data.next() > epoch, "the mesh still waits");
+}
+
+#[test]
+fn a_validator_that_fell_behind_while_it_was_moved_completes_a_bare_quorum() {
+    assert_completes_a_bare_quorum_after_a_slow_move(true);
+}
+
+/// A limit of the fault model. It sees what the copies in `nor_do_they_if_only_f_plus_one_of_them_can_tell` do.
+#[test]
+#[should_panic(expected = "the mesh still waits")]
+fn a_moved_validator_completes_a_bare_quorum_without_the_log() {
+    assert_completes_a_bare_quorum_after_a_slow_move(false);
+}
