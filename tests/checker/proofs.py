@@ -92,6 +92,7 @@ class Era:
         self.faults = (len(self.keys) - 1) // 3
         self.quorum = len(self.keys) - self.faults
         self.reopened: list[int] = []  # by the rescue that began it
+        self.redeemable = False  # whether that rescue leaves their claims redeemable
 
     def message(self, name: str, value: bytes) -> bytes:
         tag = f"tidemark/v1/{name}".encode()
@@ -146,7 +147,8 @@ class Genesis:
         rescue, old = signed["rescue"], self.eras[-1]
         require(rescue["previous"] == old.hash.hex(), "a rescue is not of the newest era")
         require(rescue["era"] == RESCUE_STRIDE, "a rescue has the wrong number")
-        its_hash = hashed("rescue-hash", encode("Rescue", rescue))
+        tag = "redeemable-rescue-hash" if rescue.get("redeemable") else "rescue-hash"
+        its_hash = hashed(tag, encode("Rescue", rescue))
         approvals = {bytes.fromhex(each["key"]): each["signature"] for each in signed["signatures"]}
         require(len(approvals) >= old.quorum, "too few signatures")
         for key, signature in approvals.items():
@@ -154,6 +156,7 @@ class Genesis:
         era_hash = hashed("rescued-era", its_hash + encode("u64", 0))
         era = Era(rescue["last"]["epoch"] + 1, era_hash, [{"key": key.hex()} for key in old.keys])
         era.reopened = [terms["epoch"] for terms in rescue["last"]["schedule"]["open"]]
+        era.redeemable = rescue.get("redeemable", False)
         self.eras.append(era)
 
     def follow(self, handover: Json) -> None:
@@ -193,19 +196,25 @@ class Genesis:
             era.signed_by_quorum(lambda signer: valid if signer in checkers else stored, acks)
         return int(header["epoch"])
 
+    def is_redeemable(self, claim: Claim) -> bool:
+        reopened = (epoch for era in self.eras if era.redeemable for epoch in era.reopened)
+        return any(0 <= epoch - claim.epoch <= self.late_window for epoch in reopened)
+
     def fate(self, claim: Claim, proofs: list[Json]) -> str:
+        last = claim.epoch + self.late_window
         for epoch, proof in enumerate(proofs, claim.epoch):
             header = self.final(proof["batch"])
-            require(header["epoch"] == epoch, "a proof is for the wrong epoch")
+            require(epoch > last or header["epoch"] == epoch, "a proof is for the wrong epoch")
             entry = entry_in(header, proof["entries"], claim)
             if entry and entry["listing"] != "counted":
                 return str(entry["listing"])
             if entry:
                 winner = result_in(header, proof["results"], claim.project)["hash"]
                 return {claim.hash: "backed", None: "no_consensus"}.get(winner, "outvoted")
-            if epoch == claim.epoch + self.late_window:
+            require(epoch <= last, "a proof from after the window does not list the claim")
+            if epoch == last and not self.is_redeemable(claim):
                 return "absent"
-        return "pending"
+        return "redeemable" if len(proofs) > self.late_window else "pending"
 
     def forker(self, evidence: Json) -> int:
         """The validator that valid evidence convicts."""

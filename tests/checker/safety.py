@@ -102,7 +102,8 @@ def late_is_marked_late(facts: Facts) -> Evidence:
     for claim, listings in facts.listings.items():
         for epoch, listing in listings:
             delay = epoch - claim.epoch
-            if not 0 <= delay <= facts.genesis.late_window or (delay > 0) != (listing == "late"):
+            may_list = delay <= facts.genesis.late_window or facts.genesis.is_redeemable(claim)
+            if delay < 0 or not may_list or (delay > 0) != (listing == "late"):
                 yield f"{claim} is {listing} in epoch {epoch}"
 
 

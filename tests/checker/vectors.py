@@ -41,6 +41,12 @@ def check() -> None:
             reader.follow(handover)
         return bool(reader.final(case["batch"]))
 
+    def after_its_rescue(case: Json) -> str:
+        reader = Genesis(vectors["genesis"][0]["value"])
+        reader.rescue(case["rescue"])
+        return reader.fate(Claim(**case["claim"]), case["proofs"])
+
+    expect("redemptions", "fate", after_its_rescue)
     expect("eras", "valid", in_its_era)
     expect("genesis", "hash", lambda case: Genesis(case["value"]).hash.hex())
     expect("submissions", "message", message)

@@ -193,7 +193,8 @@ class Audit {
 
   /** The batch that lists a claim, and how. */
   listing = (claim) => {
-    for (const whole of this.batches.slice(claim.epoch, claim.epoch + this.genesis.limits.late_window + 1)) {
+    const end = this.net.isRedeemable(claim) ? Infinity : claim.epoch + this.genesis.limits.late_window + 1;
+    for (const whole of this.batches.slice(claim.epoch, end)) {
       const entry = findEntry(whole, claim);
       if (entry) return { whole, epoch: whole.batch.header.epoch, as: entry.listing };
     }
@@ -202,7 +203,7 @@ class Audit {
 
   fateOf(claim) {
     const listed = this.listing(claim);
-    return listed?.as === 'counted' ? countedFate(claim, resultIn(listed.whole, claim.project)) : listed?.as ?? 'absent';
+    return listed?.as === 'counted' ? countedFate(claim, resultIn(listed.whole, claim.project)) : listed?.as ?? (this.net.isRedeemable(claim) ? 'redeemable' : 'absent');
   }
 
   /** Every signed header that anyone shows us, in whatever reply, goes through here. Gives its hash if a quorum signed it. */
@@ -422,9 +423,12 @@ class Audit {
       for (const [kind, evidence] of found) this.flag(kind, `epoch ${epoch}: ${evidence}`);
       for (const claim of late) {
         if (batches.slice(claim.epoch, epoch).some((earlier) => findEntry(earlier, claim))) this.flag('listed_twice', `${claimId(claim)}, again in epoch ${epoch}`);
-        if (claim.epoch + this.genesis.limits.late_window < epoch) this.flag('wrong_late_mark', `${claimId(claim)} is past its window`);
+        if (claim.epoch + this.genesis.limits.late_window < epoch && !this.net.isRedeemable(claim)) this.flag('wrong_late_mark', `${claimId(claim)} is past its window`);
       }
-      for (const claim of registry ? judgeEntries(registry, whole) : []) this.flag('not_allowed', `${claimId(claim)} in epoch ${epoch}: ${registry.refusal(claim)}`);
+      // A redeemed claim is judged by the registry of an epoch that could have carried it.
+      const carriers = (claim) => this.#registries.slice(claim.epoch, claim.epoch + this.genesis.limits.late_window + 1);
+      const wasAllowed = (claim) => claim.epoch + this.genesis.limits.late_window < epoch && carriers(claim).some((it) => it && !it.refusal(claim));
+      for (const claim of registry ? judgeEntries(registry, whole).filter((it) => !wasAllowed(it)) : []) this.flag('not_allowed', `${claimId(claim)} in epoch ${epoch}: ${registry.refusal(claim)}`);
       for (const claim of own) {
         const [keys, key] = [this.#sent.get(claimId(claim))?.keys, registry?.submitters[claim.submitter]?.key];
         if (!keys) this.flag('never_signed', claimId(claim));
@@ -692,13 +696,13 @@ class Audit {
       const fate = this.fateOf(claim);
       if (saved && !first.has(place)) first.set(place, claim.hash);
       const isSecond = (first.get(place) ?? claim.hash) !== claim.hash;
-      if (fate === 'conflict' || (isSecond && (saved || fate !== 'absent'))) this.flag('voted_twice', `${claimId(claim)} is ${fate}`);
-      if (owed && ['absent', 'late'].includes(fate)) this.flag('vote_lost', `${claimId(claim)} is ${fate}`);
+      if (fate === 'conflict' || (isSecond && (saved || !['absent', 'redeemable'].includes(fate)))) this.flag('voted_twice', `${claimId(claim)} is ${fate}`);
+      if (owed && ['absent', 'redeemable', 'late'].includes(fate)) this.flag('vote_lost', `${claimId(claim)} is ${fate}`);
       this.count(`a fleet's ${isSecond ? 'second hashes' : `${saved ? 'saved' : 'unsaved'} votes`}: ${fate}`);
     }
     for (const { claim, fate } of this.all('fleet said')) {
       const truth = this.fateOf(claim);
-      if (fate ? fate !== truth : truth === 'absent') this.flag('false_report', `${claimId(claim)} is ${truth}, but the fleet said ${fate ?? 'that it has a receipt'}`);
+      if (fate ? fate !== truth : ['absent', 'redeemable'].includes(truth)) this.flag('false_report', `${claimId(claim)} is ${truth}, but the fleet said ${fate ?? 'that it has a receipt'}`);
       this.count(`a fleet's ${fate ? 'fates' : 'receipts'} followed up`);
     }
   }

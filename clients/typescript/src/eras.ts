@@ -74,6 +74,12 @@ export class Eras {
     return this.all.findLast((era) => era.firstEpoch <= epoch && !era.reopened?.includes(epoch)) ?? this.all[0];
   }
 
+  /** Whether any later batch may list a claim whose late window is these epochs, because a rescue reopened one. */
+  isRedeemable(first: number, last: number): boolean {
+    const redeems = ({ handover }: Era) => handover && "rescue" in handover && handover.rescue.redeemable;
+    return this.all.some((era) => redeems(era) && era.reopened?.some((it) => first <= it && it <= last));
+  }
+
   /** Throws unless `isSignedBy(era)`. The error says so if the signatures were good until a rescue. */
   checkSigned(epoch: number, era: Era, isSignedBy: (era: Era) => boolean): void {
     if (isSignedBy(era)) return;
@@ -145,7 +151,7 @@ export class Eras {
     const isAtWork = (epoch: number) => atWork.some((era) => era.firstEpoch <= epoch);
     ensure(reopened.length > 0 && reopened.every(isAtWork), "The rescue reopens the wrong epochs.");
 
-    const hash = hexToBytes(F.tagged("rescue-hash", F.rescue.encode(rescue)));
+    const hash = hexToBytes(F.rescueHash(rescue));
     const unsigned = new Set(atWork.flatMap((era) => era.council.validators.map((it) => it.key)));
     for (const { key, signature } of signatures) {
       const isGood = unsigned.delete(key) && isSigned(key, F.message("rescue", founding.hash, hash), signature);

@@ -164,7 +164,22 @@ export const header: Format<T.BatchHeader> = struct({
 });
 const quorum = { signers: set, signatures: few(signature) };
 export const signedHeader: Format<T.SignedHeader> = struct({ header, signatures: struct(quorum) });
-export const rescue: Format<T.Rescue> = struct({ era: u64, previous: hash, last: nullable(header) });
+const rescueStart = struct({ era: u64, previous: hash, flags: u8 });
+/** One byte says both whether a last header follows and whether the rescue is redeemable. */
+export const rescue: Format<T.Rescue> = P.wrap({
+  encodeStream: (out, it: T.Rescue) => {
+    rescueStart.encodeStream(out, { ...it, flags: (it.last ? 1 : 0) + (it.redeemable === true ? 2 : 0) });
+    if (it.last) header.encodeStream(out, it.last);
+  },
+  decodeStream: (input): T.Rescue => {
+    const { era, previous, flags } = rescueStart.decodeStream(input);
+    if (flags > 3) throw input.err("expected a rescue");
+    const last = flags & 1 ? header.decodeStream(input) : null;
+    return flags & 2 ? { era, previous, last, redeemable: true } : { era, previous, last };
+  },
+});
+export const rescueHash = ({ redeemable, ...rest }: T.Rescue): string =>
+  tagged(redeemable ? "redeemable-rescue-hash" : "rescue-hash", rescue.encode(rest));
 export const signedRescue: Format<T.SignedRescue> = struct({
   rescue,
   signatures: list(struct({ key, signature }), 256),

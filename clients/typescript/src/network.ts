@@ -112,13 +112,16 @@ export class Network {
   /** Takes a list of proofs, for the batches from the claim's epoch on. It is `pending` if they end too soon. */
   verifyFate(asked: T.Claim, json: unknown): { claim: T.Claim; fate: T.Fate | "pending"; proofs: T.FateProof[] } {
     const [claim, proofs] = [parseClaim(asked), F.parse(F.list(F.fateProof), json, "proof")];
+    const last = this.genesis.limits.late_window;
+    const isRedeemable = this.#eras.isRedeemable(claim.epoch, claim.epoch + last);
     for (const [offset, proof] of proofs.entries()) {
-      ensure(proof.batch.header.epoch === claim.epoch + offset, "The proofs skip a batch.");
+      ensure(offset > last || proof.batch.header.epoch === claim.epoch + offset, "The proofs skip a batch.");
       this.#eras.checkFinal(proof.batch);
-      const fate = fateIn(proof, claim) ?? (offset === this.genesis.limits.late_window && "absent");
+      const fate = fateIn(proof, claim) ?? (offset === last && !isRedeemable && "absent");
       if (fate) return { claim, fate, proofs: proofs.slice(0, offset + 1) };
+      ensure(offset <= last, "A proof from after the late window must list the claim.");
     }
-    return { claim, fate: "pending", proofs };
+    return { claim, fate: proofs.length > last ? "redeemable" : "pending", proofs };
   }
 }
 

@@ -65,7 +65,7 @@ export type BatchHeader = {
   handover: Council | null;
 };
 export type SignedHeader = { header: BatchHeader; signatures: Quorum };
-export type Rescue = { era: number; previous: string; last: BatchHeader | null };
+export type Rescue = { era: number; previous: string; last: BatchHeader | null; redeemable?: true };
 export type SignedRescue = { rescue: Rescue; signatures: { key: string; signature: string }[] };
 export type Handover = SignedHeader | SignedRescue;
 
@@ -93,7 +93,7 @@ export type Receipt = ({ kind: "acked" } & Acked) | ({ kind: "listed" } & Listed
 export type Batch = { epoch: number; hash: string; batch: SignedHeader; results: ProjectResult[] };
 /** One project's result in an epoch, with what proves it. */
 export type ProvedResult = ProjectResult & { epoch: number; batch: SignedHeader; proof: Page<ProjectResult>[] };
-export type Fate = "backed" | "outvoted" | "no_consensus" | "late" | "conflict" | "absent";
+export type Fate = "backed" | "outvoted" | "no_consensus" | "late" | "conflict" | "absent" | "redeemable";
 export type FateProof = { batch: SignedHeader; entries: Page<Entry>[]; results: Page<ProjectResult>[] };
 /** A verified receipt, which promises that the batch of `deadline` or an earlier one lists `claim`. */
 export type Receipted = { claim: Claim; deadline: number; receipt: Receipt };

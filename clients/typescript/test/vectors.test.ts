@@ -24,7 +24,7 @@ const verdict = (isValid: unknown): string => (isValid ? "valid" : "invalid");
 
 test("no section of the file is left out here", () => {
   const tested = `amendments attestations batch_headers batches certificates eras fates genesis parcel_headers receipts
-    bundles registrars rescue_records rescues results signatures submissions trees`;
+    bundles redemptions registrars rescue_records rescues results signatures submissions trees`;
   // This client signs each claim alone, so it never has to find where a bundle ends.
   expect(Object.keys(vectors).sort()).toEqual([...tested.split(/\s+/), "bundle_splits"].sort());
 });
@@ -44,6 +44,15 @@ test.each([
     expect(bytesToHex(format.encode(value))).toBe(encoding);
     expect(F.tagged(name, format.encode(value))).toBe(hash);
   }
+});
+
+test.each(vectors.redemptions)("redeeming: $why", ({ rescue, encoding, hash, claim, proofs, fate }) => {
+  expect(bytesToHex(F.rescue.encode(rescue.rescue))).toBe(encoding);
+  expect(F.rescueHash(rescue.rescue)).toBe(hash);
+  const rescued = new Network(vectors.genesis[0].value);
+  expect(rescued.learn([rescue], "log")).toBe(true);
+  if (fate) expect(rescued.verifyFate(claim, proofs).fate).toBe(fate);
+  else expect(() => rescued.verifyFate(claim, proofs)).toThrow();
 });
 
 test.each(vectors.registrars)("a genesis whose registrar has several keys", ({ value }) => {

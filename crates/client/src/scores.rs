@@ -3,7 +3,7 @@
 //! Only a whole batch shows that a key has no further vote in it. So every batch is read and
 //! verified whole, and no server can change a count by leaving something out.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -46,6 +46,9 @@ impl Client {
     /// Late votes are in later batches, which this waits for if the range goes beyond
     /// [`last_settled_epoch`](Self::last_settled_epoch). `progress` is told how many batches have
     /// been read, and of how many. The call fails if no server gives one of them.
+    ///
+    /// Any later batch may list a [redeemable](Fate::Redeemable) vote. So if the range has an epoch from
+    /// around a rescue, every batch up to the present is read too.
     pub async fn scores(
         &self,
         keys: &[PublicKey],
@@ -56,27 +59,34 @@ impl Client {
             return Err(Error::Range(self.current_epoch()));
         }
         let late_window = self.genesis().limits().late_window;
-        let batches = epochs.start().0..=epochs.end().plus(late_window).0;
-        let total = batches.end() - batches.start() + 1;
         loop {
             self.find_committee().await;
             let last_rescue = || self.eras().last_restart().map(|it| it.era);
             let rescue = last_rescue();
+            let mut redeemable = self.eras().redeemable_epochs();
+            redeemable.retain(|it| epochs.contains(it));
+            let mut last = epochs.end().plus(late_window);
+            if !redeemable.is_empty() {
+                last = last.max(self.keep_trying(|| self.recent_epoch()).await?);
+            }
+            let (batches, total) = (epochs.start().0..=last.0, last.0 - epochs.start().0 + 1);
             let numbers = self.keep_trying(|| self.proved_numbers(keys)).await?;
             let places = Arc::new(Places::new(&numbers));
-            let (mut tally, mut read) = (Tally::new(keys.len(), &epochs, late_window), 0);
+            let (mut tally, mut read) =
+                (Tally::new(keys.len(), &epochs, late_window, redeemable), 0);
             let ours = places.clone();
             let count = |epoch, votes: Vec<_>| {
                 tally.add(epoch, &votes);
                 read += 1;
                 progress(read, total);
             };
-            self.scan(batches.clone(), true, move |it| ours.votes_in(it), count)
+            self.scan(batches, true, move |it| ours.votes_in(it), count)
                 .await?;
             // Otherwise some of those batches may have been replaced.
             if last_rescue() == rescue {
+                let scores = tally.finish();
                 let score = |(place, number): (_, Option<_>)| match places.of(number?)? {
-                    first if first == place => Some(tally.scores[place]),
+                    first if first == place => Some(scores[place]),
                     first => Some(Score {
                         counted_with: Some(first),
                         ..Score::default()
@@ -142,33 +152,51 @@ struct Tally {
     scores: Vec<Score>,
     epochs: RangeInclusive<Epoch>,
     late_window: u32,
+    /// Those of the epochs whose votes any later batch may list.
+    redeemable: BTreeSet<Epoch>,
     /// For each epoch whose votes have partly been seen: in how many batches, and those votes.
     open: HashMap<Epoch, (u32, Vec<Listed>)>,
 }
 
 impl Tally {
-    fn new(keys: usize, epochs: &RangeInclusive<Epoch>, late_window: u32) -> Self {
+    fn new(
+        keys: usize,
+        epochs: &RangeInclusive<Epoch>,
+        late_window: u32,
+        redeemable: BTreeSet<Epoch>,
+    ) -> Self {
         Self {
             scores: vec![Score::default(); keys],
             epochs: epochs.clone(),
             late_window,
+            redeemable,
             open: HashMap::new(),
         }
     }
 
     fn add(&mut self, batch: Epoch, votes: &[Listed]) {
-        let may_list = (batch.minus(self.late_window).0..=batch.0).map(Epoch);
+        let oldest = batch.minus(self.late_window);
+        let older = Vec::from_iter(self.redeemable.range(..oldest).copied());
+        let may_list = (oldest.0..=batch.0).map(Epoch).chain(older);
         let epochs = self.epochs.clone();
         for epoch in may_list.filter(|it| epochs.contains(it)) {
             let (batches, listed) = self.open.entry(epoch).or_default();
             listed.extend(votes.iter().filter(|it| it.1.epoch == epoch));
             *batches += 1;
-            if *batches > self.late_window {
+            if *batches > self.late_window && !self.redeemable.contains(&epoch) {
                 let listed = std::mem::take(listed);
                 self.open.remove(&epoch);
                 self.add_epoch(each_once(listed));
             }
         }
+    }
+
+    /// The scores, once every batch has been added.
+    fn finish(mut self) -> Vec<Score> {
+        for (_, listed) in std::mem::take(&mut self.open).into_values() {
+            self.add_epoch(each_once(listed));
+        }
+        self.scores
     }
 
     fn add_epoch(&mut self, votes: Vec<Listed>) {
@@ -182,7 +210,9 @@ impl Tally {
                 Fate::NoConsensus => score.no_consensus += 1,
                 Fate::Conflict => score.conflict += 1,
                 Fate::Late => score.late += 1,
-                Fate::Pending | Fate::Absent | Fate::Unknown => unreachable!("it is listed"),
+                Fate::Pending | Fate::Absent | Fate::Redeemable | Fate::Unknown => {
+                    unreachable!("it is listed")
+                }
             }
         }
         for (score, has_voted) in self.scores.iter_mut().zip(has_voted) {

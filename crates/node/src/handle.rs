@@ -190,7 +190,7 @@ impl Handle {
         self.history.bytes(epoch)
     }
 
-    async fn ask<T: Send + 'static>(
+    pub(crate) async fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&Seats<Box<dyn Machine>>) -> T + Send + 'static,
     ) -> Result<T, Refusal> {

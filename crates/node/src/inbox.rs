@@ -24,6 +24,8 @@ const MAX_QUEUED: usize = 65_536;
 /// peers for long.
 const MAX_IN_TURN: usize = 8192;
 const MAX_AMENDMENTS: usize = 4;
+/// The most requests to redeem votes that may wait for the driver.
+const MAX_REDEMPTIONS: usize = 4;
 const MAX_NEWS: usize = 256;
 const MAX_QUESTIONS: usize = 1024;
 
@@ -122,6 +124,24 @@ impl Inbox {
     /// Queues what the shell has found out. This needs no limit, since the protocol asked for it.
     pub fn news(&self, news: ShellInput) {
         self.put(|state| state.turn.news.push(news));
+    }
+
+    /// Replaces any listings that the driver has yet to take.
+    pub fn listings(&self, listings: Arc<tidemark_protocol::Listings>) {
+        self.put(|state| {
+            (state.turn.news).retain(|it| !matches!(it, ShellInput::Listings(_)));
+            state.turn.news.push(ShellInput::Listings(listings));
+        });
+    }
+
+    /// Adds a verified request, unless several are waiting. Its sender will post it again.
+    pub fn redeem(&self, request: tidemark_types::api::RedeemRequest) {
+        self.put(|state| {
+            let is_request = |it: &&ShellInput| matches!(it, ShellInput::Redeem(_));
+            if state.turn.news.iter().filter(is_request).count() < MAX_REDEMPTIONS {
+                state.turn.news.push(ShellInput::Redeem(request));
+            }
+        });
     }
 
     /// Queues the news of a caller, or drops it if the driver is far behind.

@@ -47,6 +47,7 @@ mod pulse;
 mod queries;
 pub mod readiness;
 mod reclaiming;
+mod redeeming;
 mod refill;
 mod refilling;
 mod release;

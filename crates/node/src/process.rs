@@ -26,6 +26,7 @@ use crate::outbox::{Outbox, nap};
 use crate::outlining::fetch_outlines;
 use crate::queries::Queries;
 use crate::reclaiming::reclaim_entries;
+use crate::redeeming::{keep_listings, post_kept_parcels};
 use crate::signals::holding_hangups;
 use crate::timers::API_SHUTDOWN;
 use crate::upgrade::exec::{exec, own_file};
@@ -121,6 +122,11 @@ impl Process {
             setup.history.founders.clone(),
             setup.history.preferred.clone(),
         ));
+        // A process starts afresh when it learns of a rescue.
+        if setup.genesis.redeemable_restarts().next().is_some() {
+            network.spawn(keep_listings(handle.clone()));
+            network.spawn(post_kept_parcels(handle.clone(), urls.clone()));
+        }
         network.spawn(fetch_outlines(
             handle.clone(),
             self.log.clone(),

@@ -3,20 +3,24 @@
 //! then chooses the digests from which the batch is computed. A digest names only the last parcel
 //! of each lane, so it takes about a kilobyte at any load.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Amendment, Committee, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature,
-    ValidatorId,
+    Amendment, Claim, Committee, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey,
+    Signature, ValidatorId,
 };
 
 use crate::Proposal;
 use crate::subset::Hint;
 
+/// The most claims that one digest names. They take 96 kB.
+pub(crate) const MOST_REDEEMED: usize = 2048;
+
 /// One validator's list of parcels for an epoch. It covers every valid parcel that the validator
 /// acked, and perhaps more.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Digest {
     /// The epoch.
     pub epoch: Epoch,
@@ -41,6 +45,49 @@ pub struct Digest {
     /// The proposed amendment itself, if it changes the committee. The batch's header must then
     /// carry the new council.
     pub handover: Option<Arc<Amendment>>,
+    /// Claims from around a rescue that the owner wants [redeemed](crate::redeem), in ascending order.
+    pub redeemed: Vec<Claim>,
+}
+
+/// One byte says both whether a handover follows and whether any redeemed claims do. So a digest without
+/// such claims has the encoding and the hash that it has in older write-ahead logs.
+impl BorshSerialize for Digest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let redeemed = Some(&self.redeemed).filter(|it| !it.is_empty());
+        let flags = u8::from(self.handover.is_some()) + 2 * u8::from(redeemed.is_some());
+        (self.epoch, self.owner, &self.tips, self.clock).serialize(writer)?;
+        (self.hint, &self.evidence, self.proposal, flags).serialize(writer)?;
+        (self.handover.iter()).try_for_each(|it| it.serialize(writer))?;
+        redeemed.iter().try_for_each(|it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Digest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, owner, tips, clock) = <_>::deserialize_reader(reader)?;
+        let (hint, evidence, proposal, flags) = <(_, _, _, u8)>::deserialize_reader(reader)?;
+        let handover = (flags & 1 != 0)
+            .then(|| <_>::deserialize_reader(reader))
+            .transpose()?;
+        let redeemed = (flags & 2 != 0)
+            .then(|| Vec::deserialize_reader(reader))
+            .transpose()?;
+        if flags > 3 || redeemed.as_ref().is_some_and(Vec::is_empty) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let redeemed = redeemed.unwrap_or_default();
+        Ok(Self {
+            epoch,
+            owner,
+            tips,
+            clock,
+            hint,
+            evidence,
+            proposal,
+            handover,
+            redeemed,
+        })
+    }
 }
 
 /// The last parcel of a chain of parcels.
@@ -135,6 +182,10 @@ impl SignedDigest {
         (size..=size * (1 + most_side_branches.min(size)) + 1).contains(&digest.tips.len())
             && digest.tips[size..].iter().flatten().count() <= most_side_branches
             && digest.evidence.len() <= size
+            && digest.redeemed.len() <= MOST_REDEEMED
+            // Without a rescue, a liar cannot make us store a digest that an older release cannot read.
+            && digest.redeemed.iter().all(|it| genesis.is_redeemable(it))
+            && digest.redeemed.is_sorted_by(|a, b| a < b)
             && genesis.validator_key(digest.owner).is_some_and(|key| {
                 key.verify(genesis, Domain::Digest, &digest.hash(), &self.signature)
             })

@@ -115,6 +115,8 @@ pub enum Input {
     Horizon(crate::Horizon),
     /// Replaces what the validator has been told of submitters' debts.
     Debts(Arc<crate::Debts>),
+    /// Replaces the redeemable claims that the validator's digests should name.
+    Owed(Arc<crate::Owed>),
 }
 
 /// A number that matches a reply to its request. The shell never uses the same one twice.

@@ -48,6 +48,7 @@ pub(crate) struct SimDisk {
     /// The archive has deleted the batches before this epoch.
     pub first_kept: Epoch,
     pub wal: Vec<Record>,
+    pub listings: tidemark_protocol::Listings,
     pub keys: KeyFolder,
 }
 
@@ -66,6 +67,7 @@ impl SimDisk {
             genesis: genesis.clone(),
             archive: BTreeMap::new(),
             first_kept: Epoch(0),
+            listings: Default::default(),
             wal: Vec::new(),
             keys: KeyFolder::default(),
         }

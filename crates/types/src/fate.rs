@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchHeader, Claim, Entry, FinalBatch, Genesis, Hash, Invalid, Listing, ProjectResult,
+    BatchHeader, Claim, Entry, Epoch, FinalBatch, Genesis, Hash, Invalid, Listing, ProjectResult,
     RangeProof, SignedHeader, data,
 };
 
@@ -25,6 +25,9 @@ pub enum Fate {
     Pending,
     /// No batch lists it, and none ever will.
     Absent,
+    /// It did not count, and no batch of its late window lists it. But a rescue reopened an epoch that
+    /// could have carried it, so any later batch may list it as late, or may have done so.
+    Redeemable,
     /// The validator that was asked lacks the batches or entries that would tell, or cannot tell
     /// whether a later batch is final.
     Unknown,
@@ -88,23 +91,37 @@ impl Fate {
         }
     }
 
+    /// The fate of a claim that no batch of its late window lists.
+    pub fn of_unlisted(genesis: &Genesis, claim: &Claim) -> Self {
+        match genesis.is_redeemable(claim) {
+            true => Self::Redeemable,
+            false => Self::Absent,
+        }
+    }
+
     /// Verifies proofs from consecutive batches, starting with the claim's own epoch, and returns
     /// the fate that they establish. That is `Pending` if none lists the claim and they end before
-    /// the late window does.
+    /// the late window does. For a redeemable claim, one more may follow, from any later batch that lists it.
     pub fn verify(genesis: &Genesis, claim: &Claim, proofs: &[FateProof]) -> Result<Self, Invalid> {
-        let window = claim.window(genesis);
-        for (offset, proof) in (0..).zip(proofs) {
-            let epoch = proof.batch.header.epoch;
-            if epoch != claim.epoch.plus(offset) {
+        let (window, mut proofs) = (claim.window(genesis), proofs.iter());
+        for epoch in (window.start().0..=window.end().0).map(Epoch) {
+            let Some(proof) = proofs.next() else {
+                return Ok(Self::Pending);
+            };
+            if proof.batch.header.epoch != epoch {
                 return Err(Invalid::Coverage);
             }
             proof.batch.verify(genesis)?;
-            match proof.read(claim)? {
-                Some(fate) => return Ok(fate),
-                None if epoch == *window.end() => return Ok(Self::Absent),
-                None => {}
+            if let Some(fate) = proof.read(claim)? {
+                return Ok(fate);
             }
         }
-        Ok(Self::Pending)
+        match (Self::of_unlisted(genesis, claim), proofs.next()) {
+            (Self::Redeemable, Some(later)) => {
+                later.batch.verify(genesis)?;
+                later.read(claim)?.ok_or(Invalid::Coverage)
+            }
+            (fate, _) => Ok(fate),
+        }
     }
 }

@@ -8,25 +8,58 @@
 //! signatures. The log takes only one, and that is the moment at which the rescue happens.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{
-    Approval, BatchHeader, Checks, Domain, Edition, Epoch, Era, Genesis, Hash, Invalid, Membership,
-    Schedule, SecretKey, data,
+    Approval, BatchHeader, Checks, Claim, Domain, Edition, Epoch, Era, Genesis, Hash, Invalid,
+    Membership, Schedule, SecretKey, data,
 };
 
-data! {
-    /// Where a rescued mesh goes on from.
-    #[serde(deny_unknown_fields)]
-    pub struct Rescue {
-        /// The number of the era that it begins.
-        pub era: u64,
-        /// The hash that names the newest era that the anchor log's batches have announced.
-        pub previous: Hash,
-        /// The last header in the anchor log, unless the log is empty.
-        pub last: Option<BatchHeader>,
-    }
+/// Where a rescued mesh goes on from.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rescue {
+    /// The number of the era that it begins.
+    pub era: u64,
+    /// The hash that names the newest era that the anchor log's batches have announced.
+    pub previous: Hash,
+    /// The last header in the anchor log, unless the log is empty.
+    pub last: Option<BatchHeader>,
+    /// Whether any later batch may list a claim that a reopened epoch could have carried. That is so for
+    /// every new rescue, but a chain may hold older ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub redeemable: bool,
+}
 
+/// `redeemable` shares the byte that says whether there is a last header, so older rescues keep their encoding.
+impl BorshSerialize for Rescue {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.last.is_some()) + 2 * u8::from(self.redeemable);
+        (self.era, self.previous, flags).serialize(writer)?;
+        self.last.iter().try_for_each(|it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Rescue {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (era, previous, flags @ 0..4u8) = BorshDeserialize::deserialize_reader(reader)? else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let last = (flags & 1 != 0).then(|| BatchHeader::deserialize_reader(reader));
+        Ok(Self {
+            era,
+            previous,
+            last: last.transpose()?,
+            redeemable: flags & 2 != 0,
+        })
+    }
+}
+
+data! {
     /// A rescue with its signatures.
     #[serde(deny_unknown_fields)]
     pub struct SignedRescue {
@@ -48,6 +81,45 @@ pub struct Restart {
     pub previous: Hash,
     /// The epochs that were open then, which the rescue *reopens* in its own eras.
     pub schedule: Schedule,
+    /// See [`Rescue::redeemable`].
+    pub redeemable: bool,
+}
+
+impl Restart {
+    /// Whether one of these epochs was reopened.
+    pub fn reopens_any(&self, epochs: RangeInclusive<Epoch>) -> bool {
+        (self.schedule.open.iter()).any(|it| epochs.contains(&it.epoch))
+    }
+}
+
+impl Genesis {
+    /// The rescues that leave claims [redeemable](Self::is_redeemable), oldest first.
+    pub fn redeemable_restarts(&self) -> impl Iterator<Item = &Restart> {
+        let firsts = self.eras().iter().filter_map(|era| {
+            let restart = era.restart.as_deref();
+            restart.filter(|it| it.era == era.number())
+        });
+        firsts.filter(|it| it.redeemable)
+    }
+
+    /// Whether a rescue that leaves claims redeemable has reopened this epoch.
+    pub fn redeems_receipts_of(&self, epoch: Epoch) -> bool {
+        (self.redeemable_restarts()).any(|it| it.reopens_any(epoch..=epoch))
+    }
+
+    /// The epochs whose claims are [redeemable](Self::is_redeemable).
+    pub fn redeemable_epochs(&self) -> BTreeSet<Epoch> {
+        let reopened = self.redeemable_restarts().flat_map(|it| &it.schedule.open);
+        let carried =
+            reopened.flat_map(|it| it.epoch.minus(self.limits().late_window).0..=it.epoch.0);
+        carried.map(Epoch).collect()
+    }
+
+    /// Whether a batch may list this claim even after its [window](Claim::window). It may if the claim could
+    /// have a receipt from a reopened epoch, whose parcel the rescued mesh may never have seen.
+    pub fn is_redeemable(&self, claim: &Claim) -> bool {
+        (self.redeemable_restarts()).any(|it| it.reopens_any(claim.window(self)))
+    }
 }
 
 impl Rescue {
@@ -62,6 +134,7 @@ impl Rescue {
             era: Self::era_after(number),
             previous: hash,
             last,
+            redeemable: true,
         }
     }
 
@@ -69,9 +142,14 @@ impl Rescue {
         (number / Self::STRIDE + 1) * Self::STRIDE
     }
 
-    /// The hash that identifies the rescue, and that operators sign.
+    /// The hash that identifies the rescue, and that operators sign. A redeemable rescue has a tag of its
+    /// own, so that a reader who would call its claims absent cannot follow it.
     pub fn hash(&self) -> Hash {
-        Hash::tagged("tidemark/v1/rescue-hash", self)
+        let tag = match self.redeemable {
+            true => "tidemark/v1/redeemable-rescue-hash",
+            false => "tidemark/v1/rescue-hash",
+        };
+        Hash::tagged(tag, &(self.era, self.previous, &self.last))
     }
 
     /// The first epoch whose batch the rescued mesh makes.
@@ -145,6 +223,7 @@ impl Rescue {
             epoch,
             previous,
             schedule,
+            redeemable: self.redeemable,
         });
         let renew = |(place, old): (usize, &Arc<Era>)| Era {
             membership: old.membership.renamed(edition(place)),

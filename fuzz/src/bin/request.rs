@@ -5,7 +5,7 @@
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::network::submission;
 use tidemark_fuzz::{json, sow, to_json};
-use tidemark_types::api::{OutcomesRequest, SubmitRequest};
+use tidemark_types::api::{OutcomesRequest, RedeemRequest, SubmitRequest};
 use tidemark_types::{Epoch, Hash, Submission, decode, encode};
 
 fuzz_target!(init: sow("request", seeds()), |bytes: &[u8]| {
@@ -13,6 +13,8 @@ fuzz_target!(init: sow("request", seeds()), |bytes: &[u8]| {
     json::<Submission>(bytes);
     json::<Hash>(bytes);
     json::<OutcomesRequest>(bytes);
+    json::<RedeemRequest>(bytes);
+    let _ = decode::<RedeemRequest>(bytes);
     let _ = (decode::<SubmitRequest>(bytes), decode::<OutcomesRequest>(bytes));
 });
 

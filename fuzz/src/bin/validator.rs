@@ -303,6 +303,7 @@ impl Liar {
                         distance_ms: (clock >> 32) as u32,
                     },
                     evidence: Vec::new(),
+                    redeemed: Vec::new(),
                 };
                 self.say(
                     to,

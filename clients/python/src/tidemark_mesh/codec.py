@@ -42,7 +42,8 @@ def load(shape: type[T], json: Any) -> T:
 def dump(value: Any) -> Any:
     """The JSON form of a value, ready for `json.dumps`."""
     if dataclasses.is_dataclass(value):
-        return {field.name: dump(getattr(value, field.name)) for field in dataclasses.fields(value)}
+        pairs = ((field, getattr(value, field.name)) for field in dataclasses.fields(value))
+        return {field.name: dump(it) for field, it in pairs if it or not _is_flag(field)}
     if isinstance(value, list):
         return [dump(item) for item in value]
     return value.hex() if isinstance(value, bytes) else value
@@ -89,7 +90,15 @@ def _loader(shape: Any) -> Callable[[Any], Any]:
     if origin is None and issubclass(shape, enum.Enum):
         return lambda json: shape(json)
     fields = [(name, _loader(field)) for name, field in _fields(shape)]
-    return lambda json: (origin or shape)(**{name: field(json[name]) for name, field in fields})
+    flags = {field.name for field in dataclasses.fields(origin or shape) if _is_flag(field)}
+    return lambda json: (origin or shape)(
+        **{name: field(json[name]) for name, field in fields if name not in flags or name in json}
+    )
+
+
+def _is_flag(field: "dataclasses.Field[Any]") -> bool:
+    """Whether the field is left out of the JSON unless it is true."""
+    return field.default is False
 
 
 def _expect(holds: bool, json: Any) -> None:

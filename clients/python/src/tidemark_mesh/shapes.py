@@ -255,6 +255,8 @@ class Rescue:
     era: U64
     previous: Bytes32
     last: BatchHeader | None
+    # Whether any later batch may list the votes of the epochs that it reopens. Only old rescues lack this.
+    redeemable: bool = False
 
 
 @dataclass(frozen=True)
@@ -359,6 +361,7 @@ class Fate(StrEnum):
     CONFLICT = auto()
     PENDING = auto()
     ABSENT = auto()
+    REDEEMABLE = auto()
 
 
 @dataclass(frozen=True)

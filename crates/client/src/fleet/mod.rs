@@ -7,6 +7,7 @@
 
 mod expiry;
 mod keys;
+mod redeeming;
 mod reporting;
 mod sending;
 mod store;
@@ -195,6 +196,7 @@ impl Fleet {
                 .map(|()| drop(has_backlog)),
         );
         fleet.spawn(shared.store.clone().keep_clearing_outbox());
+        fleet.spawn(shared.clone().keep_redeeming());
         fleet.spawn(shared.keep_tidying(keep_votes));
         Ok((fleet, voting))
     }

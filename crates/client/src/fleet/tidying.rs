@@ -99,7 +99,7 @@ impl Shared {
     }
 
     /// An epoch's votes that a final batch lists by their receipt's deadline.
-    async fn honoured(&self, epoch: Epoch) -> Result<BTreeSet<Claim>, Error> {
+    pub(super) async fn honoured(&self, epoch: Epoch) -> Result<BTreeSet<Claim>, Error> {
         let promises = self.promises(epoch).await?;
         if self.store.last_honoured(epoch).await? == Some(epoch) {
             return Ok(promises.iter().map(|it| it.1).collect());
@@ -122,6 +122,6 @@ impl Shared {
 
 /// Whether a batch seems to be lost or deleted, and not just out of reach. That needs no proof, since
 /// its receipts are then kept.
-fn is_gone(why: &Error) -> bool {
+pub(super) fn is_gone(why: &Error) -> bool {
     why.is_for_good() || why.is_not_kept() || matches!(why, Error::NoEntries(_))
 }

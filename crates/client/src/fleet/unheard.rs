@@ -183,7 +183,7 @@ impl Shared {
     /// A receipt from the batch that lists a claim, or `None` if it is proved that none does.
     async fn listing(&self, claim: Claim) -> Result<Option<Receipt>, Error> {
         let mut reply = self.client.fate(&claim).await?;
-        if reply.fate == Fate::Absent {
+        if matches!(reply.fate, Fate::Absent | Fate::Redeemable) {
             return Ok(None);
         }
         let pending = Error::NotFinal(*claim.window(self.client.genesis()).end());

@@ -9,8 +9,8 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
-    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, Piece, RequestCode,
-    RollCallAnswer, Status, WAIT_HEADER, Wanted,
+    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, Piece, RedeemReply,
+    RedeemRequest, RequestCode, RollCallAnswer, Status, WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
@@ -295,6 +295,16 @@ impl Server {
         };
         let reply = self.send_on(&Connection::new(), request).await;
         reply.is_ok_and(|it| it.status().is_success())
+    }
+
+    /// Hands in receipts or parcels of epochs that a rescue reopened, so that a batch lists their votes.
+    pub async fn redeem(&self, posted: &RedeemRequest) -> Result<RedeemReply, Error> {
+        let mut request = self.get_request("redemptions")?;
+        let body = tidemark_types::encode(posted).into();
+        (*request.method_mut(), *request.body_mut()) = (Method::POST, body);
+        (request.headers_mut()).insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        let pace = self.pace_of_long_reply(TIMEOUT);
+        parse(&self.fetch_at(pace, request, 4096).await?)
     }
 
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.

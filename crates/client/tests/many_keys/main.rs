@@ -10,6 +10,7 @@ mod merging;
 #[path = "../hostile/mesh.rs"]
 mod mesh;
 mod outbox;
+mod redeemed;
 mod scores;
 mod slow_links;
 mod witnesses;

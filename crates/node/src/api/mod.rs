@@ -14,6 +14,7 @@ mod outcomes;
 mod outlines;
 mod page;
 mod read;
+mod redeem;
 mod shelf;
 mod state;
 mod submit;
@@ -75,7 +76,8 @@ fn router(
         (
             "Tidemark validator",
             many.routes(routes!(submit::submit_one))
-                .routes(routes!(amend::amend)),
+                .routes(routes!(amend::amend))
+                .routes(routes!(redeem::redeem)),
         )
     };
     let numbers = numbers::routes(validator.clone(), reader.clone(), key);
@@ -87,6 +89,7 @@ fn router(
         reports: Line::new(1),
         offers: offers::Offers::new(),
         amendments: Pool::new(1),
+        redemptions: Pool::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: RecentReceipts::new(),
     };

@@ -22,6 +22,8 @@ pub struct Api {
     /// The thread that judges amendments. It is separate from the readers' pool, so that no amount
     /// of reading can keep an amendment out.
     pub amendments: Pool,
+    /// The thread that verifies the receipts and parcels that are posted after a rescue.
+    pub redemptions: Pool,
     pub ration: Ration,
     pub receipted: RecentReceipts,
 }

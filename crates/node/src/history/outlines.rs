@@ -21,7 +21,7 @@ impl History {
     /// Copies the outlines of the next few batches that the protocol does not want kept, and deletes the
     /// volumes that have nothing else to give.
     pub fn drop_unwanted(&self) -> Result<(), Error> {
-        let mut end = self.deletable_before();
+        let mut end = self.deletable_before().min(self.first_needed_by_listings());
         if let Some(outlines) = &self.outlines {
             let readable = without(outlines.lacking(0..end), self.missing());
             let (mut copies, mut bytes) = (Vec::new(), 0);

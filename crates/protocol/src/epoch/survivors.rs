@@ -217,6 +217,7 @@ mod tests {
                 evidence: Vec::new(),
                 proposal: None,
                 handover: None,
+                redeemed: Vec::new(),
             }
         }
 

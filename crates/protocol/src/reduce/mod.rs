@@ -52,7 +52,8 @@ impl Reduction {
     /// the same height of one lane.
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
         let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
-        let claims = self.presorted.exactly(&self.parcels);
+        let redeemed = crate::owed::agreed(&self.digests, genesis.committee());
+        let claims = self.presorted.exactly(&self.parcels).and(&redeemed);
         let is_listed = if reads_old_batches(&self.digests, genesis.committee()) {
             Ledger::lists
         } else {

@@ -58,6 +58,7 @@ impl Remains {
         archive: impl Fn(Epoch) -> Option<Arc<FinalBatch>>,
     ) -> Option<FinalBatch> {
         let header = &signed.header;
+        let redeemed = self.redeemed(genesis, signed);
         let earlier = header.epoch.minus(genesis.limits().late_window).0..header.epoch.0;
         let earlier = Vec::from_iter(earlier.map(Epoch).filter_map(archive));
         // Just after an earlier rescue, the batches below the floor may have been ignored.
@@ -78,7 +79,8 @@ impl Remains {
                 continue;
             }
             let parcels = Vec::from_iter(guess.iter().map(|it| self.parcels[it].clone()));
-            let (claims, mut has_too_many) = (SortedClaims::default().with(&parcels), false);
+            let (claims, mut has_too_many) =
+                (SortedClaims::default().with(&parcels).and(&redeemed), false);
             for &first in &firsts {
                 let is_listed = |claim: &Claim| earlier[first..].iter().any(|it| it.lists(claim));
                 let contents = count(&claims, header.epoch, is_listed);
@@ -100,6 +102,21 @@ impl Remains {
             }
         }
         None
+    }
+
+    /// The claims that this header's digests had redeemed. If an owner signed several, a pick says which counted.
+    fn redeemed(
+        &self,
+        genesis: &Genesis,
+        SignedHeader { header, .. }: &SignedHeader,
+    ) -> Vec<Claim> {
+        let mut chosen =
+            BTreeMap::from_iter(self.digests.iter().map(|it| (it.1.digest.owner, *it.0)));
+        let is_agreed = |pick: &&BTreeMap<_, _>| pick.keys().copied().eq(header.digests.iter());
+        chosen.extend(self.picks.iter().find(is_agreed).into_iter().flatten());
+        let digests = (header.digests.iter()).filter_map(|it| self.digests.get(chosen.get(&it)?));
+        let committee = genesis.at(header.epoch).membership.committee();
+        crate::owed::agreed(&Vec::from_iter(digests.cloned()), committee)
     }
 
     /// The ways to take one digest of each of these owners, of those that have any here.

@@ -93,7 +93,19 @@ impl SortedClaims {
         let mut parcels = self.parcels.clone();
         let fresh = more.iter().filter(|parcel| parcels.insert(parcel.hash()));
         let claims = sort_roughly(&Vec::from_iter(fresh));
+        self.merge(parcels, &claims)
+    }
 
+    /// These claims, and some that no parcel carries, which must be in order.
+    pub fn and(self, more: &[Claim]) -> Self {
+        if more.is_empty() {
+            return self;
+        }
+        let claims = Vec::from_iter(more.iter().map(|it| (rough_key(it), it)));
+        self.merge(self.parcels.clone(), &claims)
+    }
+
+    fn merge(&self, parcels: HashSet<Hash>, claims: &[(u64, &Claim)]) -> Self {
         let votes = Vec::with_capacity(self.votes.len() + claims.len());
         let mut merged = Self {
             parcels,
@@ -207,18 +219,21 @@ impl ClaimGroup<'_> {
 /// Sorts claims by project and then by submitter, which make the high and low halves of each one's
 /// key. That is nearly their whole order, and several times quicker than comparing claims.
 fn sort_roughly<'a>(parcels: &[&'a Authentic]) -> Vec<(u64, &'a Claim)> {
-    let key = |it: &Claim| u64::from(it.project.0) << 32 | u64::from(it.submitter.0);
     let mut claims = Vec::with_capacity(parcels.iter().map(|it| it.submissions.len()).sum());
     for parcel in parcels {
         claims.extend(
             parcel
                 .submissions
                 .iter()
-                .map(|it| (key(&it.claim), &it.claim)),
+                .map(|it| (rough_key(&it.claim), &it.claim)),
         );
     }
     claims.sort_unstable_by_key(|(key, _)| *key);
     claims
+}
+
+fn rough_key(claim: &Claim) -> u64 {
+    u64::from(claim.project.0) << 32 | u64::from(claim.submitter.0)
 }
 
 fn place(hashes: &[Hash], hash: &Hash) -> u32 {

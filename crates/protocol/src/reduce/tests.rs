@@ -33,6 +33,7 @@ fn reduce(
             clock: Epoch(clock),
             hint: Default::default(),
             evidence: evidence.to_vec(),
+            redeemed: Vec::new(),
         };
         Arc::new(digest.sign(&net.genesis, &net.validators[usize::from(owner)]))
     };

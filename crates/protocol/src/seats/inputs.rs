@@ -5,6 +5,7 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidemark_types::api::RedeemRequest;
 use tidemark_types::{Epoch, FinalBatch, Hash, News, SignedAmendment, SignedHeader, ValidatorId};
 
 use super::Seats;
@@ -54,6 +55,10 @@ pub enum ShellInput {
     Links(BTreeMap<Epoch, Hash>),
     /// The operator's shares of coins, read afresh.
     Shares(Vec<Vec<u8>>),
+    /// Which redeemable claims the archive's batches list, after a [catching up](crate::Listings::catch_up).
+    Listings(Arc<crate::Listings>),
+    /// Receipts and parcels that someone has posted. Unlike the rest, the shell has verified them.
+    Redeem(RedeemRequest),
 }
 
 impl<M: Machine> Seats<M> {
@@ -72,6 +77,10 @@ impl<M: Machine> Seats<M> {
                 Arc::make_mut(&mut self.debts).add(&spent);
                 return self.tell_debts(now);
             }
+            Input::Done(Done(JobResult::Reviewed(reviewed))) => {
+                let owed = self.redeemer.on_reviewed(now.steady_ms, *reviewed);
+                return self.give_all(now, || Input::Owed(owed.clone()));
+            }
             Input::Packet(peer, mut packet) if self.linked_eras().any(|it| it == era) => {
                 // A new seat must know whether it is a copy before it answers a peer.
                 if self.told.is_none() {
@@ -85,7 +94,7 @@ impl<M: Machine> Seats<M> {
         self.follow(now);
     }
 
-    /// Moves what a packet says about final batches to the follower.
+    /// Moves what a packet says about final batches to the follower, and shows the rest to the redeemer.
     fn take_history(&mut self, now: Now, (era, peer): (u64, ValidatorId), packet: &mut Packet) {
         if self.muted.get(&era).is_some_and(|it| it.contains(peer)) {
             return;
@@ -110,7 +119,7 @@ impl<M: Machine> Seats<M> {
                         follower.on_batches(from(), first, mem::take(run));
                     }
                 }
-                _ => {}
+                other => self.redeemer.on_message((era, peer), other),
             }
         }
     }
@@ -150,6 +159,8 @@ impl<M: Machine> Seats<M> {
             ShellInput::Survey(hash, survey) => {
                 self.give_all(now, || Input::Survey(hash, survey.clone()))
             }
+            ShellInput::Listings(listings) => self.redeemer.on_listings(listings),
+            ShellInput::Redeem(request) => self.redeemer.on_posted(request),
             ShellInput::Links(links) => self.follower.on_links(links),
             ShellInput::Rival(theirs) => self.follower.on_rival(&theirs),
             ShellInput::Missing(missing) => self.follower.on_missing(missing),

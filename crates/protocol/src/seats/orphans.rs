@@ -4,6 +4,9 @@
 //! finished without them, and we call their submissions *orphans*. Some have receipts, whose deadlines
 //! nobody can meet any more, but they can still be listed as late. So the process hands them to its own
 //! desk, as a client would. The desk checks them, and packs no bundle that batches list in full.
+//!
+//! That works only within their late window, after which they are [redeemed](crate::redeem). But redeeming
+//! covers only the epochs that the rescue reopened, and this also covers those that a replaced batch had opened.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -70,6 +70,7 @@ impl<M: Machine> Seats<M> {
         if steps.is_empty() {
             steps.push((newest, Step::idle()));
         }
+        self.redeem(now, &mut steps[0].1);
         self.finish(now, &mut steps[0].1, is_restless);
         if steps.len() > 1 || !steps[0].1.unsynced.parts().0.has_only_records() {
             steps[0].1.unsynced.urgency = Urgency::Now;

@@ -49,6 +49,16 @@ fn and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer() {
     assert_is_honoured_after(3_500);
 }
 
+#[test]
+fn one_whose_slow_disk_holds_up_its_start_for_longer_has_its_vote_listed_once() {
+    let (mut world, receipt) = rescued_without_the_fourth();
+    world.run_for_ms(3_500);
+    world.start(&[3]);
+    world.run_for(8);
+    let batches = world.log.archive.values();
+    assert_eq!(batches.filter(|it| it.lists(receipt.claim())).count(), 1);
+}
+
 fn assert_is_honoured_after(late_ms: u64) {
     let (mut world, receipt) = rescued_without_the_fourth();
     world.run_for_ms(late_ms);

@@ -142,6 +142,7 @@ pub(super) fn blank(kit: &Kit, epoch: Epoch) -> Digest {
         evidence: Vec::new(),
         proposal: None,
         handover: None,
+        redeemed: Vec::new(),
     }
 }
 

@@ -327,10 +327,11 @@ impl World<'_> {
             let claims = batch.entries.iter().map(|entry| entry.claim);
             for claim in claims.filter(|it| genesis.registry().submitter(it.submitter).is_none()) {
                 votes += 1;
-                if !rights
-                    .get(&epoch)
-                    .is_some_and(|rights| rights.allow(&claim))
-                {
+                // A redeemed claim is judged by the registry of an epoch that could have carried it.
+                let window = claim.window(genesis);
+                let is_redeemed = epoch > *window.end() && self.genesis.is_redeemable(&claim);
+                let judges = if is_redeemed { window } else { epoch..=epoch };
+                if !rights.range(judges).any(|it| it.1.allow(&claim)) {
                     wrongs.push(format!(
                         "batch {epoch} lists {claim:?}, which its registry forbids"
                     ));

@@ -68,3 +68,16 @@ fn one_rotten_batch_on_that_disk_does_not_hide_the_batches_after_it() {
 fn nobody_gives_up_entries_that_a_running_validator_has() {
     all_pass((0..8).map(|seed| without_entries(behind_at_a_rescue(seed, 1))));
 }
+
+/// Only the clients still have these votes, and a run does not end until each is listed.
+#[test]
+fn receipts_whose_parcels_no_disk_kept_are_redeemed() {
+    let all_lost = Harm::Rescue {
+        lost: ValidatorSet(0b1111),
+        absent: ValidatorSet::EMPTY,
+    };
+    let span = 3 * EPOCH_MS - 500..9 * EPOCH_MS;
+    all_pass(
+        (0..8).map(|seed| without_entries(dealt(seed, vec![(span.clone(), all_lost.clone())]))),
+    );
+}

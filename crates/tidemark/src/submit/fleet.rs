@@ -146,7 +146,7 @@ impl FleetRun<'_> {
             for ((vote, epoch), fate) in votes.into_iter().zip(fates) {
                 let subject = self.subject(&vote, epoch);
                 match fate {
-                    Ok(Fate::Absent) => {
+                    Ok(Fate::Absent | Fate::Redeemable) => {
                         self.fail(
                             subject,
                             "no batch lists it: give its receipt to `tidemark verify`",

@@ -11,6 +11,7 @@ mod outcomes;
 mod problem;
 mod projects;
 mod read;
+mod redeem;
 mod registry;
 mod roll_call;
 mod status;
@@ -28,6 +29,7 @@ pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, Piece, ResultReply,
     Rival, Wanted,
 };
+pub use redeem::{RedeemReply, RedeemRequest};
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use roll_call::{AnchorHeadersReply, Progress, RollCallAnswer};
 pub use status::{

@@ -49,7 +49,7 @@ data! {
 /// What a reply's proofs establish about one claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proved {
-    /// The claim's fate is known, and can no longer change.
+    /// The claim's fate is known, and can no longer change, except from redeemable to late.
     Settled(Fate),
     /// No batch before this epoch lists the claim. A later one still may.
     NotBefore(Epoch),
@@ -90,7 +90,7 @@ impl OutcomesReply {
                 match Fate::in_batch(&batch.header, claim, entries, results)? {
                     Some(fate) => return Ok(Proved::Settled(fate)),
                     None if epoch == *claim.window(genesis).end() => {
-                        return Ok(Proved::Settled(Fate::Absent));
+                        return Ok(Proved::Settled(Fate::of_unlisted(genesis, claim)));
                     }
                     None => epoch = epoch.next(),
                 }

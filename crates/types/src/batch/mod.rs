@@ -9,9 +9,10 @@ mod header;
 mod paged;
 mod parts;
 
+use std::io;
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use compact::MOST_ENTRY_BYTES;
 pub use entries::{Entries, EntriesBuilder};
 pub use header::{Bar, BatchHeader, Schedule, SignedHeader, Terms, Totals};
@@ -103,6 +104,20 @@ impl Entries {
         let mut bytes = Vec::new();
         compact::write(self, &mut bytes);
         bytes
+    }
+}
+
+/// On their own, entries are encoded as their number and their compact form. Decode only trusted bytes.
+impl BorshSerialize for Entries {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.len(), self.to_bytes()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Entries {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (count, bytes) = <(usize, Vec<u8>)>::deserialize_reader(reader)?;
+        compact::read(&bytes, count).ok_or(io::ErrorKind::InvalidData.into())
     }
 }
 

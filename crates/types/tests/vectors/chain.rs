@@ -146,9 +146,17 @@ impl Chain {
         SignedRescue { rescue, signatures }
     }
 
+    /// A rescue of the older kind, which readers must still follow. `redemptions.rs` has the present kind.
+    pub fn record(&self, last: Option<BatchHeader>) -> Rescue {
+        Rescue {
+            redeemable: false,
+            ..Rescue::after(&self.0, last)
+        }
+    }
+
     /// Rescues the mesh, with this as the anchor log's last header.
     pub fn rescue(&mut self, last: Option<BatchHeader>) -> Handover {
-        let handover = Handover::Rescue(self.approved(Rescue::after(&self.0, last)).into());
+        let handover = Handover::Rescue(self.approved(self.record(last)).into());
         assert_eq!(self.0.restore(&handover), Ok(true));
         handover
     }

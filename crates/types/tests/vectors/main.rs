@@ -12,6 +12,7 @@ mod eras;
 mod forgers;
 mod network;
 mod proofs;
+mod redemptions;
 mod registrars;
 mod rescues;
 mod zip215;
@@ -102,6 +103,7 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
         ("eras", eras::vectors(&network)),
         ("rescue_records", rescues::records()),
         ("rescues", rescues::vectors()),
+        ("redemptions", redemptions::vectors()),
         ("attestations", attestations::vectors()),
     ]
 }

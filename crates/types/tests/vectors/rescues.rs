@@ -100,7 +100,7 @@ pub fn doctored(rescue: &Handover, edit: impl FnOnce(&mut SignedRescue)) -> Hand
 pub fn records() -> Vec<Value> {
     let chain = Chain::new();
     let case = |last| {
-        let SignedRescue { rescue, signatures } = chain.approved(Rescue::after(&chain.0, last));
+        let SignedRescue { rescue, signatures } = chain.approved(chain.record(last));
         let mut case = crate::hashed(&rescue, rescue.hash());
         case["signatures"] = json!(signatures);
         case

@@ -29,6 +29,7 @@ const FATES = {
   late: ["warn", "It is listed in a later batch than its own, and changed no result."],
   conflict: ["bad", "Its submitter also signed another hash, so it backed neither."],
   pending: ["", "No batch lists it yet, but one still may."],
+  redeemable: ["warn", "It did not count. Because of a rescue, a later batch may yet list it as late."],
   absent: ["bad", "No batch lists it, and none ever will."],
   unknown: ["", "This validator lacks the batches that would tell. Ask another."],
 };

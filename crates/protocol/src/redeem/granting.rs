@@ -1,0 +1,71 @@
+//! Checks a petition's receipts and bundles.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use tidemark_types::api::RedeemRequest;
+use tidemark_types::{AmendmentLog, Checks, Claim, Editions, Epoch, Genesis, Registry, bundles};
+
+use crate::Petition;
+
+/// A genuine claim, and how many of its submitter's claims for that epoch may be redeemed before it is
+/// turned down. Without that limit, a liar with a submitter's key could make the listings grow for ever.
+pub(super) type Granted = (Claim, usize);
+
+/// The registries of the reopened epochs, by the number of their edition. A key that has been replaced
+/// since was still good for the votes that it had signed by then.
+#[derive(Default)]
+pub(super) struct OldRegistries(BTreeMap<u64, Arc<Registry>>);
+
+impl OldRegistries {
+    fn of(&mut self, genesis: &Genesis, log: &AmendmentLog, epoch: Epoch) -> Option<&Registry> {
+        let restarts = genesis.redeemable_restarts();
+        let terms = (restarts.flat_map(|it| &it.schedule.open)).find(|it| it.epoch == epoch)?;
+        let (founding, registry) = (&genesis.eras()[0].membership, terms.editions.registry);
+        Some(match self.0.entry(registry.number) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let from = founding.editions();
+                let path = log.path(from, Editions { registry, ..from }).ok()?;
+                place.insert(founding.after(&path).registry().clone())
+            }
+        })
+    }
+}
+
+/// A petition's genuine claims, in order. Forged bundles are left out, since an honest disk stores parcels
+/// unchecked. Returns `None` if no honest validator made it, or if we lack a registry to judge it by.
+pub(super) fn grant(
+    petition: &Petition,
+    genesis: &Genesis,
+    log: &AmendmentLog,
+    registries: &mut OldRegistries,
+) -> Option<Vec<Granted>> {
+    if petition.receipts.len() > RedeemRequest::MOST
+        || petition.submissions() > Petition::most_submissions(genesis)
+    {
+        return None;
+    }
+    let receipts = RedeemRequest::of(&petition.receipts);
+    receipts.verify(genesis).ok()?;
+    let mut granted = Vec::from_iter(receipts.claims().map(|it| (*it, usize::MAX)));
+    for (epoch, submissions) in &petition.bundles {
+        let (registry, era) = (
+            registries.of(genesis, log, *epoch)?,
+            genesis.lanes_of(*epoch),
+        );
+        for bundle in bundles(submissions) {
+            let mut checks = Checks::new(era);
+            if bundle[0].claim.window(era).contains(epoch)
+                && bundle.check(registry, &mut checks).is_ok()
+                && checks.all_pass()
+            {
+                let in_a_lane = registry.allowance(bundle.submitter(), era.limits());
+                let most = in_a_lane as usize * era.committee().size();
+                granted.extend(bundle.iter().map(|it| (it.claim, most)));
+            }
+        }
+    }
+    Some(granted)
+}

@@ -1,0 +1,163 @@
+//! Remembers which redeemable claims the batches have listed, for longer than the batches are kept.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::{
+    Claim, Entries, Epoch, FinalBatch, Genesis, Hash, ProjectId, Restart, SubmitterId,
+};
+
+/// One call reads at most this many new batches for each rescue.
+const BATCHES_AT_ONCE: usize = 256;
+/// And it looks again at this many of those whose entries were lost.
+const HOLLOW_AT_ONCE: usize = 4;
+
+/// The [redeemable](Genesis::is_redeemable) claims that an archive's batches list. The shell
+/// [feeds](Self::catch_up) it, stores it, and [gives](crate::ShellInput::Listings) it to the process.
+///
+/// It says how far it has read, so an old copy or none at all is safe. It is cheap to clone.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Listings {
+    /// The first era of the last rescue whose replaced batches have been forgotten.
+    last_rescue: u64,
+    /// By the first era of each rescue. A process that cannot read back to one rescue can still serve the next.
+    registers: BTreeMap<u64, Register>,
+}
+
+/// The listings of the claims that one rescue left redeemable.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Register {
+    /// The last batches before the rescue that have yet to be read. They may be on no disk.
+    lacking: BTreeSet<Epoch>,
+    /// Every other batch that could list one, and is before this epoch, has been read.
+    read_before: Epoch,
+    /// Those of them whose entries were lost. The entries may yet turn up.
+    hollow: VecDeque<Epoch>,
+    /// The claims that were listed within their late window, by batch.
+    in_window: BTreeMap<Epoch, Arc<Entries>>,
+    /// The batch of each claim that was listed after its window.
+    redeemed: Arc<BTreeMap<BySubmitter, Epoch>>,
+}
+
+type BySubmitter = (SubmitterId, Epoch, ProjectId, Hash);
+
+fn by_submitter(claim: &Claim) -> BySubmitter {
+    (claim.submitter, claim.epoch, claim.project, claim.hash)
+}
+
+impl Listings {
+    /// Reads the next batches that the archive has, and returns whether there were any.
+    pub fn catch_up(
+        &mut self,
+        genesis: &Genesis,
+        archive: impl Fn(Epoch) -> Option<Arc<FinalBatch>>,
+    ) -> bool {
+        for restart in genesis.eras().iter().filter_map(|it| it.restart.as_ref()) {
+            if restart.era > self.last_rescue {
+                self.last_rescue = restart.era;
+                (self.registers.values_mut()).for_each(|it| it.forget_from(restart.epoch));
+            }
+        }
+        let read = |epoch| archive(epoch).filter(|it| genesis.replaced_from(it.header()).is_none());
+        let mut has_read = false;
+        for restart in genesis.redeemable_restarts() {
+            let oldest = restart.epoch.minus(genesis.limits().late_window);
+            let register = self
+                .registers
+                .entry(restart.era)
+                .or_insert_with(|| Register {
+                    lacking: (oldest.0..restart.epoch.0).map(Epoch).collect(),
+                    read_before: restart.epoch,
+                    ..Register::default()
+                });
+            for batch in register.lacking.clone().into_iter().filter_map(read) {
+                register.note(genesis, restart, &batch);
+                has_read |= register.lacking.remove(&batch.epoch());
+            }
+            let again = register.hollow.len().min(HOLLOW_AT_ONCE);
+            for epoch in Vec::from_iter(register.hollow.drain(..again)) {
+                match read(epoch).filter(|it| !it.is_hollow()) {
+                    Some(batch) => {
+                        register.note(genesis, restart, &batch);
+                        has_read = true;
+                    }
+                    None => register.hollow.push_back(epoch),
+                }
+            }
+            let unread = (register.read_before.0..).map(Epoch).take(BATCHES_AT_ONCE);
+            for batch in unread.map_while(read) {
+                register.note(genesis, restart, &batch);
+                (register.read_before, has_read) = (batch.epoch().next(), true);
+            }
+        }
+        has_read
+    }
+
+    /// For each rescue, the next batch to read. If the archive has it, it must not delete it yet.
+    pub fn unread(&self) -> impl Iterator<Item = Epoch> {
+        self.registers.values().map(|it| it.read_before)
+    }
+
+    /// The batch that is known to list this claim after its window.
+    pub fn redeemed_in(&self, claim: &Claim) -> Option<Epoch> {
+        let mut registers = self.registers.values();
+        registers.find_map(|it| it.redeemed.get(&by_submitter(claim)).copied())
+    }
+
+    /// Whether a batch is known to list this redeemable claim.
+    pub fn lists(&self, claim: &Claim) -> bool {
+        let registers = self.registers.values();
+        let mut batches = registers.flat_map(|it| it.in_window.range(claim.epoch..));
+        batches.any(|it| it.1.position(claim).is_ok()) || self.redeemed_in(claim).is_some()
+    }
+
+    /// The epoch before which every batch has been searched for this claim, if it is redeemable.
+    pub fn searched_before(&self, genesis: &Genesis, claim: &Claim) -> Option<Epoch> {
+        let restarts = genesis.redeemable_restarts();
+        let covering = restarts.filter(|it| it.reopens_any(claim.window(genesis)));
+        let registers = covering.filter_map(|it| self.registers.get(&it.era));
+        let whole = registers.filter(|it| it.lacking.last() < Some(&claim.epoch));
+        whole.map(|it| it.read_before).max()
+    }
+
+    /// How many of a submitter's claims for an epoch have been listed after their window.
+    pub(super) fn count_redeemed(&self, submitter: SubmitterId, epoch: Epoch) -> usize {
+        let first = |epoch| (submitter, epoch, ProjectId(0), Hash::ZERO);
+        let count = |it: &Register| it.redeemed.range(first(epoch)..first(epoch.next())).count();
+        self.registers.values().map(count).max().unwrap_or(0)
+    }
+}
+
+impl Register {
+    fn note(&mut self, genesis: &Genesis, restart: &Restart, batch: &FinalBatch) {
+        let epoch = batch.epoch();
+        if epoch > restart.schedule.newest().epoch && batch.header().totals.late == 0 {
+            return;
+        }
+        if batch.is_hollow() {
+            return self.hollow.push_back(epoch);
+        }
+        let mut in_window = Vec::new();
+        for entry in batch.entries.iter() {
+            match entry.claim.window(genesis) {
+                window if !restart.reopens_any(window.clone()) => {}
+                window if window.contains(&epoch) => in_window.push(entry),
+                _ => {
+                    _ = Arc::make_mut(&mut self.redeemed).insert(by_submitter(&entry.claim), epoch)
+                }
+            }
+        }
+        if !in_window.is_empty() {
+            (self.in_window).insert(epoch, Arc::new(Entries::from_iter(in_window)));
+        }
+    }
+
+    /// Forgets the batches that a later rescue has replaced.
+    fn forget_from(&mut self, epoch: Epoch) {
+        self.read_before = self.read_before.min(epoch);
+        self.hollow.retain(|it| *it < epoch);
+        self.in_window.retain(|it, _| *it < epoch);
+        Arc::make_mut(&mut self.redeemed).retain(|_, it| *it < epoch);
+    }
+}

@@ -1,0 +1,105 @@
+//! Every disk is lost with some receipted votes on it, and their submitters hand in the receipts.
+
+use std::fs;
+use std::process::Command;
+
+use tidemark_client::{Error, Fleet, Verdict, Vote};
+use tidemark_lab::workload::submitter_key;
+use tidemark_types::api::RedeemRequest;
+use tidemark_types::{Epoch, Fate, Hash, Receipt, RefusalCode};
+
+use crate::rig::{PROGRAM, Rig, SEED, VALIDATORS, assert_succeeds, until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
+    let rig = Rig::start_with(|it| (it.epoch_ms, it.limits.late_window) = (1000, 2)).await;
+    rig.save().await;
+    let (keys, folder) = ([1, 2].map(|it| submitter_key(SEED, it)), rig.folder.path());
+    let public = Vec::from_iter(keys.iter().map(|it| it.public()));
+    // The votes are for the next epoch, so that the disks are lost well before its cutoff.
+    let (epoch, mut receipts) = (rig.client.current_epoch().next(), Vec::new());
+    for (key, store) in public.iter().zip(["kept", "gone"]) {
+        let (store, keys) = (folder.join(store), [1, 2].map(|it| submitter_key(SEED, it)));
+        let (fleet, _) = Fleet::open(&rig.client, &store, keys).await.unwrap();
+        let vote = Vote {
+            key: *key,
+            project: "0".into(),
+            hash: Hash([7; 32]),
+        };
+        let voting = fleet.vote_in(epoch, &[vote]).await.unwrap();
+        receipts.push(voting.all().await.remove(0).receipt.unwrap());
+    }
+    rig.wipe(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+    rig.launch_without_entries(&VALIDATORS);
+    let until_it_is = async |receipt: &Receipt, fate| {
+        let proved = async || rig.client.fate(receipt.claim()).await.ok();
+        until("its fate", async || {
+            proved().await.filter(|it| it.fate == fate)
+        })
+        .await
+    };
+    for receipt in &receipts {
+        until_it_is(receipt, Fate::Redeemable).await;
+        let verdict = rig.client.check_promise(receipt).await.unwrap();
+        assert!(matches!(
+            verdict,
+            Verdict::Redeemable { .. } | Verdict::Pending
+        ));
+    }
+
+    let mut forged = receipts[0].clone();
+    if let Receipt::Acked { submission, .. } = &mut forged {
+        submission.claim.hash = Hash::ZERO;
+    }
+    let post =
+        async |receipts: &[Receipt]| rig.server(0).redeem(&RedeemRequest::of(receipts)).await;
+    for (refused, code) in [
+        (vec![forged], RefusalCode::BadSignature),
+        (vec![rig.receipt().await], RefusalCode::Malformed),
+        (vec![receipts[0].clone(); 257], RefusalCode::TooLarge),
+    ] {
+        let reply = post(&refused).await;
+        assert!(
+            matches!(&reply, Err(Error::Problem(it)) if it.is(code)),
+            "{reply:?}"
+        );
+    }
+
+    let _fleet = Fleet::open(&rig.client, &folder.join("kept"), keys)
+        .await
+        .unwrap();
+    fs::write(
+        folder.join("receipt"),
+        serde_json::to_vec(&receipts[1]).unwrap(),
+    )
+    .unwrap();
+    let mut verify = Command::new(PROGRAM);
+    verify
+        .args(["verify", "receipt", "--wait", "--mesh"])
+        .arg(rig.mesh.network.directory_file());
+    assert_succeeds(verify.current_dir(folder).output().unwrap());
+    until_it_is(&receipts[0], Fate::Late).await;
+
+    // Each validator's record of those listings is damaged, so it is made again from the batches.
+    rig.mesh.kill(&VALIDATORS);
+    for node in VALIDATORS {
+        let file = rig.mesh.network.disk(node).join("listings");
+        let mut bytes = fs::read(&file).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(file, bytes).unwrap();
+    }
+    rig.launch_without_entries(&VALIDATORS);
+    let is_listed = async || post(&receipts).await.ok().filter(|it| it.unlisted == 0);
+    until("the listings to be read again", is_listed).await;
+    rig.until_final(0, rig.client.current_epoch().plus(2)).await;
+    let mut listings = 0;
+    for batch in (epoch.0..rig.client.current_epoch().0 - 1).map(Epoch) {
+        let entries = until("a batch", async || rig.client.entries(batch).await.ok()?).await;
+        listings += receipts
+            .iter()
+            .filter(|it| entries.position(it.claim()).is_ok())
+            .count();
+    }
+    assert_eq!(listings, 2);
+}
