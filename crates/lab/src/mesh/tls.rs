@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, CustomExtension, DnType, IsCa, KeyPair,
+    PKCS_ECDSA_P256_SHA256,
 };
 use tidemark_client::Directory;
 
@@ -38,11 +39,11 @@ impl Network {
     ) -> Result<Directory> {
         let hosts = self.nodes().map(|node| port_of(node).host);
         let other_hosts = Vec::from_iter(other_hosts);
-        let root = CertifiedIssuer::self_signed(authority("root"), KeyPair::generate()?)?;
-        let issuer = CertifiedIssuer::signed_by(authority("issuer"), KeyPair::generate()?, &root)?;
+        let root = CertifiedIssuer::self_signed(authority("root"), new_key()?)?;
+        let issuer = CertifiedIssuer::signed_by(authority("issuer"), new_key()?, &root)?;
         fs::write(self.folder.join(AUTHORITY_FILE), root.pem())?;
         for (node, host) in self.nodes().zip(hosts) {
-            let (file, key) = (self.config(node), KeyPair::generate()?);
+            let (file, key) = (self.config(node), new_key()?);
             let names = CertificateParams::new([&[host], &other_hosts[..]].concat())?;
             let chain = padded(names).signed_by(&key, &issuer)?.pem() + &issuer.pem();
             fs::write(file.with_file_name("tls.pem"), chain)?;
@@ -70,6 +71,11 @@ impl Network {
     }
 }
 
+/// The library's default is P-384, which makes a handshake several times as costly.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
+}
+
 fn authority(name: &str) -> CertificateParams {
     let mut params = padded(CertificateParams::default());
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
@@ -81,4 +87,14 @@ fn padded(mut params: CertificateParams) -> CertificateParams {
     let padding = CustomExtension::from_oid_content(PADDING_OID, vec![0; PADDING_BYTES]);
     params.custom_extensions.push(padding);
     params
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn certificates_have_the_curve_that_the_benchmark_names() {
+        let key = super::new_key().unwrap();
+        // An uncompressed point is a tag and two coordinates.
+        assert_eq!(key.public_key_raw().len(), 1 + 2 * 256 / 8);
+    }
 }
