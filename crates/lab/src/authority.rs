@@ -3,11 +3,12 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tidemark_client::{Directory, trust_authorities_in};
+use tidemark_client::{Directory, resume_no_tls_sessions, trust_authorities_in};
 
 pub(crate) const AUTHORITY_FILE: &str = "authority.pem";
 
 /// Reads a network's `mesh.json`, and has this process trust the authority beside it, if there is one.
+/// The clients that it plays will not resume each other's TLS sessions.
 pub(crate) fn read_directory(file: &Path, must_use_tls: bool) -> Result<Directory> {
     let directory = Directory::load(file)?;
     let uses_tls = directory
@@ -23,5 +24,6 @@ pub(crate) fn read_directory(file: &Path, must_use_tls: bool) -> Result<Director
     if authority.exists() {
         trust_authorities_in(&authority);
     }
+    resume_no_tls_sessions();
     Ok(directory)
 }

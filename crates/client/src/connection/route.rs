@@ -4,6 +4,7 @@
 //! those of a private network. See journal/starting.md.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 use std::{env, io};
@@ -19,6 +20,7 @@ use hyper_util::client::legacy::connect::{Connection, HttpConnector, HttpInfo};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
+use rustls::client::Resumption;
 use tidemark_types::api::Url;
 use tokio::net::TcpStream;
 use tower_service::Service;
@@ -69,6 +71,9 @@ impl Route {
     pub(super) fn connector(&self, protocol: &str) -> HttpsConnector<Self> {
         let mut tls = ClientConfig::clone(&self.tls);
         tls.alpn_protocols = vec![protocol.into()];
+        if !trust::RESUMES.load(Relaxed) {
+            tls.resumption = Resumption::disabled();
+        }
         (self.clone(), tls).into()
     }
 

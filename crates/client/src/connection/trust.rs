@@ -2,6 +2,7 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
@@ -19,6 +20,15 @@ pub(super) static TRUST: LazyLock<Mutex<Trust>> = LazyLock::new(|| {
 /// Has every client in this process take this PEM file in place of the one that `SSL_CERT_FILE` names.
 pub fn trust_authorities_in(file: &Path) {
     *TRUST.lock() = Trust::new(Some(file.into()));
+}
+
+/// Whether a new connection may resume the TLS session of an earlier one in this process.
+pub(super) static RESUMES: AtomicBool = AtomicBool::new(true);
+
+/// Has every new connection of this process make a full TLS handshake. It is for a program that plays
+/// many clients, such as a benchmark, whose clients would otherwise resume each other's sessions.
+pub fn resume_no_tls_sessions() {
+    RESUMES.store(false, Relaxed);
 }
 
 pub(super) struct Trust {
