@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use serde::Serialize;
 use tidemark_types::Epoch;
 
 use super::by_epoch::{self, EpochClients};
 use super::history::{self, ClaimHistory};
+use super::phase::{self, Phase};
 use super::{Spread, Timeline, outage};
 use crate::record::{OutcomeWait, RunRecord, SendOutcome, Sent};
 
@@ -55,6 +57,10 @@ pub struct Figures {
     pub lateness_ms: Option<Spread>,
     /// Whether in any epoch the load ran so late that the waits and shares can't be trusted.
     pub load_too_late: bool,
+    /// How all clients fared in the first epoch, in which they connect.
+    pub first_epoch: Phase,
+    /// How they fared in the others.
+    pub later_epochs: Phase,
     /// Each measured epoch's lag.
     pub lag_by_epoch: Vec<EpochLag>,
     /// How all clients fared in each measured epoch.
@@ -100,10 +106,19 @@ impl Figures {
         });
         let clients_by_epoch = clients_by_epoch.into_rows();
         let held_us = record.outcome_waits.iter().filter_map(|wait| match wait {
-            OutcomeWait::Held { after_ms } => Some(after_ms * 1000),
+            OutcomeWait::Held { after_ms, .. } => Some(after_ms * 1000),
             OutcomeWait::GaveUp => None,
         });
+        let phase = |epochs: Range<Epoch>| {
+            let shares = counts.with_ample_time.range(epochs.clone());
+            let worst = shares.filter_map(|it| it.1.value()).reduce(f64::min);
+            Phase::of(record, epochs, worst, &clients_by_epoch)
+        };
+        let Range { start, end } = record.measured;
+        let second = start.next().min(end);
         Self {
+            first_epoch: phase(start..second),
+            later_epochs: phase(second..end),
             outcomes_missed: record.outcome_waits.len() - held_us.clone().count(),
             outcome_ms: Spread::of_micros(held_us),
             epochs: lag_by_epoch.len(),
@@ -295,6 +310,9 @@ impl fmt::Display for Figures {
             (self.unsettled > 0).then(|| self.unsettled.to_string()),
         )?;
         line("load's own lateness", text(self.lateness_ms))?;
+        if self.connections_per_client.is_some() {
+            phase::write(f, &self.first_epoch, &self.later_epochs)?;
+        }
         by_epoch::write_trouble(f, &self.clients_by_epoch)
     }
 }

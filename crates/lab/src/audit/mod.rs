@@ -18,6 +18,7 @@ mod figures;
 mod history;
 mod listing;
 mod outage;
+mod phase;
 mod spread;
 mod tally;
 #[cfg(test)]
@@ -28,6 +29,7 @@ mod violation;
 pub use args::Args;
 pub use by_epoch::EpochClients;
 pub use figures::{ClientFigures, EpochLag, Figures};
+pub use phase::Phase;
 pub use spread::Spread;
 use timeline::Timeline;
 use violation::Findings;

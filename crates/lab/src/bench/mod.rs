@@ -4,7 +4,6 @@ mod args;
 mod meter;
 mod plots;
 mod report;
-mod shards;
 
 use std::fs;
 use std::io::{Write, stdout};
@@ -13,16 +12,16 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tidemark_client::Options;
 use tidemark_types::{Epoch, SubmitterId, ValidatorId, ValidatorSet};
 use tokio::sync::mpsc;
 
 pub use self::args::Args;
 use self::meter::{Demand, Meter};
 use self::report::BenchReport;
-use self::shards::Shards;
 use crate::faults::{self, Chaos, Culprits, How, Player, Spell};
 use crate::links::Uplinks;
-use crate::load::{self, Plan, Progress};
+use crate::load::{self, Crew, Plan, Progress, Shard, WorkerSetup};
 use crate::mesh::{Liars, Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
 use crate::record::{self, RunConditions, RunRecord, Sent};
 use crate::workload::{Action, PlannedFault, Spec, Trace};
@@ -71,35 +70,34 @@ async fn run(args: &Args, uplinks: Option<Uplinks>) -> Result<BenchReport> {
     let faulty = culprits
         .as_ref()
         .map_or(Vec::new(), |(who, _)| who.validators());
-    let shards = Shards::of(args, &trace, scratch.path().join("shared-trace"))?;
+    let notice = Duration::from_millis(spec.preparation_ms());
     let folder = scratch.path().join("mesh");
     let mesh = start(
         args,
         &trace,
         &faulty,
-        shards.notice(),
+        notice,
         &folder,
         out.join("logs"),
         uplinks,
     )
     .await?;
-    let first = mesh.next_whole_epoch_after(shards.notice());
-    let others = shards.start(args, &mesh, first, &record_dir)?;
+    let crew = crew(args, &trace, &mesh)?;
+    let first = mesh.next_whole_epoch_after(notice);
     let (player, mut meter) = (
         Player::new(&mesh, args.seed),
-        Meter::new(others.process_ids()),
+        Meter::new(crew.process_ids()),
     );
     let load = async {
         let plan = mesh.plan(trace.clone(), args.seed, first);
         let plan = Plan {
             record: Some(record_dir.clone()),
-            shard: shards.own(),
             manners: args.manners,
             ..plan
         };
         let (progress, anchored) = mpsc::channel(1024);
-        let own = async { tokio::join!(load::run(plan, progress), show(anchored, first, spec)).0 };
-        let load = async { tokio::try_join!(own, others.finish(&mesh)).map(drop) };
+        let load = load::run_with(plan, crew, progress);
+        let load = async { tokio::join!(load, show(anchored, first, spec)).0 };
         tokio::select! {
             loaded = load => loaded?,
             never = meter.watch(&mesh, first) => match never {},
@@ -177,6 +175,20 @@ async fn run(args: &Args, uplinks: Option<Uplinks>) -> Result<BenchReport> {
         plots::draw(&out.join("plots"), &report, &record)?;
     }
     Ok(report)
+}
+
+/// Starts the workers that the trace's lone clients need, if any.
+fn crew(args: &Args, trace: &Trace, mesh: &Mesh) -> Result<Crew> {
+    let setup = WorkerSetup {
+        mesh: mesh.network.directory_file(),
+        rtt: args.rtt.clone(),
+        seed: args.seed,
+        manners: args.manners,
+        patience_ms: Options::default().patience.as_millis() as u64,
+    };
+    let links = (args.conditions(trace)?).map_or(0, |_| trace.spec.validators.pow(2));
+    let size = load::workers_needed(trace, &Shard::first_of(1), &setup, links)?;
+    Crew::start(size, &setup)
 }
 
 fn lying(args: &Args) -> bool {

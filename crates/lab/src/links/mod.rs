@@ -21,7 +21,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{oneshot, watch};
 
 pub use conditions::{Conditions, LinkEnd};
-pub(crate) use regions::{NO_LINK, client_link_addresses, seen_from_regions};
+pub(crate) use regions::{NO_LINK, by_region, client_link_addresses, seen_from_regions};
 pub use rtt::RoundTrips;
 pub use uplinks::Uplinks;
 

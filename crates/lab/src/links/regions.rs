@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use tidemark_client::Directory;
 
-use super::{LinkEnd, Links};
+use super::{Conditions, LinkEnd, Links, RoundTrips};
 
 pub(crate) const NO_LINK: &str = "can't open a link; is the limit on open files too low?";
 
@@ -33,6 +34,23 @@ pub(crate) fn seen_from_regions(
         })
     };
     (0..regions).map(seen_from).collect()
+}
+
+/// Each region's directory by this table of round trips, and the links behind them, which run until
+/// they are dropped. With no table, there is one region and no link.
+pub(crate) fn by_region(
+    directory: &Directory,
+    table: Option<&Path>,
+) -> Result<(Vec<Directory>, Option<Links>)> {
+    let Some(round_trips) = table.map(RoundTrips::read).transpose()? else {
+        return Ok((vec![directory.clone()], None));
+    };
+    let regions = round_trips.regions();
+    let links = Links::start(Conditions {
+        round_trips,
+        ..Default::default()
+    })?;
+    Ok((seen_from_regions(directory, &links, regions)?, Some(links)))
 }
 
 /// The loopback addresses on which clients' links listen.

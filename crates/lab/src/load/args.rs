@@ -1,7 +1,7 @@
 //! The command line of `tidemark load`.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,9 +11,9 @@ use tidemark_client::{Options, unix_ms};
 use tidemark_types::{Epoch, Genesis};
 use tokio::sync::mpsc;
 
-use super::{Plan, Progress, Shard};
+use super::{Crew, Plan, Progress, Shard, WorkerSetup, worker, workers_needed};
 use crate::authority::read_directory;
-use crate::links::{Conditions, Links, RoundTrips, seen_from_regions};
+use crate::links::by_region;
 use crate::workload::{self, Manners, Trace, Workload};
 
 /// The least time before the first epoch begins, which is enough to make and sign the first
@@ -117,12 +117,17 @@ pub struct Args {
     print_crests: bool,
     #[command(flatten)]
     manners: Manners,
+    /// Be a worker of the load that started this process.
+    #[arg(long, value_name = "JSON", group = "traffic", hide = true)]
+    worker: Option<String>,
 }
 
 impl Args {
     /// Runs the command.
     pub fn run(self) -> Result<ExitCode> {
-        if self.print_registry {
+        if let Some(setup) = &self.worker {
+            worker::run(&serde_json::from_str(setup)?)?;
+        } else if self.print_registry {
             let keys = workload::registry(self.seed, self.trace(None)?.spec.submitters);
             let mut out = std::io::BufWriter::new(std::io::stdout());
             keys.iter()
@@ -144,12 +149,12 @@ impl Args {
         } else {
             rlimit::increase_nofile_limit(u64::MAX)?;
             let mut plan = self.plan()?;
-            let _links = self
-                .rtt
-                .as_deref()
-                .map(|table| delay(&mut plan, table))
-                .transpose()?;
-            tokio::runtime::Runtime::new()?.block_on(play(plan))?;
+            let crew = self.crew(&plan)?;
+            // The workers may have taken a while to start.
+            plan.first_epoch = self.first_epoch(&plan.genesis, &plan.trace)?;
+            let (directories, _links) = by_region(&plan.directories[0], self.rtt.as_deref())?;
+            plan.directories = directories;
+            tokio::runtime::Runtime::new()?.block_on(play(plan, crew))?;
             let (out, mesh) = (self.out.display(), self.mesh.display());
             eprintln!("Done. To check the record: tidemark audit {out} --mesh {mesh}");
         }
@@ -199,10 +204,7 @@ impl Args {
         }
     }
 
-    fn plan(&self) -> Result<Plan> {
-        let directory = read_directory(&self.mesh, self.tls)?;
-        let genesis = Arc::new(directory.read_genesis()?);
-        let trace = self.trace(Some(&genesis))?;
+    fn first_epoch(&self, genesis: &Genesis, trace: &Trace) -> Result<Epoch> {
         let next = genesis
             .epoch_at(unix_ms() + HEAD_START_MS + trace.spec.preparation_ms())
             .next();
@@ -211,6 +213,26 @@ impl Args {
             genesis.start_ms(first_epoch) > unix_ms(),
             "epoch {first_epoch} has begun already"
         );
+        Ok(first_epoch)
+    }
+
+    fn crew(&self, plan: &Plan) -> Result<Crew> {
+        plan.check()?;
+        let setup = WorkerSetup {
+            mesh: self.mesh.clone(),
+            rtt: self.rtt.clone(),
+            seed: self.seed,
+            manners: self.manners,
+            patience_ms: self.patience_ms,
+        };
+        Crew::start(workers_needed(&plan.trace, &plan.shard, &setup, 0)?, &setup)
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        let directory = read_directory(&self.mesh, self.tls)?;
+        let genesis = Arc::new(directory.read_genesis()?);
+        let trace = self.trace(Some(&genesis))?;
+        let first_epoch = self.first_epoch(&genesis, &trace)?;
         let plan = Plan::new(genesis, vec![directory], trace, self.seed, first_epoch);
         Ok(Plan {
             record: Some(self.out.clone()),
@@ -224,20 +246,7 @@ impl Args {
     }
 }
 
-/// Routes each region's clients through their own delaying relays. The relays run until the
-/// returned value is dropped.
-fn delay(plan: &mut Plan, table: &Path) -> Result<Links> {
-    let round_trips = RoundTrips::read(table)?;
-    let regions = round_trips.regions();
-    let links = Links::start(Conditions {
-        round_trips,
-        ..Default::default()
-    })?;
-    plan.directories = seen_from_regions(&plan.directories[0], &links, regions)?;
-    Ok(links)
-}
-
-async fn play(plan: Plan) -> Result<()> {
+async fn play(plan: Plan, crew: Crew) -> Result<()> {
     let wait_ms = plan
         .genesis
         .start_ms(plan.first_epoch)
@@ -264,5 +273,5 @@ async fn play(plan: Plan) -> Result<()> {
             );
         }
     };
-    tokio::join!(super::run(plan, progress), show).0
+    tokio::join!(super::run_with(plan, crew, progress), show).0
 }

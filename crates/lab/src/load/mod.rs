@@ -13,54 +13,69 @@
 //! more before they fill up. A submitter that exceeds its quota (a *flood*) is moved to senders that
 //! the others don't use. A collector is one client, which runs on as many senders as it needs.
 //!
+//! If lone clients need more sockets than one process may have, their senders run in worker processes.
+//!
 //! Requests are planned and signed a few seconds early, so that a crest leaves only the sending to do.
 
 mod args;
+mod crew;
 mod outcomes;
+mod pipe;
 mod plan;
 mod planner;
 mod pool;
 mod reader;
 mod recorder;
+mod request;
 mod sender;
 mod shard;
 mod signer;
+mod sockets;
+mod worker;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 pub use args::Args;
+pub(crate) use crew::Crew;
+pub(crate) use pipe::WorkerSetup;
 pub use plan::Plan;
-pub(crate) use plan::all_cores;
 pub use reader::Progress;
 pub use shard::Shard;
+pub(crate) use sockets::workers_needed;
 use tidemark_client::{Client, Options, unix_ms};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use self::planner::AHEAD_MS;
+use self::planner::{AHEAD_MS, FLOOD_BEHIND_MS};
 use self::pool::ClientPool;
 use self::reader::{LoadReader, Seen};
 use self::recorder::{Recorded, SendTotals};
 use self::sender::Sender;
 use self::signer::Signer;
+use self::sockets::until_out_of_sockets;
 use crate::record::{Manifest, SendLog};
 use crate::workload::Collector;
 
-/// How far a flood may fall behind before the planner waits for it, and so delays the others.
-const FLOOD_BEHIND_MS: u64 = 60_000;
 /// The most connections of ordinary submitters and collectors. Through a link, each takes three of the
 /// 20,000 sockets that a process may be limited to.
 const ORDINARY_CONNECTIONS: usize = 5_000;
 /// The same for those that flood.
 const FLOOD_CONNECTIONS: usize = 1_000;
-const SOCKET_CHECK: Duration = Duration::from_millis(50);
 
 /// Plays the plan, and waits until all that it was promised is anchored or clearly will not be.
 /// Progress is dropped if nobody keeps up with it. Dropping the future stops the load.
 pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
+    run_with(plan, Crew::default(), progress).await
+}
+
+/// The same, with workers for its lone clients.
+pub(crate) async fn run_with(
+    plan: Plan,
+    crew: Crew,
+    progress: mpsc::Sender<Progress>,
+) -> Result<()> {
     plan.check()?;
     let plan = Arc::new(plan);
     let connections = plan
@@ -76,7 +91,7 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     let tally = Arc::new(SendTotals::default());
     let reader = LoadReader::new(&plan, &client);
     let load = async {
-        let recorded = send_all(&plan, &client, &tally).await?;
+        let recorded = send_all(&plan, &client, crew, &tally).await?;
         reader
             .wait_until(tally.owed_until().max(plan.measured().end))
             .await;
@@ -117,20 +132,6 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     manifest.save(folder, plan.shard.index())
 }
 
-/// Resolves with an error when this process can open no more sockets. Submitters with their own
-/// connections open more as they fail over. Their failures would then be blamed on the validators,
-/// so the run must stop.
-async fn until_out_of_sockets() -> anyhow::Error {
-    loop {
-        if let Err(error) = std::fs::File::open("/dev/null") {
-            let advice = "the load has run out of sockets, so its figures can't be trusted; give \
-                          it more shards, or machines of its own";
-            return anyhow::Error::new(error).context(advice);
-        }
-        tokio::time::sleep(SOCKET_CHECK).await;
-    }
-}
-
 /// A client for each region. Its siblings share its survey, as if each had made its own before the run.
 async fn regional_clients(plan: &Plan, client: &Client) -> Result<Vec<Client>> {
     let regions = plan.directories.iter().map(|it| client.sibling(it));
@@ -145,7 +146,12 @@ async fn regional_clients(plan: &Plan, client: &Client) -> Result<Vec<Client>> {
 }
 
 /// Runs the threads until every request has had its answer.
-async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) -> Result<Recorded> {
+async fn send_all(
+    plan: &Arc<Plan>,
+    client: &Client,
+    crew: Crew,
+    tally: &Arc<SendTotals>,
+) -> Result<Recorded> {
     let log = plan
         .record
         .as_ref()
@@ -167,6 +173,7 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
     // A client may have a connection to every validator.
     let clients = |connections: usize| connections / plan.genesis.committee().size();
     let ordinary = clients(ORDINARY_CONNECTIONS).saturating_sub(collectors.len());
+    let end_ms = plan.genesis.start_ms(plan.measured().end);
     let mut queues = Vec::new();
     for (queue_ms, clients) in [
         (AHEAD_MS, ordinary),
@@ -186,7 +193,7 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
                 collectors: collectors.clone(),
                 manners: plan.manners,
                 await_outcomes: plan.trace.spec.await_outcomes,
-                end_ms: plan.genesis.start_ms(plan.measured().end),
+                end_ms,
                 recorder: to_recorder.clone(),
             };
             let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
@@ -194,10 +201,12 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<SendTotals>) ->
             queues.push(queue);
         }
     }
-    drop(to_recorder);
+    crew.begin(end_ms)?;
 
-    let planning = plan.clone();
-    let planner = spawn_blocking(move || planner::run(&planning, &queues));
+    let crew = Arc::new(crew);
+    let (planning, dealt_to) = (plan.clone(), crew.clone());
+    let planner = spawn_blocking(move || planner::run(&planning, &queues, &dealt_to));
     let recorder = spawn_blocking(move || recorder::run(finished, log, &tally));
-    Ok(tokio::try_join!(async { planner.await? }, async { recorder.await? })?.1)
+    let (planner, recorder) = (async { planner.await? }, async { recorder.await? });
+    Ok(tokio::try_join!(crew.listen(to_recorder), planner, recorder)?.2)
 }

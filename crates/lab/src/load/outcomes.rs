@@ -45,6 +45,7 @@ pub(super) async fn wait(client: &Client, sends: &[Sent]) -> Option<OutcomeWait>
     let from_ms = (0..claims.len()).map(cutoff_ms).fold(at_ms, u64::max);
     Some(OutcomeWait::Held {
         after_ms: unix_ms() as i64 - from_ms as i64,
+        sent_in: genesis.epoch_at(at_ms),
     })
 }
 

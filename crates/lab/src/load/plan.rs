@@ -125,6 +125,6 @@ impl Plan {
     }
 }
 
-pub(crate) fn all_cores() -> usize {
+pub(super) fn all_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }

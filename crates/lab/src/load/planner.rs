@@ -1,6 +1,7 @@
 //! Groups a trace's rows into requests, and distributes them to the sending threads in short slices
 //! of time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 use std::{mem, thread};
 
@@ -11,31 +12,20 @@ use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId, ValidatorId, Validato
 use tokio::sync::mpsc;
 
 use super::Plan;
+use super::crew::Crew;
+use super::pipe::Slice;
+use super::request::PlannedRequest;
 use crate::workload::{Collector, Row, content_hash};
 
 /// How far the planner runs ahead of the senders.
 pub(super) const AHEAD_MS: u64 = 5_000;
+/// How far a flood may fall behind before the planner waits for it, and so delays the others.
+pub(super) const FLOOD_BEHIND_MS: u64 = 60_000;
 /// A sender signs a whole slice at once, which must be too brief to hold up the answers that it
 /// awaits.
 pub(super) const SLICE_MS: u64 = 20;
 /// How many of a collector's requests in one slice go to one sender, before the next is used too.
 const COLLECTED_PER_SLICE: usize = 64;
-
-/// What one submitter sends at one moment, to one validator or to several at once.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct PlannedRequest {
-    /// When, in Unix time.
-    pub at_ms: u64,
-    pub submitter: SubmitterId,
-    /// The validator in its first row, which the client is taken to be next to.
-    pub first: ValidatorId,
-    /// That one, and any others that it fans out to.
-    pub validators: ValidatorSet,
-    /// The collector that sends it, unless its submitter does.
-    pub collector: Option<Collector>,
-    /// Each claim, and whether its signature is to be forged.
-    pub claims: Vec<(Claim, bool)>,
-}
 
 /// The way to one sender.
 pub(super) type SenderQueue = mpsc::Sender<Vec<PlannedRequest>>;
@@ -45,6 +35,8 @@ struct Dealer<'a> {
     plan: &'a Plan,
     /// Some for ordinary submitters, and as many for those that flood.
     senders: &'a [SenderQueue],
+    /// If it has workers, they take every lone submitter's requests.
+    crew: &'a Crew,
     /// The trace's epoch in progress, and how many submissions each submitter has sent in it.
     epoch: u64,
     sent: HashMap<SubmitterId, usize>,
@@ -55,11 +47,12 @@ struct Dealer<'a> {
 }
 
 impl<'a> Dealer<'a> {
-    fn new(plan: &'a Plan, senders: &'a [SenderQueue]) -> Self {
+    fn new(plan: &'a Plan, senders: &'a [SenderQueue], crew: &'a Crew) -> Self {
         let (sent, flooders, collectors) = Default::default();
         Self {
             plan,
             senders,
+            crew,
             epoch: 0,
             sent,
             flooders,
@@ -69,6 +62,7 @@ impl<'a> Dealer<'a> {
 
     fn deal(&mut self, mut rows: Vec<Row>) -> Result<()> {
         let mut hands: Vec<_> = self.senders.iter().map(|_| Vec::new()).collect();
+        let mut slices = BTreeMap::<_, Vec<_>>::new();
         self.collectors.values_mut().for_each(|it| it.1 = 0);
         rows.sort_by_key(|row| (row.at_ms, row.submitter));
         for own in rows.chunk_by(|a, b| (a.at_ms, a.submitter) == (b.at_ms, b.submitter)) {
@@ -84,8 +78,14 @@ impl<'a> Dealer<'a> {
             }
             self.count(&own[0], requests.iter().map(|it| it.claims.len()).sum());
             for request in requests {
-                hands[self.sender_for(&request)].push(request);
+                match self.worker_for(&request) {
+                    Some(worker) => slices.entry(worker).or_default().push(request),
+                    None => hands[self.sender_for(&request)].push(request),
+                }
             }
+        }
+        for ((worker, is_flood), requests) in slices {
+            self.crew.deal(worker, Slice { is_flood, requests })?;
         }
         for (sender, hand) in self
             .senders
@@ -132,6 +132,14 @@ impl<'a> Dealer<'a> {
         }
     }
 
+    /// Which worker takes a request, if any does, and whether it is part of a flood.
+    fn worker_for(&self, request: &PlannedRequest) -> Option<(usize, bool)> {
+        let turn = self.plan.shard.turn_of(request.submitter);
+        let worker = turn.checked_rem(self.crew.size())?;
+        let is_flood = self.flooders.contains_key(&request.submitter);
+        request.collector.is_none().then_some((worker, is_flood))
+    }
+
     /// Which sender takes a request. A flood leaves its collector, so as not to delay the others.
     fn sender_for(&mut self, request: &PlannedRequest) -> usize {
         let each = self.senders.len() / 2;
@@ -139,7 +147,7 @@ impl<'a> Dealer<'a> {
             return each + nth % each;
         }
         let Some(collector) = request.collector else {
-            return (request.submitter.0 / self.plan.shard.stride()) as usize % each;
+            return self.plan.shard.turn_of(request.submitter) % each;
         };
         let found = self.collectors.len();
         let (nth, dealt) = self.collectors.entry(collector).or_insert((found, 0));
@@ -149,8 +157,8 @@ impl<'a> Dealer<'a> {
 }
 
 /// Deals out the whole trace, to senders that are in the order which a [`Dealer`] expects.
-pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
-    let mut dealer = Dealer::new(plan, senders);
+pub(super) fn run(plan: &Plan, senders: &[SenderQueue], crew: &Crew) -> Result<()> {
+    let mut dealer = Dealer::new(plan, senders, crew);
     let mut slice: Vec<Row> = Vec::new();
     for row in plan.trace.rows()? {
         let row = row?;
@@ -163,7 +171,8 @@ pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
         }
         slice.push(row);
     }
-    dealer.deal(slice)
+    dealer.deal(slice)?;
+    crew.finish()
 }
 
 fn validator_of(plan: &Plan, row: &Row) -> ValidatorId {
@@ -313,7 +322,8 @@ mod tests {
     fn a_submitter_that_floods_is_moved_away_from_the_others_for_good() {
         let plan = plan(Workload::Quarry);
         let (senders, mut hands): (Vec<_>, Vec<_>) = (0..4).map(|_| mpsc::channel(9)).unzip();
-        let mut dealer = Dealer::new(&plan, &senders);
+        let crew = Crew::default();
+        let mut dealer = Dealer::new(&plan, &senders, &crew);
         let mut send = |at_ms, submitter, count| {
             let row = |variant| Row {
                 at_ms,
@@ -374,7 +384,8 @@ mod tests {
         let mut plan = plan(Workload::Wave);
         plan.manners.fleets = 1.0;
         let (senders, mut hands): (Vec<_>, Vec<_>) = (0..16).map(|_| mpsc::channel(9)).unzip();
-        let mut dealer = Dealer::new(&plan, &senders);
+        let crew = Crew::default();
+        let mut dealer = Dealer::new(&plan, &senders, &crew);
         let mut senders_of_the_largest = |submitters| {
             let rows = (0..submitters).map(|submitter| Row { submitter, ..ROW });
             dealer.deal(rows.collect()).unwrap();
@@ -407,6 +418,7 @@ mod tests {
                 ..whole.clone()
             },
             &senders,
+            &Crew::default(),
         )
         .unwrap();
         hands.into_iter().map(|mut it| {

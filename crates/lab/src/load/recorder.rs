@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::Epoch;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
@@ -13,9 +14,10 @@ use crate::record::{Asks, HeldConnections, OutcomeWait, SendLog, SendOutcome, Se
 /// How many finished requests may wait to be recorded.
 pub(super) const BACKLOG: usize = 1 << 16;
 /// The thread polls at this interval, which saves each request the cost of waking it.
-const NAP: Duration = Duration::from_millis(20);
+pub(super) const NAP: Duration = Duration::from_millis(20);
 
 /// What a sender has to tell.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Finished {
     /// Each submission of a request has a receipt, or will get none.
     Sends { sends: Vec<Sent>, asks: u32 },

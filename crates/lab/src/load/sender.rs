@@ -17,9 +17,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::outcomes;
-use super::planner::PlannedRequest;
 use super::pool::ClientPool;
 use super::recorder::Finished;
+use super::request::PlannedRequest;
 use super::signer::Signer;
 use crate::record::{HeldConnections, SendOutcome, Sent};
 use crate::workload::Manners;

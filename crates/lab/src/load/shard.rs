@@ -63,6 +63,11 @@ impl Shard {
         self.per_region[self.region].into()
     }
 
+    /// A number for one of its lone submitters, by which its threads or processes take them in turn.
+    pub(super) fn turn_of(&self, submitter: SubmitterId) -> usize {
+        (submitter.0 / self.stride()) as usize
+    }
+
     /// Whether it sends for this submitter when that is next to this validator. A collector is one
     /// client, so it is never divided.
     pub(super) fn plays(

@@ -76,7 +76,18 @@ impl std::ops::AddAssign for Asks {
 }
 
 /// The connections to validators of those clients that have their own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct HeldConnections {
     /// How many such clients had sent anything.
     pub clients: u64,
@@ -117,13 +128,18 @@ pub enum SendOutcome {
 }
 
 /// How the wait ended for the outcomes of the receipted submissions in one request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum OutcomeWait {
     /// The submitter held them all, verified.
     Held {
         /// How long after the cutoff of the batch that settled them.
         after_ms: i64,
+        /// The epoch during which the request was sent.
+        #[serde(default)]
+        sent_in: Epoch,
     },
     /// No validator proved them in time.
     GaveUp,

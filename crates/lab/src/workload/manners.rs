@@ -1,6 +1,7 @@
 //! How the load's clients behave. A trace says only who sends what, when, and next to which
 //! validator, so any trace can be played with any manners.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidemark_client::First;
 use tidemark_types::{Hash, SubmitterId, ValidatorId, ValidatorSet};
@@ -39,7 +40,7 @@ pub struct Manners {
 const CLIENTS: &str = "How clients behave";
 
 /// One client that sends for many submitters, all of which are next to the same validator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Collector {
     pub beside: ValidatorId,
     /// Its place by size among the collectors there, from 0.
@@ -54,7 +55,7 @@ impl Collector {
 }
 
 impl Manners {
-    /// The arguments that give another process these manners.
+    /// The arguments that give these manners.
     pub(crate) fn arguments(&self) -> impl Iterator<Item = String> {
         let Self {
             fleets,

@@ -73,6 +73,16 @@ impl Trace {
         self
     }
 
+    /// A trace that is quick to read, and in which everyone sends who ever does in this one.
+    pub(crate) fn with_everyone(&self) -> Self {
+        let mut trace = self.clone();
+        trace.shares.clear();
+        if let TraceSource::Generated { .. } = trace.source {
+            trace.spec.epochs = 1;
+        }
+        trace
+    }
+
     /// The projects that each submitter sends for. A trace from a folder does not say.
     pub fn assignments(&self) -> Result<Option<Assignments>> {
         self.spec.check()?;

@@ -1,6 +1,7 @@
 use tidemark_types::{RefusalCode, ValidatorSet};
 
 use super::*;
+use crate::audit::Phase;
 use crate::audit::{Spread, figures};
 use crate::record::{Asks, OutcomeWait};
 
@@ -141,12 +142,40 @@ fn the_report_says_when_the_load_ran_late_for_more_than_a_few_submitters() {
 fn submitters_that_gave_up_on_their_outcomes_are_counted_beside_the_waits() {
     let mut record = honest();
     assert_eq!(figures(&record).outcome_ms, None);
-    record.outcome_waits = vec![OutcomeWait::Held { after_ms: 800 }, OutcomeWait::GaveUp];
+    record.outcome_waits = vec![
+        OutcomeWait::Held {
+            after_ms: 800,
+            sent_in: Epoch(0),
+        },
+        OutcomeWait::GaveUp,
+    ];
     let figures = figures(&record);
     assert_eq!(
         (figures.outcome_ms.unwrap().max, figures.outcomes_missed),
         (800.0, 1)
     );
+}
+
+#[test]
+fn the_first_epoch_is_reported_apart_from_the_later_ones() {
+    let mut record = honest();
+    record.sends[0].lateness_us = 900_000;
+    record.sends[0].outcome = SendOutcome::Receipt {
+        wait_us: 1_500_000,
+        deadline: Epoch(0),
+    };
+    let held = |(after_ms, epoch)| OutcomeWait::Held {
+        after_ms,
+        sent_in: Epoch(epoch),
+    };
+    record.outcome_waits = [(3_000, 0), (700, 1), (800, 9)].map(held).into();
+    let figures = figures(&record);
+    let outline = |it: Phase| {
+        let longest = [it.receipt_ms, it.outcome_ms].map(|it| it.unwrap().max);
+        (longest, it.load_too_late)
+    };
+    assert_eq!(outline(figures.first_epoch), ([1_500.0, 3_000.0], true));
+    assert_eq!(outline(figures.later_epochs), ([50.0, 800.0], false));
 }
 
 #[test]
