@@ -105,14 +105,34 @@ impl Survivors {
         Ok(answer)
     }
 
+    /// A lane up to the parcel with this hash, without the submissions, or `None` if we lack any of it.
+    pub fn hollow_chain(
+        &self,
+        (epoch, lane): (Epoch, ValidatorId),
+        mut hash: Hash,
+    ) -> io::Result<Option<Vec<Parcel>>> {
+        let folder = self.folder.lock();
+        let (lane, mut chain) = (Lane::open(&folder, epoch, lane)?, Vec::new());
+        while hash != Hash::ZERO {
+            let Some(mut parcel) = lane.read(hash) else {
+                return Ok(None);
+            };
+            (hash, parcel.submissions) = (parcel.header().previous, Vec::new());
+            chain.push(parcel);
+        }
+        chain.reverse();
+        Ok(Some(chain))
+    }
+
     /// Keeps a verified chain if it lengthens what its keeper has left of that lane, and drops those of
     /// the epochs before `oldest`. A chain that is offered again mends what our disk has damaged of it.
+    /// Its first `known` parcels are our own [hollow](Self::hollow_chain) copies.
     ///
     /// The inner error is a failed write or sync, after which the log must stop.
     pub fn add(
         &self,
         eras: &Genesis,
-        chain: &[Parcel],
+        (chain, known): (&[Parcel], usize),
         deposit: Deposit,
         oldest: Epoch,
     ) -> io::Result<tidemark_store::Result<()>> {
@@ -127,13 +147,17 @@ impl Survivors {
             old.keeper == deposit.keeper
                 && (hashes.contains(&old.tip) || !old.is_genuine(eras, header.epoch))
         };
-        let is_repeated = lane.deposits.contains(&deposit);
+        let mut is_repeated = lane.deposits.contains(&deposit);
         lane.deposits.retain(|it| !is_replaced(it));
-        if lane.deposits.iter().any(|it| it.keeper == deposit.keeper) {
+        if lane.deposits.iter().all(|it| it.keeper != deposit.keeper) {
+            lane.deposits.push(deposit);
+        } else if lane.places.contains_key(&deposit.tip) {
+            // A long lane is offered again from its start, and that must mend it too.
+            is_repeated = true;
+        } else {
             return Ok(Ok(()));
         }
-        lane.deposits.push(deposit);
-        let lacking = lane.lacking(eras, chain);
+        let lacking = lane.lacking(eras, chain, known);
         let path = lane.parcels();
         let stored = match is_repeated && lacking.is_empty() {
             // The last run may have stopped before the index's name was on the disk.
@@ -187,13 +211,15 @@ impl Lane {
 
     /// The parcels of a verified chain of which we have no sound copy. A copy that merely differs is
     /// not enough, or a liar could fill the disk by signing one header in many ways.
-    fn lacking<'a>(&self, eras: &Genesis, chain: &'a [Parcel]) -> Vec<&'a Parcel> {
+    fn lacking<'a>(&self, eras: &Genesis, chain: &'a [Parcel], known: usize) -> Vec<&'a Parcel> {
+        let (before, chain) = chain.split_at(known);
         let ours = Vec::from_iter(chain.iter().map(|it| self.read(it.header().hash())));
         let pairs = || chain.iter().zip(&ours);
         let stored = || pairs().map(|(offered, ours)| ours.as_ref().unwrap_or(offered));
         let ParcelHeader { epoch, lane, .. } = *chain[0].header();
-        let is_sound =
-            stored().eq(chain) || Parcel::verify_chain(stored(), eras, epoch, lane).is_ok();
+        let is_sound = stored().eq(chain)
+            || Parcel::verify_chain_after(known, before.iter().chain(stored()), eras, epoch, lane)
+                .is_ok();
         let kept = |offered: &Parcel, ours: &Parcel| is_sound || ours == offered;
         let lacking =
             pairs().filter(|(offered, ours)| !ours.as_ref().is_some_and(|it| kept(offered, it)));

@@ -18,7 +18,7 @@ use futures_util::{StreamExt, stream};
 use tidemark_client::{Error, Server};
 use tidemark_protocol::{Disk, ForkNote, Record, Writes};
 use tidemark_store::Folder;
-use tidemark_types::api::{Deposit, MAX_OFFER_BYTES};
+use tidemark_types::api::Deposit;
 use tidemark_types::{Epoch, Genesis, Hash, Parcel, PublicKey, SecretKey, ValidatorId, encode};
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::{info, warn};
@@ -86,6 +86,20 @@ fn lanes(eras: &Genesis, epochs: &[Epoch], records: &[Record]) -> BTreeMap<Place
     lanes
 }
 
+/// Divides a chain into runs that each fit in a request, since a lane may be longer than any.
+fn runs(chain: &[Arc<Parcel>]) -> impl Iterator<Item = &[Arc<Parcel>]> {
+    const RUN_BYTES: usize = 8 << 20;
+    let mut bytes = 0;
+    chain.chunk_by(move |parcel, _| {
+        bytes += encode(parcel).len();
+        let has_room = bytes < RUN_BYTES;
+        if !has_room {
+            bytes = 0;
+        }
+        has_room
+    })
+}
+
 /// Gives the log what a signer's disk holds of these epochs. Returns the lanes in which it has left submissions.
 pub async fn hand_in(
     log: &Server,
@@ -95,23 +109,20 @@ pub async fn hand_in(
 ) -> Result<BTreeSet<Place>> {
     let mut left = BTreeSet::new();
     for ((epoch, lane), held) in lanes(eras, epochs, records) {
-        let mut chain = Vec::from_iter(held.chain.iter().map(|it| held.parcels[it].clone()));
-        let mut bytes = size_of::<u32>() + size_of::<Deposit>();
-        chain.retain(|parcel| {
-            bytes += encode(parcel).len();
-            bytes <= MAX_OFFER_BYTES
-        });
-        if chain.len() < held.chain.len() {
-            warn!(%epoch, %lane, "a lane is too long for the anchor log: start with the others");
-        }
+        let chain = Vec::from_iter(held.chain.iter().map(|it| held.parcels[it].clone()));
         // The disk may have parcels from an era that the log never saw, which the rescue replaces.
         if let Some(ours) = (chain.last()).and_then(|it| Deposit::new(eras, it.header(), key))
             && Parcel::verify_chain(chain.iter().map(AsRef::as_ref), eras, epoch, lane).is_ok()
         {
-            let taken = log.offer_parcels(&chain, &ours).await;
-            taken.context(
-                "cannot give this disk's recent submissions to the anchor log, which must run this release",
-            )?;
+            for run in runs(&chain) {
+                let last = run
+                    .last()
+                    .and_then(|it| Deposit::new(eras, it.header(), key));
+                let taken = log.offer_parcels(run, &last.unwrap_or(ours)).await;
+                taken.context(
+                    "cannot give this disk's recent submissions to the anchor log, which must run this release",
+                )?;
+            }
             if chain.iter().any(|it| !it.submissions.is_empty()) {
                 left.insert((epoch, lane));
             }
@@ -270,13 +281,15 @@ impl Source<'_> {
         let mut keepers = BTreeSet::new();
         deposits.retain(|it| keepers.insert(it.keeper) && it.is_genuine(self.eras, place.0));
         deposits.sort_by_key(|it| Reverse(it.height));
+        let limits = self.eras.lanes_of(place.0).limits().enforced();
         let mut new = Parcels::new();
         for Deposit { mut tip, .. } in deposits.iter().copied() {
-            let (mut answer, mut bytes) = (Vec::new().into_iter(), 0);
+            let (mut answer, mut parcels, mut submissions) = (Vec::new().into_iter(), 0, 0);
             while tip != Hash::ZERO
                 && !held.parcels.contains_key(&tip)
                 && !new.contains_key(&tip)
-                && bytes < MAX_OFFER_BYTES
+                && parcels <= limits.lane_parcels
+                && submissions <= limits.lane_submissions as usize
             {
                 if answer.len() == 0 {
                     let request = async || self.log.parcels(place, tip).await;
@@ -285,7 +298,7 @@ impl Source<'_> {
                 let Some(parcel) = answer.next().filter(|it| it.header().hash() == tip) else {
                     break;
                 };
-                bytes += encode(&parcel).len();
+                (parcels, submissions) = (parcels + 1, submissions + parcel.submissions.len());
                 let previous = parcel.header().previous;
                 new.insert(std::mem::replace(&mut tip, previous), Arc::new(parcel));
             }

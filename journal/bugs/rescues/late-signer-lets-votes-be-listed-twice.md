@@ -16,4 +16,8 @@ If no signer has them, or the log is down too, [the bug remains](lost-entries-ar
 unchecked pieces would let one spoil a signer's upload. So a batch of over 131,072 entries goes in parts of that many. Each is a subtree of the entries' Merkle tree, which at most ten hashes prove, and takes under 8 MiB.
 A signer now fails if the log does not take its entries. `a_signer_leaves_two_million_entries_with_the_log_which_takes_no_false_part` checks it.
 
+**Long lanes** had the same fault. A signer left only the first 48 MiB of one, about 430,000 submissions, with a warning, and validators fetched no more. The default limits allow longer lanes from 90,000 submitters on.
+A lane now goes in runs of 8 MiB. The log checks each against the headers of those before it, which it reads again, and validators fetch up to the lane's own limits.
+`a_signer_leaves_a_lane_of_over_48_mib_with_the_log_and_another_copies_it` checks it.
+
 **Test.** `nothing_is_listed_twice_although_the_only_good_disk_signs_and_does_not_start`, in `crates/tidemark/tests/disks/last_entries.rs`.

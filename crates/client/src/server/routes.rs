@@ -172,13 +172,13 @@ impl Server {
         self.fetch(request, MAX_HEADERS_BYTES).await.map(drop)
     }
 
-    /// Gives the anchor log the start of a lane, to keep for a rescue.
+    /// Gives the anchor log the start of a lane, or the parcels after some that it has, to keep for a rescue.
     pub async fn offer_parcels(
         &self,
         chain: &[Arc<Parcel>],
         deposit: &Deposit,
     ) -> Result<(), Error> {
-        self.post("parcels", encode(&(chain, deposit)))
+        self.upload("parcels", encode(&(chain, deposit)))
             .await
             .map(drop)
     }

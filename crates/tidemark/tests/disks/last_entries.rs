@@ -9,12 +9,12 @@ use tidemark_protocol::Record;
 use tidemark_store::{Volumes, Wal};
 use tidemark_types::api::Deposit;
 use tidemark_types::{
-    Claim, Epoch, FinalBatch, Hash, Height, Parcel, ParcelHeader, ProjectId, Receipt, ValidatorId,
-    decode, encode, merkle,
+    Claim, Epoch, FinalBatch, Hash, Height, Parcel, ParcelHeader, ProjectId, Receipt, SubmitterId,
+    ValidatorId, decode, encode, merkle,
 };
 
 use crate::rescue::key_of;
-use crate::rig::{Rig, SEED, VALIDATORS, until};
+use crate::rig::{Rig, SEED, VALIDATORS, assert_succeeds, until};
 
 /// Stops the mesh once the anchor log and the last two validators have this batch.
 async fn stop_after(rig: &Rig, epoch: Epoch) {
@@ -160,4 +160,68 @@ async fn the_log_keeps_only_the_true_entries_of_a_batch_that_it_has_anchored() {
     assert_eq!(left, Some(batch.entries));
     header.epoch = epoch.plus(99);
     assert_eq!(log.left_entries(&header).await.unwrap(), None);
+}
+
+/// The parcels in a stopped validator's write-ahead log.
+fn parcels_of(rig: &Rig, index: u8) -> Vec<Hash> {
+    let (_, groups) = Wal::open(&rig.data(index), 16 << 20).unwrap();
+    let records = groups
+        .iter()
+        .flat_map(|it| decode::<Vec<Record>>(it).unwrap());
+    let parcels = records.flat_map(|it| it.split_era().1.parcels().to_vec());
+    parcels.map(|it| it.header().hash()).collect()
+}
+
+#[tokio::test]
+async fn a_signer_leaves_a_lane_of_over_48_mib_with_the_log_and_another_copies_it() {
+    const PARCEL: u32 = 16_384;
+    let rig = Rig::start_with(|it| {
+        it.limits.parcel_submissions = PARCEL;
+        (it.limits.lane_submissions, it.limits.lead_submissions) = (32 * PARCEL, 32 * PARCEL);
+    })
+    .await;
+    stop_after(&rig, Epoch(2)).await;
+    // This brings the log up to date, so that the epochs to be reopened are known.
+    assert_succeeds(rig.sign_rescue(VALIDATORS[3], &["--accept-the-risk"]));
+    let (log, genesis, lane) = (rig.client.anchor(), rig.client.genesis(), ValidatorId(0));
+    let last = log.anchor_status().await.unwrap().next.minus(1);
+    let last = log.header(last).await.unwrap().unwrap().batch.header;
+    let epoch = last.schedule.newest().epoch;
+    let claim = Claim {
+        project: ProjectId(0),
+        epoch,
+        submitter: SubmitterId(0),
+        hash: Hash::ZERO,
+    };
+    let submissions = vec![claim.sign(genesis, &submitter_key(SEED, 0)); PARCEL as usize];
+    let (root, mut tip) = (merkle::Tree::new(&submissions).root(), Hash::ZERO);
+    let (folder, mut bytes) = (rig.data(3), 0);
+    let (mut wal, _) = Wal::open(&folder, 16 << 20).unwrap();
+    for height in (0..32).map(Height) {
+        let header = ParcelHeader {
+            epoch,
+            lane,
+            height,
+            previous: tip,
+            count: PARCEL,
+            root,
+            shown: None,
+            closes: false,
+        };
+        let parcel = Parcel {
+            signed: header.sign(genesis, &key_of(&rig, lane)),
+            shown: None,
+            submissions: submissions.clone(),
+        };
+        let group = encode(&vec![Record::Parcel(Arc::new(parcel))]);
+        wal.append(&group, u64::MAX, 0).unwrap();
+        (tip, bytes) = (header.hash(), bytes + group.len());
+    }
+    assert!(bytes > 48 << 20);
+    drop((wal, folder));
+
+    for signer in [3, 3, 2] {
+        assert_succeeds(rig.sign_rescue(VALIDATORS[signer], &["--accept-the-risk"]));
+    }
+    assert!(parcels_of(&rig, 2).contains(&tip), "the lane's end is lost");
 }
