@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use tidemark_types::api::{BatchReply, Offer};
+use tidemark_types::api::{BatchReply, Offer, RequestCode, Settlement};
 use tidemark_types::{Epoch, Genesis, Invalid, ProjectResult, SignedHeader};
 use tokio::task::unconstrained;
 
@@ -85,6 +85,25 @@ impl Server {
     pub async fn header_or_denial(&self, epoch: Epoch) -> Result<BatchReply, Error> {
         self.get_within(&format!("batches/{epoch}?results=false"), MAX_HEADERS_BYTES)
             .await
+    }
+
+    /// Proof that an epoch's batch is settled, if the server has any within `wait`.
+    pub async fn settlement(
+        &self,
+        epoch: Epoch,
+        wait: Duration,
+    ) -> Result<Option<Settlement>, Error> {
+        let request = self.get_request(&format!(
+            "batches/{epoch}/settlement?wait_ms={}",
+            wait.as_millis()
+        ))?;
+        match self
+            .fetch_within(request, MAX_HEADERS_BYTES, wait + TIMEOUT)
+            .await
+        {
+            Err(Error::Problem(it)) if it.is(RequestCode::NotAttested) => Ok(None),
+            reply => parse(&reply?).map(Some),
+        }
     }
 
     /// The latest batch without its results, if there is one.

@@ -15,6 +15,7 @@ mod outlines;
 mod page;
 mod read;
 mod redeem;
+mod settlement;
 mod shelf;
 mod state;
 mod submit;
@@ -101,6 +102,7 @@ fn router(
         .routes(routes!(outlines::outline))
         .routes(routes!(attestations::attestation))
         .routes(routes!(attestations::signature_parts))
+        .routes(routes!(settlement::settlement))
         .routes(routes!(wanted::wanted, wanted::offer))
         .routes(routes!(wanted::offer_piece))
         .routes(routes!(operate::directory))

@@ -16,12 +16,20 @@ pub async fn at_leisure<T: Send + 'static>(
     history: &Arc<History>,
     work: impl FnOnce(&History) -> T + Send + 'static,
 ) -> T {
-    let (history, start) = (history.clone(), Instant::now());
+    let start = Instant::now();
+    let outcome = at_once(history, work).await;
+    sleep((start.elapsed() * REST).min(SWEEP_PAUSE)).await;
+    outcome
+}
+
+/// The same with no rest, for a little work that someone is waiting for.
+pub async fn at_once<T: Send + 'static>(
+    history: &Arc<History>,
+    work: impl FnOnce(&History) -> T + Send + 'static,
+) -> T {
+    let history = history.clone();
     match spawn_blocking(move || work(&history)).await {
-        Ok(outcome) => {
-            sleep((start.elapsed() * REST).min(SWEEP_PAUSE)).await;
-            outcome
-        }
+        Ok(outcome) => outcome,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The process is stopping.
         Err(_) => std::future::pending().await,

@@ -3,6 +3,7 @@
 //!
 //! Two chores share one file of [`Slots`]. [`signing`] stores our share for each anchored batch, and
 //! [`gathering`] asks the validators' APIs for theirs, and stores the whole signature in its place.
+//! Readers wait for the newest batch's, so [`prompt`] makes that one at once, over the peers' links.
 //! When a key retires, [`retiring`] keeps our share of it until enough others hold its attestations,
 //! and [`inheriting`] copies them to a new disk. The protocol knows of none of these, and no request
 //! makes them do any work.
@@ -11,6 +12,7 @@ mod gathering;
 mod headers;
 mod inheriting;
 mod leisure;
+mod prompt;
 mod rests;
 mod retiring;
 mod rules;
@@ -58,6 +60,7 @@ pub async fn attest(
     };
     let Err(error) = tokio::try_join!(
         signing::keep_signing(history, key_folder.clone()),
+        prompt::keep_attesting_the_newest(history, key_folder.clone(), &founders),
         gathering::keep_gathering(history, &founders),
         as_a_validator,
     );

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidemark_store::Error;
 use tidemark_types::attestation::{Attester, Statement};
 use tidemark_types::{Epoch, Genesis};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Slot;
 use super::headers::{attesters, has_header, standing_header};
@@ -15,16 +15,16 @@ use super::leisure::at_leisure;
 use super::sweep::{Sweep, pages};
 use crate::history::History;
 use crate::keys::KeyFolder;
-use crate::timers::{ANCHORED_POLL, SWEEP_PAUSE};
+use crate::timers::SWEEP_PAUSE;
 
 /// An observer has no key folder, and only notes which epochs are gaps.
 pub async fn keep_signing(
     history: &Arc<History>,
     key_folder: Option<Arc<KeyFolder>>,
 ) -> Result<Infallible, Error> {
-    let mut sweep = Sweep::default();
+    let (mut sweep, mut anchoring) = (Sweep::default(), history.watch_anchoring());
     loop {
-        let (key_folder, anchored) = (key_folder.clone(), history.anchored_before());
+        let key_folder = key_folder.clone();
         let round = move |history: &History| {
             let has_signed = Signer::of(history, key_folder.as_deref()).sign_some(&mut sweep)?;
             Ok::<_, Error>((sweep, has_signed))
@@ -32,12 +32,7 @@ pub async fn keep_signing(
         let has_signed;
         (sweep, has_signed) = at_leisure(history, round).await?;
         if !has_signed {
-            let another = async {
-                while history.anchored_before() == anchored {
-                    sleep(ANCHORED_POLL).await;
-                }
-            };
-            _ = timeout(SWEEP_PAUSE / 2, another).await;
+            _ = timeout(SWEEP_PAUSE / 2, anchoring.changed()).await;
         }
     }
 }
@@ -108,7 +103,7 @@ impl<'a> Signer<'a> {
         })
     }
 
-    fn attester(&self, epoch: Epoch) -> Option<&Attester> {
+    pub fn attester(&self, epoch: Epoch) -> Option<&Attester> {
         let term = self.terms.iter().find(|it| it.epochs.contains(&epoch.0));
         term.map(|it| &it.attester)
     }

@@ -22,6 +22,8 @@ use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Genesis, decode, encode};
 use tracing::warn;
 
+use super::newest::Newest;
+
 /// The extension of the file that says how far the others have been asked.
 const SOUGHT: &str = "sought";
 const SLOT_BYTES: usize = 64;
@@ -64,6 +66,7 @@ impl Slot {
 }
 
 pub struct Slots {
+    pub newest: Newest,
     path: PathBuf,
     file: File,
     bad: BadSectors,
@@ -90,6 +93,7 @@ impl Slots {
         Ok(Self {
             sought_earlier: AtomicU64::new(note.and_then(|it| it.parse().ok()).unwrap_or(0)),
             file,
+            newest: Newest::default(),
             bad: BadSectors::default(),
             path,
             writing: Mutex::default(),
@@ -142,7 +146,8 @@ impl Slots {
             };
             (old.map(Slot::worth) < Some(new.worth())).then_some(((epoch, old), (epoch, Some(new))))
         };
-        let (old, new): (BTreeMap<_, _>, _) = slots.iter().filter_map(improvement).unzip();
+        let (old, new): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            slots.iter().filter_map(improvement).unzip();
         if old.is_empty() {
             return Ok(false);
         }
@@ -150,6 +155,13 @@ impl Slots {
         // After a failed sync, the kernel's cache would show the next run slots that no disk has.
         (self.put(eras, &new)).inspect_err(|_| _ = self.put(eras, &old))?;
         self.unsynced.lock().clear();
+        if let Some(whole) = new
+            .iter()
+            .rev()
+            .find_map(|(epoch, slot)| Some((*epoch, (*slot)?.whole()?)))
+        {
+            self.newest.note_whole(whole);
+        }
         Ok(true)
     }
 

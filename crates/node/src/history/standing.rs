@@ -13,6 +13,7 @@ use std::time::Instant;
 use tidemark_client::Server;
 use tidemark_types::api::AnchorState;
 use tidemark_types::{Epoch, Hash, decode};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +36,11 @@ impl History {
     /// The batches before this epoch are known to be in the anchor log.
     pub fn anchored_before(&self) -> Epoch {
         Epoch(self.standing.before.load(SeqCst))
+    }
+
+    /// Tells whenever that epoch rises.
+    pub fn watch_anchoring(&self) -> watch::Receiver<()> {
+        self.standing.risen.subscribe()
     }
 
     /// Whether that is where the log ends, as far as our batches go: all of them are anchored, or the
@@ -68,7 +74,10 @@ impl History {
     pub(crate) fn note_anchored(&self, epoch: Epoch, hash: Hash) {
         if self.is_ours((epoch, hash)) {
             match self.standing.save((epoch, hash)) {
-                Ok(()) => _ = self.standing.before.fetch_max(epoch.next().0, SeqCst),
+                Ok(()) => {
+                    self.standing.before.fetch_max(epoch.next().0, SeqCst);
+                    self.standing.risen.send_replace(());
+                }
                 Err(error) => self.stop_for(error),
             }
         }

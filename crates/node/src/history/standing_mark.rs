@@ -11,9 +11,12 @@ use parking_lot::Mutex;
 use tidemark_store::{Error, failed};
 use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Hash, encode};
+use tokio::sync::watch;
 
 pub(super) struct Standing {
     pub before: AtomicU64,
+    /// Tells of each rise of `before`.
+    pub risen: watch::Sender<()>,
     /// The newest era that was known at the start.
     pub started_in: AtomicU64,
     /// It has the epoch and the hash of the last batch that was seen in the log.
@@ -27,6 +30,7 @@ impl Standing {
     pub fn new(folder: &Path) -> Self {
         Self {
             before: AtomicU64::new(0),
+            risen: watch::Sender::default(),
             started_in: AtomicU64::new(0),
             file: folder.join("anchored"),
             is_name_synced: AtomicBool::new(false),

@@ -14,6 +14,7 @@ mod read;
 mod redeem;
 mod registry;
 mod roll_call;
+mod settlement;
 mod status;
 mod submit;
 mod url;
@@ -32,6 +33,7 @@ pub use read::{
 pub use redeem::{RedeemReply, RedeemRequest};
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use roll_call::{AnchorHeadersReply, Progress, RollCallAnswer};
+pub use settlement::{PREFER_SETTLED, Settlement};
 pub use status::{
     AnchorState, AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status,
     UpgradeStage, UpgradeStatus,

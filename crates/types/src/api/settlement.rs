@@ -1,0 +1,39 @@
+//! Proof that a final batch is *settled*, so that no rescue will replace it.
+//!
+//! A quorum's signatures do not show that, since only a liar may have gathered them.
+
+use std::sync::Arc;
+
+use crate::attestation::{Attesters, ShortSignature, SignaturePart, Statement};
+use crate::{BatchHeader, Genesis, Invalid, SignedHeader, data};
+
+/// The header, and its value, that ask for a binary reply with outcomes to be followed by the
+/// [`Settlement`] of its last batch, if that comes soon.
+pub const PREFER_SETTLED: (&str, &str) = ("prefer", "settled");
+
+data! {
+    /// Shows that no rescue will replace a batch.
+    #[serde(rename_all = "snake_case")]
+    pub enum Settlement {
+        /// The signature of the batch's attestation. A quorum has seen the batch in the anchor log.
+        Attested(ShortSignature),
+        /// The header of any later batch. Its signers hold this one, and every quorum of rescuers
+        /// includes an honest one of them.
+        #[schema(value_type = SignedHeader)]
+        Followed(Arc<SignedHeader>),
+    }
+}
+
+impl Settlement {
+    /// Checks that it settles a header, which must have been verified against the same eras.
+    pub fn verify(&self, eras: &Genesis, header: &BatchHeader) -> Result<(), Invalid> {
+        match self {
+            Self::Attested(signature) => Attesters::of(&eras.at(header.epoch).membership)?.check(
+                &Statement::of(eras, header)?,
+                &SignaturePart::whole(*signature),
+            ),
+            Self::Followed(later) if later.header.epoch > header.epoch => later.verify(eras),
+            Self::Followed(_) => Err(Invalid::Coverage),
+        }
+    }
+}
