@@ -8,6 +8,7 @@ import { Problem } from "./http.js";
 import { checkEpoch } from "./input.js";
 import { newestEpoch } from "./latest.js";
 import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
+import { checkReal, isSettled, settle } from "./settled.js";
 import type { ProvedResult } from "./types.js";
 
 export interface AgreedOptions extends ReadOptions {
@@ -28,9 +29,24 @@ export interface LastAgreed {
   confirmed: boolean;
 }
 
-export async function lastAgreed(
+/** Reads the project's result in a final batch, settled or not. */
+type Read = (epoch: number | "latest", options: ReadOptions) => Promise<ProvedResult>;
+
+/** If the hash is in a batch that is not settled, the batch before usually has one too. If not, we must wait. */
+export async function lastAgreed(mesh: Mesh, read: Read, options: AgreedOptions): Promise<LastAgreed> {
+  const { agreed, confirmed } = await lastFinal(mesh, read, options);
+  if (agreed && agreed.epoch > (options.from ?? 0) && !(await isSettled(mesh, agreed.batch, options.signal))) {
+    const { hash, ...before } = await read(agreed.epoch - 1, options);
+    await settle(mesh, before.batch, options);
+    if (hash !== null && before.backers >= (options.backers ?? 1)) return { agreed: { ...before, hash }, confirmed };
+  }
+  if (agreed) await settle(mesh, agreed.batch, options);
+  return { agreed, confirmed };
+}
+
+async function lastFinal(
   mesh: Mesh,
-  read: (epoch: number | "latest", options: ReadOptions) => Promise<ProvedResult>,
+  read: Read,
   { backers = 1, from = 0, ...options }: AgreedOptions,
 ): Promise<LastAgreed> {
   ensureInput(backers === backers >>> 0 && backers > 0, "`backers` must be a whole number from 1.");
@@ -61,6 +77,7 @@ export async function lastAgreed(
       if (agreed === null || field(field(field(json, "batch"), "header"), "epoch") !== agreed.epoch) {
         const result = network.verifyResult(project, json);
         ensure(willDo(result), "That is not a result of the kind that was asked for.");
+        await checkReal(mesh, result.batch.header, signal);
         if (result.epoch > (agreed?.epoch ?? -1)) agreed = result;
       }
     } catch (error) {
@@ -87,6 +104,6 @@ export async function lastAgreed(
   });
   await mesh.hearNews();
   // A rescue may have replaced what was verified, or a handover the validators who answered.
-  if (eras !== network.eras) return lastAgreed(mesh, read, { backers, from, ...options });
+  if (eras !== network.eras) return lastFinal(mesh, read, { backers, from, ...options });
   return { agreed, confirmed: isLatest && mesh.areEnough(answered) };
 }

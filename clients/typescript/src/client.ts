@@ -9,6 +9,7 @@ import { checkOptions, DEFAULTS, Mesh, type MeshOptions, type ReadOptions } from
 import { Network, parseClaim } from "./network.js";
 import { type ListedProject, Registry } from "./registry.js";
 import { LEAST_BYTES_A_MS, search } from "./search.js";
+import { checkReal, isSettled, settle } from "./settled.js";
 import { Signed, type Submitter, submitterOf } from "./submitter.js";
 import type { Batch, Claim, Fate, FateProof, ProvedResult, SignedHeader } from "./types.js";
 
@@ -74,7 +75,12 @@ export class Client {
     ensureInput(typeof options === "object", "Give the number of backers as in `{ backers: 3 }`.");
     checkFirstEpoch(options);
     const number = await this.project(project, options);
-    const found = await lastAgreed(this.#mesh, (epoch, options) => this.result(number, epoch, options), options);
+    const verify = (json: unknown) => this.network.verifyResult(number, json);
+    const found = await lastAgreed(
+      this.#mesh,
+      (epoch, options) => this.#readFinal(epoch, `/results/${number}`, verify, options),
+      options,
+    );
     return (await this.project(project, options)) === number ? found : this.lastAgreed(project, options);
   }
 
@@ -110,17 +116,20 @@ export class Client {
         () => this.network.verifyFate(claim, field(json, "proofs")),
         () => epoch,
       );
+      for (const { batch } of proofs.toReversed()) await checkReal(mesh, batch.header, signal);
       if (fate !== "pending") return { claim, fate, proofs };
       needed = Math.max(needed, epoch + proofs.length);
       const seen = field(json, "held") === true ? " It has seen it in a parcel." : "";
       throw new Problem("pending", `No batch that it has lists the submission, but a later one may.${seen}`);
     };
     await mesh.turn();
-    return mesh.read("what became of the submission", ask, {
+    const found = await mesh.read("what became of the submission", ask, {
       ...options,
       needs: () => needed,
       urls: () => mesh.keepers(),
     });
+    for (const { batch } of found.proofs.slice(-1)) await settle(mesh, batch, options);
+    return found;
   }
 
   /** Each epoch's batch, in order and with none missing. Once it has given one, it waits through any outage. */
@@ -152,7 +161,24 @@ export class Client {
     return submitterOf(key, this.#mesh, this.#registry, this.#signed);
   }
 
+  /** If the latest batch is not settled, as while the anchor log is down, this gives the one before. */
   async #readBatch<V extends { epoch: number; batch: SignedHeader }>(
+    epoch: number | "latest",
+    part: string,
+    verify: (json: unknown) => V,
+    options: ReadOptions,
+    mostBytes?: number,
+  ): Promise<V> {
+    const value = await this.#readFinal(epoch, part, verify, options, mostBytes);
+    if (epoch === "latest" && value.epoch > 0 && !(await isSettled(this.#mesh, value.batch, options.signal))) {
+      await this.#mesh.verifyHeader(value.batch);
+      return this.#readBatch(value.epoch - 1, part, verify, options, mostBytes);
+    }
+    await settle(this.#mesh, value.batch, options);
+    return value;
+  }
+
+  async #readFinal<V extends { epoch: number; batch: SignedHeader }>(
     epoch: number | "latest",
     part: string,
     verify: (json: unknown) => V,
@@ -174,13 +200,14 @@ export class Client {
       );
       if (epoch === "latest") mesh.checkLatest(value.batch.header, startMs);
       else ensure(value.epoch === epoch, `It sent epoch ${value.epoch} in place of ${epoch}.`);
+      await checkReal(mesh, value.batch.header, signal);
       return value;
     };
     const [what, needed] = epoch === "latest" ? ["the latest batch", 0] : [`the batch of epoch ${epoch}`, epoch];
     const value = await mesh.read(what, ask, { ...options, needs: () => needed });
     if (epoch !== "latest") return value;
     const newest = await newestEpoch(mesh, value.epoch, startMs - mesh.maxLagMs, options);
-    if (newest.epoch > value.epoch) return this.#readBatch(newest.epoch, part, verify, options, mostBytes);
+    if (newest.epoch > value.epoch) return this.#readFinal(newest.epoch, part, verify, options, mostBytes);
     // Without validators, only waiting could tell more.
     if (newest.doubt && (mesh.hasValidators || options.wait !== false)) throw newest.doubt;
     return value;

@@ -8,6 +8,7 @@ import { Problem, reasonOf } from "./http.js";
 import type { Mesh } from "./mesh.js";
 import { compareClaims } from "./network.js";
 import { Race } from "./search.js";
+import { settle } from "./settled.js";
 import type { BatchHeader, Receipted, Submission } from "./types.js";
 
 const SECOND_AT_MS = 700;
@@ -184,6 +185,8 @@ export class Failover {
       (it) => it.deadline,
     );
     ensure(compareClaims(receipted.claim, submission.claim) === 0, "The receipt is for another submission.");
+    // Such a receipt rests on its batch alone.
+    if (receipted.receipt.kind === "listed") await settle(this.#mesh, receipted.receipt.batch, { signal });
     return receipted;
   }
 

@@ -5,6 +5,7 @@ import * as F from "./formats.js";
 import { Exchange } from "./http.js";
 import { checkEpoch } from "./input.js";
 import type { Mesh } from "./mesh.js";
+import { checkReal, settle } from "./settled.js";
 import type { BatchHeader, SignedHeader } from "./types.js";
 
 /** A healthy mesh has anchored a batch well within this time of its cutoff. */
@@ -52,6 +53,7 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
         (it) => it.epoch,
       );
       ensure(item.epoch === epoch, `It sent epoch ${item.epoch} in place of ${epoch}.`);
+      await checkReal(mesh, item.batch.header, signal);
       return { url, item };
     };
     const open = streams.get(url);
@@ -91,6 +93,15 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
       // A stream names the newest era only as it begins.
       if (item.batch.header.handover) mesh.network.learn([item.batch]);
       if (previous) checkLink(mesh, previous, item.batch.header, from);
+      try {
+        await settle(mesh, item.batch, { signal, patienceMs: Infinity });
+      } catch (error) {
+        if (!(error instanceof TidemarkError && error.code === "replaced")) throw error;
+        // The caller has not seen this batch, so we just read its epoch again.
+        close(url);
+        epoch--;
+        continue;
+      }
       previous = structuredClone(item.batch.header);
       yield item;
     }

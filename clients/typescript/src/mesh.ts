@@ -1,6 +1,6 @@
 // Where the servers are, and the news of handovers and rescues that they bring.
 
-import { type Era, faults, SMALLEST_COMMITTEE } from "./eras.js";
+import { type Era, type Eras, faults, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensureInput, explained, type Reason } from "./errors.js";
 import { field } from "./formats.js";
 import { Exchange, getJson, Problem, SMALL_BYTES } from "./http.js";
@@ -68,6 +68,10 @@ export class Mesh {
   /** Whether it was given validators. If not, it stays with the servers that it was given. */
   readonly hasValidators: boolean;
   readonly maxLagMs: number;
+  /** What has lately been proved of headers, beyond their signatures. */
+  readonly proved = new Set<string>();
+  /** The epoch of the newest header that was verified against each set of eras. */
+  readonly #newestFinal = new WeakMap<Eras, number>();
   readonly #anchor?: string;
   readonly #others: (string | undefined)[];
   /** The URL of each validator of the genesis, by its key. */
@@ -217,11 +221,29 @@ export class Mesh {
   }
 
   async #header(url: string, route: string, signal: AbortSignal): Promise<BatchHeader> {
-    const json = field(await this.get(url, route, signal), "batch");
-    return this.unlessReplaced(
-      () => this.network.verifyHeader(json).header,
-      (it) => it.epoch,
-    );
+    return this.verifyHeader(field(await this.get(url, route, signal), "batch"));
+  }
+
+  verifyHeader(json: unknown): Promise<BatchHeader> {
+    const verify = () => {
+      const { header } = this.network.verifyHeader(json);
+      this.noteFinal(header.epoch);
+      return header;
+    };
+    return this.unlessReplaced(verify, (it) => it.epoch);
+  }
+
+  /** Notes a header that has just been verified. It settles all before it. */
+  noteFinal(epoch: number): void {
+    if (!this.hasSeenFinal(epoch)) this.#newestFinal.set(this.network.eras, epoch);
+  }
+
+  hasSeenFinal(epoch: number): boolean {
+    return epoch <= (this.#newestFinal.get(this.network.eras) ?? -1);
+  }
+
+  isLog(url: string): boolean {
+    return url === this.#anchor;
   }
 
   /**
@@ -250,7 +272,7 @@ export class Mesh {
     );
   }
 
-  /** A liar may show what a rescue replaced, and keep quiet about the rescue. So unless it is fresh, this asks others. */
+  /** A liar may keep quiet about a handover, or a rescue of last resort. So unless the value is fresh, this asks others. */
   async unlessReplaced<V>(verify: () => V, epochOf: (value: V) => number): Promise<V> {
     const [eras, value] = [this.network.eras, verify()];
     await this.#firstNews;

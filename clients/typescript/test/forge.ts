@@ -50,6 +50,7 @@ export class History {
   readonly batches: (T.Batch & { entries: T.Entry[] })[] = [];
   /** Last first. */
   readonly amendments: object[] = [];
+  hasStopped = false;
   #registry: T.Edition;
 
   constructor(genesis: T.Charter) {
@@ -118,6 +119,13 @@ export class History {
     this.amendments.unshift({ amendment, signatures: [] });
     this.#registry = { number: number + 1, hash: F.tagged("amendment-hash", F.amendment.encode(amendment)) };
     return this;
+  }
+
+  /** What settles an epoch's batch. Unless the mesh has stopped, even the last has a successor. */
+  settlement(epoch: number): object | undefined {
+    if (!this.batches[epoch] || (this.hasStopped && !this.batches[epoch + 1])) return undefined;
+    const header = { ...this.batches.at(-1).batch.header, epoch: this.batches.length - Number(this.hasStopped) };
+    return { followed: { header, signatures: this.#quorum(header.epoch, "batch", F.batchHash(header)) } };
   }
 
   receipt(submission: T.Submission, epoch = submission.claim.epoch): T.Receipt {

@@ -127,7 +127,9 @@ describe.each(Object.entries(LIARS))("a server that %s", (_, lie) => {
 
 test("a field that no signature covers does not reach the caller", async () => {
   const pad = (json: string) => json.replaceAll("{", '{"extra":1,').replaceAll(HASH, HASH.toUpperCase());
-  const liar = await serve(telling(truth, (json) => pad(json).replace(truth.batches[1].hash, OTHER)));
+  const liar = await serve(
+    telling(truth, (json) => pad(json).replace(`"hash":"${truth.batches[1].hash}`, `"hash":"${OTHER}`)),
+  );
   const { entries: _, ...batch } = truth.batches[1];
   expect(await new Client({ genesis, servers: [liar.url] }).batch(1)).toEqual(batch);
 });

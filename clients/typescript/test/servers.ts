@@ -61,6 +61,10 @@ export function telling(history: History, alter = (json: string) => json): Handl
         return send({ proofs: batches.slice(+epoch, +epoch + 2).map(proof) });
       }
       case "batches": {
+        if (part === "settlement") {
+          const settlement = history.settlement(+epoch);
+          return settlement ? send(settlement) : refusing("not_attested")(request, response);
+        }
         const batch = batches.at(epoch === "latest" ? -1 : +epoch);
         return send(part ? resultOf(batch) : batch);
       }

@@ -2,10 +2,11 @@
 
 use tidemark_types::{Entries, Epoch, FinalBatch, Invalid, SignedHeader};
 
+use crate::read::Needs;
 use crate::{Client, Error, Server};
 
 impl Client {
-    /// Every submission that an epoch's batch lists, or none if it is not final yet.
+    /// Every submission that an epoch's batch lists, or none if it is not final and settled yet.
     pub async fn entries(&self, epoch: Epoch) -> Result<Option<Entries>, Error> {
         Ok(self.whole_batch(epoch).await?.map(|it| it.entries))
     }
@@ -13,7 +14,14 @@ impl Client {
     pub(crate) async fn whole_batch(&self, epoch: Epoch) -> Result<Option<FinalBatch>, Error> {
         // The header comes first, since it bounds what a liar can make us read.
         let ask = |server: Server| async move { self.header_from(&server, epoch).await };
-        let read = || self.ask_about(Some(epoch), ask);
+        let read = || async {
+            self.only_if(
+                Needs::Settled,
+                self.ask_about(Some(epoch), ask).await?,
+                |it| it,
+            )
+            .await
+        };
         let Some(signed) = &self.despite_hearsay(read, || epoch).await? else {
             return Ok(None);
         };
@@ -38,7 +46,7 @@ impl Client {
         if reply.batch.header.epoch != epoch {
             return Err(Invalid::Coverage.into());
         }
-        self.verify_header(&reply.batch).await?;
+        self.verify_real(&reply.batch).await?;
         Ok(Some(reply.batch))
     }
 }

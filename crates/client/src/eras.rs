@@ -4,8 +4,9 @@
 //! fetches the handovers from the same server before it reads the reply. So it can verify whatever
 //! a server sends, and it usually knows the next committee several epochs in advance.
 //!
-//! A liar may keep quiet about a rescue, and show a batch that the rescue replaced. So the client
-//! also asks the anchor log before it believes a batch that is not [fresh](FRESH).
+//! A liar may keep quiet about a handover, whose leavers' keys it holds, or about a rescue that was a last
+//! resort, which can replace [settled](crate::settled) batches. So the client also asks the anchor log
+//! before it believes anything that is not [fresh](FRESH).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,7 +15,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
 use tidemark_types::{Epoch, Genesis, Handover, Teller};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::timers::{FRESH, QUICK_LOOK};
@@ -34,6 +35,10 @@ pub(crate) struct KnownEras {
     pub in_office: RwLock<Option<(u64, Epoch)>>,
     /// Whether no request for receipts has ended yet, so that the committee may be long gone.
     pub is_untried: AtomicBool,
+    /// The newest era that was known when a header was last verified, and the epoch after the newest such header.
+    pub final_before: watch::Sender<(u64, Epoch)>,
+    /// The last epoch that no server could settle, and when. It is locked during a search.
+    pub sought_in_vain: Mutex<Option<(Epoch, Instant)>>,
     /// The bytes that the client's [long replies](crate::room) may take together.
     pub long_replies: room::Budget,
 }
@@ -48,6 +53,8 @@ impl KnownEras {
             is_unanswered: Mutex::default(),
             in_office: RwLock::default(),
             is_untried: AtomicBool::new(true),
+            final_before: watch::Sender::default(),
+            sought_in_vain: Mutex::default(),
             long_replies: room::Budget::default(),
         })
     }

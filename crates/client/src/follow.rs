@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use tidemark_types::api::BatchReply;
 use tidemark_types::{BatchHeader, Epoch};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::timers::{HEDGE, OVERDUE};
 use crate::{BatchStream, Client, Error, Server, unix_ms};
 
-/// The verified batches from some epoch on: from the anchor log, or from validators if it fails.
+/// The verified, settled batches from some epoch on: from the anchor log, or from validators if it fails.
 pub struct Follower {
     pub(crate) client: Client,
     servers: Vec<Server>,
@@ -28,6 +28,8 @@ pub struct Follower {
     /// The requests in progress for the next batch. They are kept here, so that a cancelled call
     /// loses nothing.
     race: Option<Race>,
+    /// The next batch, while it waits to be [settled](Client::is_settled).
+    settling: Option<BoxFuture<'static, Result<(usize, Delivery), Error>>>,
     from: Epoch,
     next: Epoch,
     previous: Option<BatchHeader>,
@@ -58,6 +60,7 @@ impl Client {
             era,
             current: None,
             race: None,
+            settling: None,
             from,
             next: from,
             previous: None,
@@ -83,11 +86,13 @@ impl Follower {
     pub async fn next(&mut self) -> Result<BatchReply, Error> {
         let (server, Delivery { reply, stream }) = loop {
             let era = self.client.roster().era.number();
-            if self.race.is_none() && std::mem::replace(&mut self.era, era) != era {
+            if self.race.is_none()
+                && self.settling.is_none()
+                && std::mem::replace(&mut self.era, era) != era
+            {
                 (self.servers, self.current) = (self.client.all_servers(), None);
             }
-            let outcome = self.first_delivery().await;
-            self.race = None;
+            let outcome = self.settled_delivery().await;
             let replaced = |last| self.client.eras().replaced_from(last);
             if let Some(first) = self.previous.as_ref().and_then(replaced) {
                 if self.client.is_rescued_by_hearsay().await {
@@ -111,6 +116,32 @@ impl Follower {
         self.current = Some((server, stream));
         (self.next, self.previous) = (self.next.next(), Some(header.clone()));
         Ok(reply)
+    }
+
+    async fn settled_delivery(&mut self) -> Result<Option<(usize, Delivery)>, Error> {
+        if self.settling.is_none() {
+            let outcome = self.first_delivery().await;
+            self.race = None;
+            let Some((server, delivery)) = outcome? else {
+                return Ok(None);
+            };
+            // The caller must hear of a rescue at once.
+            let client = self.client.clone();
+            if self
+                .previous
+                .iter()
+                .any(|it| client.eras().replaced_from(it).is_some())
+            {
+                return Ok(None);
+            }
+            self.settling = Some(Box::pin(async move {
+                client.until_settled(&delivery.reply.batch, HEDGE).await?;
+                Ok((server, delivery))
+            }));
+        }
+        let outcome = OptionFuture::from(self.settling.as_mut()).await;
+        self.settling = None;
+        outcome.transpose()
     }
 
     /// Returns `None` if the batch is overdue and another committee has taken over meanwhile.

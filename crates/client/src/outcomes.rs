@@ -9,8 +9,10 @@ use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
-use tidemark_types::{Claim, Epoch, Fate, Invalid, ValidatorId, decode, encode};
+use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, Settlement};
+use tidemark_types::{
+    Claim, Epoch, Fate, Hash, Invalid, SignedHeader, ValidatorId, decode, encode,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::timers::{EARLIEST, LONGEST_WAIT, OVERDUE, PAUSE};
@@ -18,6 +20,9 @@ use crate::{Client, Error, Server, unix_ms};
 
 /// The fates that have been proved so far.
 type Settled = Mutex<BTreeMap<Claim, Fate>>;
+
+/// What a reply proves of each claim, once the newest of its headers is settled.
+type Answer = (Vec<Proved>, Arc<SignedHeader>);
 
 /// Cuts claims into requests, each for one epoch.
 fn requests(claims: &[Claim]) -> Vec<Vec<Claim>> {
@@ -32,7 +37,7 @@ impl Client {
     /// fates. None is `Pending` or `Unknown`.
     ///
     /// Call it as soon as the submissions are sent. It asks `first`, which answers the moment that
-    /// the batch is final, and it asks others if that one fails, lies or stays silent. A late
+    /// the batch is [settled](Self::is_settled), and it asks others if that one fails, lies or stays silent. A late
     /// submission is settled only by a later batch, and an absent one only after the late window.
     /// The call fails if no validator gives a valid answer, and may then be repeated. If their
     /// trouble may pass, it first keeps trying for [`patience`](crate::Options::patience).
@@ -111,7 +116,22 @@ impl Client {
     ) -> Result<(Server, Vec<Proved>), Error> {
         let mut failed_at = None;
         loop {
-            let error = match self.proved_by_any(claims, wait_for, first.clone()).await {
+            let prove = async {
+                let (server, (proved, last)) =
+                    self.proved_by_any(claims, wait_for, first.clone()).await?;
+                if !self.knows_settled(&last.header) {
+                    // A fleet's many requests end with one header, and share one wait.
+                    let key = (
+                        Hash::tagged("awaited", &last.header.hash()),
+                        self.known.newest(),
+                    );
+                    let wait =
+                        self.until_settled(&last, OVERDUE.mul_f64(rand::random_range(1.0..2.0)));
+                    Box::pin(self.verified.get_or_insert_async(&key, wait)).await?;
+                }
+                Ok::<_, Error>((server, proved))
+            };
+            let error = match prove.await {
                 Err(error) if error.passes() => error,
                 answer => return answer,
             };
@@ -133,7 +153,7 @@ impl Client {
         claims: &[Claim],
         wait_for: Epoch,
         first: Server,
-    ) -> Result<(Server, Vec<Proved>), Error> {
+    ) -> Result<(Server, Answer), Error> {
         let cutoff_ms = self.genesis().cutoff_ms(wait_for);
         let until_cutoff = || Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()));
         if until_cutoff() > EARLIEST {
@@ -175,13 +195,17 @@ impl Client {
         validator: &Server,
         claims: &[Claim],
         wait_for: Epoch,
-    ) -> Result<Vec<Proved>, Error> {
+    ) -> Result<Answer, Error> {
         let request = OutcomesRequest {
             claims: claims.to_vec(),
             wait_for: Some(wait_for),
         };
         let reply = validator.outcomes(encode(&request).into(), LONGEST_WAIT);
-        let reply: OutcomesReply = decode(&reply.await?)?;
+        let bytes = reply.await?;
+        let (reply, settlement) = match decode::<(OutcomesReply, Settlement)>(&bytes) {
+            Ok((reply, settlement)) => (reply, Some(settlement)),
+            Err(_) => (decode(&bytes)?, None),
+        };
         let proved = reply.read(self.genesis(), claims)?;
         if proved
             .iter()
@@ -189,9 +213,14 @@ impl Client {
         {
             return Err(Invalid::Coverage.into());
         }
-        for batch in &reply.batches {
-            self.verify_header(batch).await?;
+        for batch in reply.batches.iter().rev() {
+            self.verify_real(batch).await?;
         }
-        Ok(proved)
+        let last = reply.batches.iter().rev().max_by_key(|it| it.header.epoch);
+        let last = last.ok_or(Invalid::Coverage)?;
+        if let Some(settlement) = settlement {
+            self.settle_by(&settlement, &last.header).await?;
+        }
+        Ok((proved, last.clone()))
     }
 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tidemark_types::api::{ListedProject, RequestCode, ResultReply};
 use tidemark_types::{Epoch, Invalid, ProjectId};
 
+use crate::read::Needs;
 use crate::{Client, Error, Server};
 
 /// What a search for a project's last agreed hash has found.
@@ -42,8 +43,30 @@ impl Client {
         backers: u32,
         from: Epoch,
     ) -> Result<LastAgreed, Error> {
-        self.keep_trying(|| self.look_for_agreed(project, backers.max(1), from))
+        self.keep_trying(|| self.look_for_settled(project, backers.max(1), from))
             .await
+    }
+
+    /// If the hash is in a batch that is not settled, the batch before usually has one too. If not, we must wait.
+    async fn look_for_settled(
+        &self,
+        project: ProjectId,
+        backers: u32,
+        from: Epoch,
+    ) -> Result<LastAgreed, Error> {
+        let mut found = self.look_for_agreed(project, backers, from).await?;
+        if let Some(newest) = &found.agreed
+            && !self.is_settled(&newest.batch).await?
+        {
+            let epoch = newest.batch.header.epoch;
+            let before = match epoch > from {
+                true => self.result(epoch.minus(1), project).await?,
+                false => None,
+            };
+            let before = before.filter(|it| it.result.is_agreed_by(backers));
+            found.agreed = Some(before.ok_or(Error::NotFinal(epoch))?);
+        }
+        Ok(found)
     }
 
     async fn look_for_agreed(
@@ -61,12 +84,12 @@ impl Client {
             })
         };
         let now = self.furthest_epoch();
-        let Some(mut first) = self.result_at(None, project).await? else {
+        let Some(mut first) = self.result_at(None, project, Needs::Final).await? else {
             return certain(None);
         };
         let seen = self.latest_epoch(first.batch.header.epoch, now).await?;
         if first.batch.header.epoch < seen
-            && let Ok(Some(later)) = self.result(seen, project).await
+            && let Ok(Some(later)) = self.result_at(Some(seen), project, Needs::Final).await
         {
             first = later;
         }
@@ -112,10 +135,6 @@ impl Client {
             .lock()
             .drain(..)
             .max_by_key(|it| it.batch.header.epoch);
-        // A later reply may have told of a rescue that replaced it.
-        if let Some(agreed) = &agreed {
-            self.verify_header(&agreed.batch).await?;
-        }
         Ok(LastAgreed { agreed, confirmed })
     }
 }

@@ -110,6 +110,7 @@ impl Client {
         else {
             return None;
         };
+        self.is_settled(&signed).await.ok()?.then_some(())?;
         let bytes = server.bytes_of(&signed).await.ok()?;
         let verify = move || Some(digest(&whole(&signed, &bytes).ok()?));
         spawn_blocking(verify).await.ok()?

@@ -48,6 +48,11 @@ pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A healthy mesh has anchored a batch well within this time of its cutoff.
 pub(crate) const OVERDUE: Duration = Duration::from_secs(2);
 
+/// How long a read gives a server to show that a new batch is settled. A healthy mesh has attested it by then.
+pub(crate) const ATTESTED: Duration = Duration::from_millis(400);
+/// The same for a caller that waits until it is.
+pub(crate) const LONGEST_SETTLING: Duration = Duration::from_secs(20);
+
 /// How long to wait for one reply with outcomes. A validator answers within 30 s, with or without
 /// the batch, and the rest is for the network.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(40);
@@ -78,6 +83,8 @@ const _: () = {
     // A validator that was only slower than another is heard before its rest is over.
     assert!(PROMPT.as_millis() + SECOND_HEDGE.as_millis() < LINGER.as_millis());
     assert!(LINGER.as_millis() < REST.as_millis());
+    // A server that waits for an attestation does not pass for slow.
+    assert!(ATTESTED.as_millis() < HEDGE.as_millis());
     // A quick look has time to try more than one server.
     assert!(2 * HEDGE.as_millis() <= QUICK_LOOK.as_millis());
     // A request for outcomes is still open when its batch has long been overdue.

@@ -9,8 +9,8 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
-    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, Piece, RedeemReply,
-    RedeemRequest, RequestCode, RollCallAnswer, Status, WAIT_HEADER, Wanted,
+    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, PREFER_SETTLED, Piece,
+    RedeemReply, RedeemRequest, RequestCode, RollCallAnswer, Status, WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{
@@ -316,6 +316,8 @@ impl Server {
         request
             .headers_mut()
             .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        (request.headers_mut())
+            .insert(PREFER_SETTLED.0, HeaderValue::from_static(PREFER_SETTLED.1));
         let reply = async {
             let _turn = self.0.lines.waits.acquire().await;
             self.read_all(self.exchange(request).await?, MAX_PROOF_BYTES)

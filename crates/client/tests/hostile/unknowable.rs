@@ -1,6 +1,7 @@
-//! Open bugs, in which a reader is wrong about a rescue. See `journal/what-cannot-be-known.md`.
+//! Readers who are not told the truth about a rescue. See `journal/what-cannot-be-known.md`.
 //!
-//! The claim is on time in the first history, and late in the one that follows the rescue.
+//! The claim is on time in the first history, and late in the one that follows the rescue. Its batch is the
+//! first history's last, since a rescue replaces no other unless it is a last resort.
 
 use std::sync::{Arc, OnceLock};
 
@@ -10,6 +11,7 @@ use tidemark_types::{Fate, ValidatorId};
 use crate::eras::{Rescued, network, only_itself};
 use crate::mesh::{ANCHOR, Mesh, Reply};
 use crate::reading::{CLAIM, ON_TIME, honest};
+use crate::settled::{LAST, stopped_at};
 
 async fn assert_does_not_believe(client: &Client, fate: Fate) {
     let believed = client.fate(&CLAIM).await.ok().map(|it| it.fate);
@@ -17,21 +19,21 @@ async fn assert_does_not_believe(client: &Client, fate: Fate) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it believed the wrong history")]
 async fn a_liar_cannot_pass_off_a_replaced_batch_to_a_reader_who_hears_nobody_else() {
     let mesh = Mesh::start(network(), &[1, 2, 3, ANCHOR], |old, asked| {
-        honest(old, ON_TIME, asked)
-    });
+        stopped_at(old, LAST, asked)
+    })
+    .settling_by_script();
     assert_does_not_believe(&mesh.client, Fate::Backed).await;
 }
 
 /// The validators who know of the rescue are out of reach.
 #[tokio::test]
-#[should_panic(expected = "it believed the wrong history")]
 async fn the_log_cannot_hide_a_rescue() {
     let mesh = Mesh::start(network(), &[1, 2, 3], |old, asked| {
-        honest(old, ON_TIME, asked)
-    });
+        stopped_at(old, LAST, asked)
+    })
+    .settling_by_script();
     assert_does_not_believe(&mesh.client, Fate::Backed).await;
 }
 
@@ -52,7 +54,6 @@ async fn the_log_cannot_show_a_rescue_that_was_called_off() {
 
 /// Every other server would tell of the rescue, but the reader never learns their URLs.
 #[tokio::test]
-#[should_panic(expected = "it believed the wrong history")]
 async fn a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue() {
     let liars_url = Arc::new(OnceLock::<String>::new());
     let url = liars_url.clone();
@@ -60,23 +61,34 @@ async fn a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue() {
         _ if asked.server != 0 => Rescued::new(old).says(asked),
         route if route.starts_with("genesis") => Reply::json(old.genesis.charter()),
         "directory" => only_itself(&url),
-        _ => honest(old, ON_TIME, asked),
-    });
+        _ => stopped_at(old, LAST, asked),
+    })
+    .settling_by_script();
     let url = liars_url.get_or_init(|| mesh.client.validator(ValidatorId(0)).url().into());
     let reader = Client::connect(url, mesh.client.genesis().hash()).await;
     assert_does_not_believe(&reader.unwrap(), Fate::Backed).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "it believed the wrong history")]
 async fn a_liar_cannot_pass_off_a_batch_that_was_replaced_a_moment_ago() {
     let flag = Arc::new(OnceLock::new());
     let is_rescued = flag.clone();
     let mesh = Mesh::start(network(), &[], move |old, asked| match asked.server {
         ANCHOR if is_rescued.get().is_some() => Rescued::new(old).says(asked),
-        _ => honest(old, ON_TIME, asked),
-    });
-    mesh.client.fate(&CLAIM).await.unwrap();
+        _ => stopped_at(old, LAST, asked),
+    })
+    .settling_by_script();
+    assert_does_not_believe(&mesh.client, Fate::Backed).await;
     flag.set(()).unwrap();
+    assert_does_not_believe(&mesh.client, Fate::Backed).await;
+}
+
+/// A limit of the fault model: the last resort can replace a batch that has a successor.
+#[tokio::test]
+#[should_panic(expected = "it believed the wrong history")]
+async fn nor_one_that_the_last_resort_replaced_although_it_was_settled() {
+    let mesh = Mesh::start(network(), &[1, 2, 3, ANCHOR], |old, asked| {
+        honest(old, ON_TIME, asked)
+    });
     assert_does_not_believe(&mesh.client, Fate::Backed).await;
 }

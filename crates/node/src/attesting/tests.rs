@@ -383,3 +383,30 @@ fn a_restart_awaits_the_others_again_only_if_the_disk_is_old_or_damaged() {
     desk.history.check_some();
     assert!(!desk.history.status().complete);
 }
+
+#[tokio::test]
+async fn the_newest_batch_is_attested_from_the_peers_shares_past_two_liars_but_only_once_it_is_anchored()
+ {
+    let desk = Desk::new();
+    desk.finalize(0..2, |_| {});
+    let newest = &desk.history.attestations.newest;
+    assert!(prompt::Round::begin(&desk.history, &desk.signer(&[0])).is_none());
+    assert_eq!(*newest.ours.borrow(), None);
+
+    desk.anchor_through(0);
+    let round = prompt::Round::begin(&desk.history, &desk.signer(&[0])).unwrap();
+    let share = |validator, epoch| desk.answer(validator, 0..2).1[&Epoch(epoch)].signature;
+    assert_eq!(*newest.ours.borrow(), Some((Epoch(0), share(0, 0))));
+    let send = async {
+        for peer in 1..7 {
+            let signed = share(peer.into(), u64::from(peer < 3));
+            newest.hear((0, ValidatorId(peer)), (Epoch(0), signed));
+            tokio::task::yield_now().await;
+        }
+    };
+    let (whole, ()) = tokio::join!(round.combine(&desk.history), send);
+    let settlement = api::Settlement::Attested(whole);
+    settlement
+        .verify(&desk.history.genesis(), &desk.header(0))
+        .unwrap();
+}

@@ -1,0 +1,33 @@
+import { expect, test } from "vitest";
+import { Client } from "../src/index.js";
+import { charter, HASH, History, OTHER } from "./forge.js";
+import { down, serve, serveAll, telling, urls } from "./servers.js";
+
+test("without an attestation, every read is one batch behind", async () => {
+  const genesis = charter();
+  const history = Object.assign(new History(genesis).agree(HASH, HASH, OTHER), { hasStopped: true });
+  const client = new Client({ genesis, validators: urls(await serveAll(...Array(4).fill(telling(history)))) });
+  const claim = { project: 1, epoch: 2, submitter: 0, hash: OTHER };
+  const followed = client.follow({ from: 2, to: 2 }).next();
+  expect((await client.batch()).epoch).toBe(1);
+  expect((await client.lastAgreed(1)).agreed).toMatchObject({ epoch: 1, hash: HASH });
+  await expect(client.result(1, 2, { wait: false })).rejects.toThrow("pending");
+  await expect(client.fate(claim, { wait: false })).rejects.toThrow("pending");
+  expect(await Promise.race([followed, "waiting"])).toBe("waiting");
+
+  history.agree(HASH);
+  expect((await client.fate(claim)).fate).toBe("backed");
+  expect((await followed).value).toMatchObject({ epoch: 2 });
+});
+
+test("retired keys cannot forge a batch of their own era", async () => {
+  const [genesis, successors] = [charter({ now: 7 }), await serveAll(down, down, down, down)];
+  const real = new History(genesis).agree(HASH).handOver(urls(successors)).agree(HASH, HASH, HASH, HASH, HASH);
+  for (const server of successors) server.handle = telling(real);
+  const thieves = urls(await serveAll(...Array(4).fill(telling(new History(genesis).agree(OTHER, OTHER)))));
+  for (const log of [telling(real), down]) {
+    const client = new Client({ genesis, servers: thieves, validators: thieves, anchor: (await serve(log)).url });
+    client.network.learn([real.batches[1].batch]);
+    expect((await client.batch(0)).results[0].hash).toBe(HASH);
+  }
+});
