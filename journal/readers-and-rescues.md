@@ -1,30 +1,53 @@
-# When a reader asks the anchor log about rescues
+# Readers believe only what cannot be replaced
 
 ## The problem
 
-A rescue begins a new era, so the batches that it replaced fail for a reader who has heard of it. But a liar that keeps such a batch
-can also leave the rescue out of its replies. Fates and outcomes are read from validators alone, so a reader might never hear.
+A rescue begins a new era, so the batches that it replaced fail for a reader who has heard of it. But a liar that keeps such a batch can also leave the rescue out of its replies.
+Our first answer was to ask the anchor log for news. That failed if the log was down, lied, or was named by the liar, and for 20 s in any case. And a batch that was read a moment before a rescue was replaced all the same.
+
+A rescue keeps every batch that is anchored or has a successor, unless it is a last resort. So a reader need not hear of rescues, if it believes only such *settled* batches.
 
 ## The options
 
-The figures are arithmetic, for 40,000 snapshotters and epochs of 12 s.
+Only the last was built. The figures for the others are arithmetic, for 400,000 clients and epochs of 12 s.
 
-| ask the log | requests to the log | a replaced batch passes | if the log hangs |
+| settle by | wait | for each client and epoch | if the log is down |
 |---|---|---|---|
-| only when a reply names a later era | none | for as long as the reader asks only liars | no cost |
-| also when the client opens | one for each start | the same, for a client that was already running | each start waits |
-| before every read | 3,300 a second | never | every read waits |
-| every 20 s | 2,000 a second | for 20 s | no cost |
-| **before believing a batch that is over 20 s old, at most every 20 s** | none from a snapshotter whose submissions are on time | for 20 s | a reader of old batches waits 2 s in each 22 |
+| asking the log for the header | one round trip | a request, so 33,000 a second to one server, which may lie | nothing can be read |
+| the next header alone | 12 s | a request and 1.4 kB | the same |
+| polling for the attestation | 0.7 to 1 s | several requests, and 1 kB | nothing can be read |
+| **the attestation, sent with the outcomes, or else any later header** | see below | no request, and 49 bytes | one batch behind, and up to three small requests |
 
-The last one won. A batch that ended less than 20 s ago can only have been replaced within those 20 s, so it needs no question.
-Asking more often would buy little: a batch that is not anchored can be replaced a moment after it is read, whatever the reader does.
-[The API's page](../docs/api.md#after-a-rescue) lists what remains.
+`Settlement` in `types` has a variant for each proof, and is where another would go. Other reads make one more request for the newest batch, and one in all for any number of older ones.
+A receipt with acks needs nothing, so a submission's path is unchanged. A `listed` receipt, which answers a repeat, waits like any other header.
 
-The same goes for a receipt that answers a submission, by the epoch that it names. [Those were once left out](bugs/rescues/replayed-receipt-after-a-rescue.md).
+## Quick attestations
+
+Validators used to look for an anchored batch every 100 ms, and then ask each other's APIs for shares once a second. Now anchoring wakes the signer, which sends its share on the peers' links.
+That is 24 messages of 57 bytes from each validator, and no wave of clients is in their way. The protocol's machine never sees them. Polling remains for whatever is lost.
+
+MEASURED
+
+## Retired committees
+
+Keys that have left can sign a header and its successor, and their shares can attest it. So a reader takes such a header as a validator does: from the log, from f + 1 validators in office, or by a link from one that it believes.
+That costs a request to the log for each header, or f + 1 requests without the log. Following the links all the way from the present would trust nobody, but takes 7,200 headers for each day.
+
+## What it costs besides
+
+- A client checks one pairing for each batch. The TypeScript bundle now includes BLS12-381, and grew from 109 kB to 169 kB.
+- A reader is one batch behind if the log is down, if it reads from the log alone, or if the validators are of a release without the route. A gap has no attestation, and waits for the next header.
+- If the mesh stops while the log is down, its last batch stays pending until one of them is back.
+- The registry is still read as the last final batch left it, since a vote cannot wait. Clients look numbers up again after a rescue.
+
+## Why readers still ask the log
+
+We meant to delete that. But it is also how a reader of old batches hears of a handover whose leavers lie, of a last resort, and of a rescue by an earlier release, which could replace many batches.
+So a client still asks before it believes anything that is over 20 s old, at most every 20 s. A snapshotter whose votes are on time never does. If the log hangs, a reader of old batches waits 2 s in each 22.
 
 ## Wrong guesses
 
-- We first meant to ask before sending a read. A liar can hold its reply for 40 s, so the client asks once the reply has come.
+- We first meant to ask the log before sending a read. A liar can hold its reply for 40 s, so the client asks once the reply has come.
 - We took each era's validators to follow on from the era before it in the list. After a rescue during a handover, the list has the old
   council, the new, and then both again, and the founders who were leaving lost their URLs.
+- A follower first waited for its next batch to settle, and only then said that a rescue had replaced the earlier ones. It must say so at once.

@@ -57,14 +57,13 @@ But it may last for ever. So the mesh waits, and only its operators can choose o
 
 ## Readers
 
-A reader could wait for a quorum before it believes anything, but then nothing could be checked during a partition, and a receipt would not be enough.
+We once argued that a reader must believe a quorum's signatures, or nothing could be checked during a partition. That was wrong: it can [wait for proof that the batch is settled](readers-and-rescues.md),
+which any one server can pass on. These cases are left.
 
 | | the run in which it must believe | the run that looks the same |
 |---|---|---|
-| A liar passes off a replaced batch or receipt. | There was no rescue. One honest validator answers, with a quorum's signatures. | There was one. A liar sends the same bytes, and the others' are delayed. |
-| The log hides a rescue. | The same, and the log rightly tells of none. | The log lies, and those who know better are delayed. |
-| A reader with one URL misses a rescue. | That server is honest, and so are those that it names. | It lies, and plays all of those. |
-| Retired keys forge their own era. | The batch is real. | The real one is another, and whoever has that is delayed. |
+| The last resort has replaced a settled batch. | There was no rescue. One honest validator answers, with the batch and its successor. | There was one. A liar sends the same bytes, and those who know better are delayed. |
+| Retired keys forge their own era, for a reader who has heard of no handover. | That committee is still in office. | It has retired, and whoever knows that is delayed. |
 
 A log that shows a rescue which was called off looks like one that has just taken it, before any validator has heard. So a reader may not accept those batches. That it calls them `REPLACED`, and does not
 say "cannot tell", is our choice. No argument forces it.

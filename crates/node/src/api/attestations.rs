@@ -25,7 +25,7 @@ const ATTESTED_WITHIN_MS: u64 = 5000;
 
 /// A batch's attestation, which is what the contract takes, or the newest that this server has.
 ///
-/// It is there a few seconds after the batch is anchored. A gap has none.
+/// It is there a moment after the batch is anchored. A gap has none.
 #[utoipa::path(get, path = "/v1/batches/{epoch}/attestation", params(("epoch" = inline(EpochOrLatest), Path)), responses(
     (status = 200, description = "The attestation.", body = Attestation),
     (status = "default", description = "`not_attested`, or as for the batch.", body = Problem),
@@ -72,7 +72,7 @@ pub(super) async fn attestation(
         _ => {
             api.reader.find(named).await?;
             let advice = "This server has no such attestation yet; wait, or ask another. A \
-                          validator gathers them only if its `directory` is set.";
+                          validator gathers old ones only if its `directory` is set.";
             Err(problem(advice).retry_after(RETRY_MS).into())
         }
     }
