@@ -2,7 +2,7 @@
 //!
 //! The anchor log is refilled and mended from validators' outlines, and attestations are signed from
 //! them. So a validator keeps every outline for good, however few whole batches it keeps. An observer
-//! is nobody's backup, and keeps none.
+//! is nobody's backup, and adds none.
 
 use std::ops::Range;
 
@@ -12,17 +12,22 @@ use tidemark_types::api::Offer;
 
 use super::History;
 use super::hollow_files::without;
+use super::outline_files::Outlines;
 
 /// How much of the archive [`History::drop_unwanted`] reads at a time.
 const COPIED_BYTES: usize = 32 << 20;
 const COPIED_BATCHES: usize = 4096;
 
 impl History {
+    fn outlines_to_fill(&self) -> Option<&Outlines> {
+        self.adds_outlines.then_some(&self.outlines)
+    }
+
     /// Copies the outlines of the next few batches that the protocol does not want kept, and deletes the
     /// volumes that have nothing else to give.
     pub fn drop_unwanted(&self) -> Result<(), Error> {
         let mut end = self.deletable_before().min(self.first_needed_by_listings());
-        if let Some(outlines) = &self.outlines {
+        if let Some(outlines) = self.outlines_to_fill() {
             let readable = without(outlines.lacking(0..end), self.missing());
             let (mut copies, mut bytes) = (Vec::new(), 0);
             for epoch in readable.into_iter().flatten().take(COPIED_BATCHES) {
@@ -43,12 +48,12 @@ impl History {
 
     /// Whether an epoch's header and results are here, with or without its entries. It reads nothing.
     pub fn has_outline(&self, epoch: Epoch) -> bool {
-        self.archive.holds(epoch.0) || self.outlines.as_ref().is_some_and(|it| it.holds(epoch))
+        self.archive.holds(epoch.0) || self.outlines.holds(epoch)
     }
 
     /// Those of these epochs of which we should have at least the outline, and have nothing.
     pub fn missing_outlines(&self, epochs: Range<u64>) -> Vec<Range<u64>> {
-        let Some(outlines) = &self.outlines else {
+        let Some(outlines) = self.outlines_to_fill() else {
             return Vec::new();
         };
         let lacking =
@@ -73,7 +78,7 @@ impl History {
         let is_ours = (headers.windows(2)).all(|it| it[0].hash() == it[1].previous)
             && headers.iter().all(|it| it.epoch < self.next())
             && self.joins_the_chain(headers.into_iter());
-        if let Some(outlines) = self.outlines.as_ref().filter(|_| is_ours)
+        if let Some(outlines) = self.outlines_to_fill().filter(|_| is_ours)
             && let Err(error) = outlines.store(run)
         {
             self.stop_for(error);

@@ -136,3 +136,29 @@ fn outlines_that_a_rescue_has_replaced_are_dropped() {
     shelf.assert_outlined(&history, 0..10);
     assert!((10..100).all(|it| !history.has_outline(Epoch(it))));
 }
+
+/// Its attestations are served with their headers.
+#[test]
+fn an_observer_has_the_outlines_in_a_leavers_folder_and_adds_none() {
+    let shelf = Shelf::of_a_validator(200);
+    shelf.open(KEEP).append(&shelf.chain[..100]).unwrap();
+    drop(shelf.reopen());
+    let path = shelf.folder.path().to_owned();
+    shelf.folder.disown().unwrap();
+    let label = Label {
+        format: "test",
+        genesis: [0; 32],
+        key: None,
+    };
+    let folder = Folder::open(&path, label).unwrap();
+    let shelf = Shelf { folder, ..shelf };
+    let history = shelf.open(KEEP);
+    assert!(history.bytes(Epoch(0)).is_none());
+    shelf.assert_outlined(&history, 0..100);
+
+    history.append(&shelf.chain[100..]).unwrap();
+    history.keep_from(Epoch(168));
+    history.drop_unwanted().unwrap();
+    shelf.assert_outlined(&history, 0..60);
+    assert!(!history.has_outline(Epoch(100)) && history.status().complete);
+}
