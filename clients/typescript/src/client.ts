@@ -9,7 +9,7 @@ import { checkOptions, DEFAULTS, Mesh, type MeshOptions, type ReadOptions } from
 import { Network, parseClaim } from "./network.js";
 import { type ListedProject, Registry } from "./registry.js";
 import { LEAST_BYTES_A_MS, search } from "./search.js";
-import { checkReal, isSettled, settle } from "./settled.js";
+import { checkReal, isSettled, newestSettledBy, settle } from "./settled.js";
 import { Signed, type Submitter, submitterOf } from "./submitter.js";
 import type { Batch, Claim, Fate, FateProof, ProvedResult, SignedHeader } from "./types.js";
 
@@ -161,7 +161,7 @@ export class Client {
     return submitterOf(key, this.#mesh, this.#registry, this.#signed);
   }
 
-  /** If the latest batch is not settled, as while the anchor log is down, this gives the one before. */
+  /** If the latest batch is not settled, as while the anchor log is down, this gives the last that is. */
   async #readBatch<V extends { epoch: number; batch: SignedHeader }>(
     epoch: number | "latest",
     part: string,
@@ -170,9 +170,10 @@ export class Client {
     mostBytes?: number,
   ): Promise<V> {
     const value = await this.#readFinal(epoch, part, verify, options, mostBytes);
-    if (epoch === "latest" && value.epoch > 0 && !(await isSettled(this.#mesh, value.batch, options.signal))) {
-      await this.#mesh.verifyHeader(value.batch);
-      return this.#readBatch(value.epoch - 1, part, verify, options, mostBytes);
+    if (epoch === "latest" && !(await isSettled(this.#mesh, value.batch, options.signal))) {
+      const read = (epoch: number) => this.#readFinal(epoch, part, verify, options, mostBytes);
+      const settled = await newestSettledBy(await this.#mesh.verifyHeader(value.batch), read);
+      if (settled >= 0) return this.#readBatch(settled, part, verify, options, mostBytes);
     }
     await settle(this.#mesh, value.batch, options);
     return value;

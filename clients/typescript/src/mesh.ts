@@ -40,7 +40,7 @@ export interface ReadOptions {
 }
 
 /** A read's options, with the epoch whose batch must be final before it can succeed. */
-type Read = ReadOptions & { needs?: () => number } & Partial<
+export type Read = ReadOptions & { needs?: () => number } & Partial<
     Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs" | "width" | "isHopeless">
   >;
 

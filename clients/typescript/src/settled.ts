@@ -5,11 +5,13 @@ import { checkAttested } from "./attestation.js";
 import { ensure, type Reason, TidemarkError } from "./errors.js";
 import { batchHash, field } from "./formats.js";
 import { Problem } from "./http.js";
-import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
+import { type Mesh, QUICK_LOOK_MS, type Read } from "./mesh.js";
 import type { BatchHeader, SignedHeader } from "./types.js";
 
 /** A healthy mesh attests a batch within this time. */
 const ATTESTED_MS = 400;
+/** How long a server may wait for a later batch. After 15 s of silence, it would pass for dead. */
+const LONGEST_WAIT_MS = 14_000;
 
 /** If a verified header's committee has retired, this throws unless the log or f + 1 validators in office give the same. */
 export async function checkReal(mesh: Mesh, header: BatchHeader, signal?: AbortSignal): Promise<void> {
@@ -31,49 +33,73 @@ export async function checkReal(mesh: Mesh, header: BatchHeader, signal?: AbortS
   remember(mesh, `real ${hash}`, `real ${header.previous}`);
 }
 
-/** Waits until a verified header is settled. */
-export async function settle(
-  mesh: Mesh,
-  batch: SignedHeader,
-  options: ReadOptions & { patienceMs?: number },
-): Promise<void> {
+/** The first epoch whose header settles this one. A run of gaps is signed all at once, so none settles another. */
+function firstSuccessor({ epoch, digests, schedule }: BatchHeader): number {
+  return digests.length > 0 ? epoch + 1 : Math.max(epoch + 1, schedule.open[0]?.epoch ?? 0);
+}
+
+/** Waits until a verified header is settled. It throws if a rescue has replaced it. */
+export async function settle(mesh: Mesh, batch: SignedHeader, options: Read): Promise<void> {
+  if (options.wait === false) return seek(mesh, batch, ATTESTED_MS, options);
+  if (await isSettled(mesh, batch, options.signal)) return;
+  // If the log is down, every client now waits for the next batch. So each asks one server, until that is overdue.
+  const headStartMs = Math.max(0, mesh.network.cutoffMs(firstSuccessor(batch.header)) + QUICK_LOOK_MS - Date.now());
+  const patienceMs = headStartMs + (options.patienceMs ?? mesh.patienceMs);
+  return seek(mesh, batch, LONGEST_WAIT_MS, { signal: options.signal, headStartMs, patienceMs });
+}
+
+/** Whether some server promptly shows that a verified header is settled. */
+export async function isSettled(mesh: Mesh, batch: SignedHeader, signal?: AbortSignal): Promise<boolean> {
+  try {
+    await seek(mesh, batch, ATTESTED_MS, { signal, wait: false, patienceMs: QUICK_LOOK_MS });
+    return true;
+  } catch (error) {
+    if (error instanceof TidemarkError && error.code === "unavailable") return false;
+    throw error;
+  }
+}
+
+/** The last epoch that a verified header settles: the one before it, or before its run of gaps. It may be -1. */
+export async function newestSettledBy(
+  last: BatchHeader,
+  read: (epoch: number) => Promise<{ batch: SignedHeader }>,
+): Promise<number> {
+  // A run may be very long, so the steps back double, and halve once they pass its start.
+  let unsettled = last.epoch;
+  for (let step = 1; last.digests.length === 0 && unsettled > 0 && step > 0;) {
+    const { header } = (await read(Math.max(0, unsettled - step))).batch;
+    if (firstSuccessor(header) > last.epoch) [unsettled, step] = [header.epoch, 2 * step];
+    else step = Math.floor(step / 2);
+  }
+  return unsettled - 1;
+}
+
+/** Asks for a header's settlement, and lets each server wait this long for one. Every read ends in this decision. */
+async function seek(mesh: Mesh, batch: SignedHeader, waitMs: number, options: Read): Promise<void> {
   const [{ header }, { eras }] = [batch, mesh.network];
-  const fact = `attested ${batchHash(header)}`;
-  const isKnown = () => mesh.hasSeenFinal(header.epoch + 1) || mesh.proved.has(fact);
+  const [fact, successor] = [`attested ${batchHash(header)}`, firstSuccessor(header)];
+  const isReplaced = () => mesh.network.eras.replacedFrom(header) !== undefined;
+  const isKnown = () => mesh.hasSeenFinal(successor) || mesh.proved.has(fact) || isReplaced();
   const askForSettlement = async (url: string, signal: AbortSignal) => {
-    const json = await mesh.get(url, `batches/${header.epoch}/settlement?wait_ms=${ATTESTED_MS}`, signal);
+    const json = await mesh.get(url, `batches/${successor - 1}/settlement?wait_ms=${waitMs}`, signal);
     if (isKnown()) return;
     if (field(json, "attested") === undefined) return void (await mesh.verifyHeader(field(json, "followed")));
     checkAttested(mesh.network, header, field(json, "attested"));
     remember(mesh, fact);
   };
   const ask = async (url: string, signal: AbortSignal) => {
-    // A server that lacks the route, as the log does, may still have a later header.
+    // A server that lacks the route may still have a later header.
     const orLatest = async (error: Problem) => error?.code === "not_attested" || mesh.latestHeader(url, signal);
-    if (!isKnown())
-      await (mesh.isLog(url) ? mesh.latestHeader(url, signal) : askForSettlement(url, signal).catch(orLatest));
+    if (!isKnown()) await askForSettlement(url, signal).catch(orLatest);
     if (!isKnown()) throw new Problem("pending", "The batch has neither an attestation nor a successor there yet.");
   };
   const isHopeless = (reasons: Reason[]) =>
     options.wait === false &&
     mesh.areEnough(new Set(reasons.filter((it) => it.code === "pending").map((it) => it.url)));
-  const urls = () => [...new Set([...mesh.keepers(), ...mesh.urls()])];
-  if (!isKnown())
-    await mesh.read(`that no rescue can replace epoch ${header.epoch}`, ask, { ...options, urls, isHopeless });
-  if (eras === mesh.network.eras) return;
+  if (!isKnown()) await mesh.read(`that no rescue can replace epoch ${header.epoch}`, ask, { ...options, isHopeless });
+  if (eras === mesh.network.eras && !isReplaced()) return;
   mesh.network.verifyHeader(batch);
   await checkReal(mesh, header, options.signal);
-}
-
-/** Whether some server shows that promptly. */
-export async function isSettled(mesh: Mesh, batch: SignedHeader, signal?: AbortSignal): Promise<boolean> {
-  try {
-    await settle(mesh, batch, { signal, wait: false, patienceMs: QUICK_LOOK_MS });
-    return true;
-  } catch (error) {
-    if (error instanceof TidemarkError && error.code === "unavailable") return false;
-    throw error;
-  }
 }
 
 function remember({ proved }: Mesh, ...facts: string[]): void {

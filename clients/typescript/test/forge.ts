@@ -64,7 +64,7 @@ export class History {
     return this;
   }
 
-  add(results: T.ProjectResult[], handover: T.Council | null = null): this {
+  add(results: T.ProjectResult[], handover: T.Council | null = null, reopens?: number): this {
     const [epoch, { newest }] = [this.batches.length, this.network.eras];
     const entries = results.map(({ project, hash }) => ({
       claim: { project, epoch, submitter: 0, hash },
@@ -75,20 +75,28 @@ export class History {
         handover && ahead === 3 ? { number: newest.number + 1, hash: OTHER } : this.network.eras.at(epoch + ahead);
       return { epoch: epoch + ahead, barred: [], editions: { committee: { number, hash }, registry: this.#registry } };
     };
+    const open = [0, 1, 2].map((it) => terms(it + (reopens ? reopens - epoch : 1)));
     const header = {
       epoch,
       previous: this.batches.at(-1)?.hash ?? this.network.hash,
       results: { count: results.length, root: pagedRoot(F.result, results) },
       entries: { count: entries.length, root: pagedRoot(F.entry, entries) },
       totals: { late: 0, conflict: 0, no_consensus: 0 },
-      digests: [0, 1, 2],
-      schedule: { agreements: epoch, floor: 0, open: [1, 2, 3].map(terms), order: [], handicaps_ms: [], bars: [] },
+      digests: reopens ? [] : [0, 1, 2],
+      schedule: { agreements: epoch, floor: 0, open, order: [], handicaps_ms: [], bars: [] },
       handover,
     };
     const hash = F.batchHash(header);
     const batch = { header, signatures: this.#quorum(epoch, "batch", hash) };
     this.batches.push({ epoch, hash, batch, results, entries });
     this.network.learn([batch]);
+    return this;
+  }
+
+  /** Adds a run of gaps, which the next batch ends. */
+  skip(count: number): this {
+    const reopens = this.batches.length + count;
+    for (let gaps = 0; gaps < count; gaps++) this.add([], null, reopens);
     return this;
   }
 

@@ -69,7 +69,7 @@ test("a follower gives a deleted batch up only once every server has said so", a
     (request, response) =>
       request.path === `stream?from=${epoch}`
         ? response.end(`${JSON.stringify(history.batches[epoch])}\n`)
-        : refusing("not_kept")(request, response);
+        : (request.path.includes("/settlement") ? telling(history) : refusing("not_kept"))(request, response);
   const servers = await serveAll(down, only(0), only(0), only(0));
   const batches = new Client({ genesis, validators: urls(servers) }).follow({ from: 0 });
   await batches.next();

@@ -45,7 +45,7 @@ test("a follower waits out an outage that is longer than its patience, and close
   const server = await serve((request, response) =>
     request.path === "stream?from=0"
       ? response.end(`${JSON.stringify(history.batches[0])}\n`)
-      : down(request, response),
+      : (request.path.startsWith("batches/0/settlement") ? telling(history) : down)(request, response),
   );
   const batches = new Client({ genesis, servers: [server.url], patienceMs: 3000 }).follow({
     from: 0,

@@ -62,8 +62,12 @@ export function telling(history: History, alter = (json: string) => json): Handl
       }
       case "batches": {
         if (part === "settlement") {
-          const settlement = history.settlement(+epoch);
-          return settlement ? send(settlement) : refusing("not_attested")(request, response);
+          const answer = (waitMs: number): unknown => {
+            const settlement = history.settlement(+epoch);
+            if (!settlement && waitMs > 0 && !response.destroyed) return setTimeout(answer, 10, waitMs - 10);
+            return settlement ? send(settlement) : refusing("not_attested")(request, response);
+          };
+          return answer(Number(query.get("wait_ms")));
         }
         const batch = batches.at(epoch === "latest" ? -1 : +epoch);
         return send(part ? resultOf(batch) : batch);

@@ -31,3 +31,23 @@ test("retired keys cannot forge a batch of their own era", async () => {
     expect((await client.batch(0)).results[0].hash).toBe(HASH);
   }
 });
+
+test("gaps that were signed together do not settle each other", async () => {
+  const genesis = charter({ now: 12 });
+  const history = Object.assign(new History(genesis).agree(HASH).skip(11), { hasStopped: true });
+  const client = new Client({ genesis, validators: urls(await serveAll(...Array(4).fill(telling(history)))) });
+  expect((await client.batch()).epoch).toBe(0);
+  await expect(client.batch(5, { wait: false })).rejects.toThrow("pending");
+  history.agree(HASH);
+  expect((await client.batch(5)).epoch).toBe(5);
+});
+
+test("a client that waits for a successor holds one request, once f + 1 validators have no attestation", async () => {
+  const genesis = charter({ now: 1, size: 7 });
+  const history = Object.assign(new History(genesis).agree(HASH), { hasStopped: true });
+  const servers = await serveAll(...Array(7).fill(telling(history)));
+  const read = new Client({ genesis, validators: urls(servers) }).batch(0, { signal: AbortSignal.timeout(4000) });
+  await expect(read).rejects.toMatchObject({ name: "TimeoutError" });
+  const paths = servers.flatMap((it) => it.asked).map((it) => it.path);
+  expect(paths.filter((it) => it.endsWith("/settlement?wait_ms=14000"))).toHaveLength(1);
+});

@@ -134,8 +134,11 @@ impl Follower {
             {
                 return Ok(None);
             }
+            let source = self.servers[server].clone();
             self.settling = Some(Box::pin(async move {
-                client.until_settled(&delivery.reply.batch, HEDGE).await?;
+                client
+                    .until_settled(&delivery.reply.batch, &source, HEDGE)
+                    .await?;
                 Ok((server, delivery))
             }));
         }

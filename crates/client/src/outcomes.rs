@@ -125,8 +125,11 @@ impl Client {
                         Hash::tagged("awaited", &last.header.hash()),
                         self.known.newest(),
                     );
-                    let wait =
-                        self.until_settled(&last, OVERDUE.mul_f64(rand::random_range(1.0..2.0)));
+                    let wait = self.until_settled(
+                        &last,
+                        &server,
+                        OVERDUE.mul_f64(rand::random_range(1.0..2.0)),
+                    );
                     Box::pin(self.verified.get_or_insert_async(&key, wait)).await?;
                 }
                 Ok::<_, Error>((server, proved))

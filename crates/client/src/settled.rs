@@ -98,12 +98,45 @@ impl Client {
         Ok(self.knows_settled(header))
     }
 
+    /// The last settled epoch up to this one, which is final or else gives none.
+    pub async fn newest_settled(&self, epoch: Epoch) -> Result<Option<Epoch>, Error> {
+        match self.final_header(epoch).await? {
+            Some(last) if self.is_settled(&last).await? => Ok(Some(epoch)),
+            Some(last) => self.newest_settled_by(&last.header).await,
+            None => Ok(None),
+        }
+    }
+
+    /// The last epoch that this header settles: the one before it, or before its run of gaps.
+    pub(crate) async fn newest_settled_by(
+        &self,
+        last: &BatchHeader,
+    ) -> Result<Option<Epoch>, Error> {
+        // A run may be very long, so the steps back double, and halve once they pass its start.
+        let (mut unsettled, mut step) = (last.epoch.0, 1);
+        while last.is_gap() && unsettled > 0 && step > 0 {
+            let epoch = Epoch(unsettled.saturating_sub(step));
+            let earlier = self.final_header(epoch).await?.ok_or(Error::Behind)?;
+            match Settlement::first_successor(&earlier.header) > last.epoch {
+                true => (unsettled, step) = (epoch.0, 2 * step),
+                false => step /= 2,
+            }
+        }
+        Ok(unsettled.checked_sub(1).map(Epoch))
+    }
+
+    async fn final_header(&self, epoch: Epoch) -> Result<Option<SignedHeader>, Error> {
+        let ask = |server: Server| async move { self.header_from(&server, epoch).await };
+        self.ask_about(Some(epoch), ask).await
+    }
+
     /// Waits until a verified header is settled, for as long as any server answers. That takes until the
-    /// next batch if the anchor log is down, and every client waits at once. So one more server is asked
-    /// only after `hedge`, which then doubles.
+    /// next batch if the anchor log is down, and every client waits at once. So `source`, which gave the
+    /// header, is asked first, and one more server only after `hedge`, which then doubles.
     pub(crate) async fn until_settled(
         &self,
         batch: &SignedHeader,
+        source: &Server,
         mut hedge: Duration,
     ) -> Result<(), Error> {
         let header = &batch.header;
@@ -113,16 +146,18 @@ impl Client {
                 .await?
                 .is_none()
             {
-                // The log, for one, answers at once, and can have nothing before the next cutoff.
-                let cutoff_ms = self.genesis().cutoff_ms(header.epoch.next());
+                // A server that lacks the route answers at once, and has no successor before its cutoff.
+                let cutoff_ms = self
+                    .genesis()
+                    .cutoff_ms(Settlement::first_successor(header));
                 sleep(POLL + Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()))).await;
             }
             Ok::<_, Error>(server)
         };
         let mut finals = self.known.final_before.subscribe();
-        let (mut idle, mut asking) = (self.settlers().into_iter(), FuturesUnordered::new());
+        let mut idle = self.settlers().into_iter().filter(|it| !it.is(source));
+        let mut asking = FuturesUnordered::from_iter([ask(source.clone())]);
         let (mut errors, mut widen_at) = (Vec::new(), Instant::now() + hedge);
-        asking.extend(idle.next().map(ask));
         while !self.knows_settled(header) && self.eras().replaced_from(header).is_none() {
             tokio::select! {
                 _ = finals.changed() => continue,
@@ -131,6 +166,7 @@ impl Client {
                     widen_at = Instant::now() + hedge;
                 }
                 answer = asking.next() => match answer {
+                    Some(Ok(server)) if server.is(self.anchor()) => {}
                     Some(Ok(server)) => server.url().clone_into(&mut self.last_reader.lock()),
                     Some(Err(error)) => errors.push(error),
                     None => return Err(self.commonest(errors).map_or(Error::NotFinal(header.epoch), Error::unproved)),
@@ -142,7 +178,7 @@ impl Client {
         self.verify_real(batch).await
     }
 
-    /// The anchor log comes last, since it has no attestations.
+    /// The anchor log comes last, since it has its attestations from the validators.
     fn settlers(&self) -> Vec<Server> {
         [self.keepers(), vec![self.anchor().clone()]].concat()
     }
@@ -154,22 +190,21 @@ impl Client {
         header: &BatchHeader,
         wait: Duration,
     ) -> Result<Option<()>, Error> {
+        let successor = Settlement::first_successor(header);
         let direct = async {
-            match server.settlement(header.epoch, wait).await? {
+            match server.settlement(successor.minus(1), wait).await? {
                 Some(settlement) => Ok(Some(self.settle_by(&settlement, header).await?)),
                 None => Ok::<_, Error>(None),
             }
         };
-        if !server.is(self.anchor())
-            && let Ok(answer) = direct.await
-        {
+        if let Ok(answer) = direct.await {
             return Ok(answer);
         }
         let last = match server.latest_header().await {
             Err(Error::Problem(_)) => server.last_header().await?,
             latest => latest?,
         };
-        match last.filter(|it| it.batch.header.epoch > header.epoch) {
+        match last.filter(|it| it.batch.header.epoch >= successor) {
             Some(later) => Ok(Some(self.verify_header(&later.batch).await?)),
             None => Ok(None),
         }
@@ -183,7 +218,9 @@ impl Client {
     ) -> Result<(), Invalid> {
         match settlement {
             // That settles every earlier header too.
-            Settlement::Followed(later) if later.header.epoch > header.epoch => {
+            Settlement::Followed(later)
+                if later.header.epoch >= Settlement::first_successor(header) =>
+            {
                 self.verify_header(later).await
             }
             _ => {
@@ -194,11 +231,16 @@ impl Client {
         }
     }
 
+    /// Whether what this client has verified so far settles a header. Every read ends in this decision.
     pub(crate) fn knows_settled(&self, header: &BatchHeader) -> bool {
+        let successor = Settlement::first_successor(header);
         let follows =
-            |it: &Handover| matches!(it, Handover::Batch(it) if it.header.epoch > header.epoch);
-        self.has_seen_final(header.epoch.next())
+            |it: &Handover| matches!(it, Handover::Batch(it) if it.header.epoch >= successor);
+        let has_proof = self.has_seen_final(successor)
             || self.eras().handovers_after(0).any(follows)
-            || self.has_proved("settled", header.hash())
+            || self.has_proved("settled", header.hash());
+        // The reply with the successor may have told of a rescue, and that successor then follows
+        // the batch which replaced this one.
+        has_proof && self.eras().replaced_from(header).is_none()
     }
 }

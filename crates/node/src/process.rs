@@ -138,6 +138,7 @@ impl Process {
             handle.clone(),
             self.key_folder.clone(),
             founders,
+            self.log.clone(),
             setup.history.without_entries,
         );
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);

@@ -8,7 +8,7 @@ use tidemark_fuzz::network::{GENESIS, submission};
 use tidemark_fuzz::{json, sow, to_json};
 use tidemark_types::api::{
     AnchorStatus, BatchReply, ClaimProof, CompactReply, EntriesReply, FateReply, OutcomesReply,
-    Problem, Proved, ResultReply, Status, SubmitReply,
+    Problem, Proved, ResultReply, Settlement, Status, SubmitReply,
 };
 use tidemark_types::{Epoch, Fate, FateProof, RefusalCode, SignedHeader, decode, encode};
 
@@ -46,6 +46,11 @@ fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
     if let Some(reply) = json::<FateReply>(bytes) {
         assert_ne!(Fate::verify(&GENESIS, &sent.claim, &reply.proofs), Ok(Fate::Absent));
     }
+    // The sample has no attestation, and its last batch no successor.
+    let with_outcomes = decode::<(OutcomesReply, Settlement)>(bytes).ok();
+    if let Some(settlement) = json::<Settlement>(bytes).or(with_outcomes.map(|it| it.1)) {
+        assert!(settlement.verify(&GENESIS, batches().last().unwrap().header()).is_err());
+    }
     json::<EntriesReply>(bytes);
     json::<Problem>(bytes);
     // These hold no proofs, and need only not panic.
@@ -53,7 +58,7 @@ fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
     let _ = serde_json::from_slice::<AnchorStatus>(bytes);
 });
 
-fn seeds() -> [Vec<u8>; 8] {
+fn seeds() -> [Vec<u8>; 10] {
     let (batch, claim) = (&batches()[0], submission(Epoch(0), 0).claim);
     let signed = || SignedHeader::clone(&batch.signed);
     let problem = Problem::from(RefusalCode::Busy.retry_after(400));
@@ -76,15 +81,19 @@ fn seeds() -> [Vec<u8>; 8] {
         .into_iter()
         .map(|(proof, _)| proof)
         .collect();
+    let outcomes = OutcomesReply {
+        batches: vec![batch.signed.clone()],
+        proofs: vec![listing],
+    };
+    let settlement = Settlement::Followed(batches().last().unwrap().signed.clone());
     [
         encode(&CompactReply::new(
             &[submission(Epoch(0), 0); 2],
             vec![answer; 2],
         )),
-        encode(&OutcomesReply {
-            batches: vec![batch.signed.clone()],
-            proofs: vec![listing],
-        }),
+        encode(&outcomes),
+        encode(&(&outcomes, &settlement)),
+        to_json(&settlement),
         to_json(&submitted),
         to_json(&BatchReply::new(signed(), Some(batch.results.to_vec()))),
         to_json(&ResultReply {

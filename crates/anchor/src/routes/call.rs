@@ -9,7 +9,9 @@ use axum::extract::rejection::ExtensionRejection;
 use axum::http::request::Parts;
 use parking_lot::Mutex;
 use tidemark_http::{Account, BatchReader, Pool, Result};
-use tokio::sync::mpsc;
+use tidemark_types::Epoch;
+use tidemark_types::attestation::ShortSignature;
+use tokio::sync::{mpsc, watch};
 
 use crate::log::Log;
 
@@ -27,6 +29,8 @@ pub(super) struct AnchorApi {
     pub offers: Pool,
     /// The thread for long offers. Decoding one takes up to twice its length, so one is done at a time.
     pub long_offers: Pool,
+    /// The newest attestation that was offered and verified, with its epoch.
+    pub attested: watch::Sender<Option<(Epoch, ShortSignature)>>,
     pub busy: Arc<BusyCounts>,
     pub failure: mpsc::Sender<tidemark_store::Error>,
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use tidemark_types::api::{BatchReply, Offer, RequestCode, Settlement};
-use tidemark_types::{Epoch, Genesis, Invalid, ProjectResult, SignedHeader};
+use tidemark_types::attestation::ShortSignature;
+use tidemark_types::{Epoch, Genesis, Invalid, ProjectResult, SignedHeader, encode};
 use tokio::task::unconstrained;
 
 use super::pace::Pace;
@@ -104,6 +105,16 @@ impl Server {
             Err(Error::Problem(it)) if it.is(RequestCode::NotAttested) => Ok(None),
             reply => parse(&reply?).map(Some),
         }
+    }
+
+    /// Gives the anchor log the signature of its last batch's attestation.
+    pub async fn offer_attestation(
+        &self,
+        epoch: Epoch,
+        signature: ShortSignature,
+    ) -> Result<(), Error> {
+        let route = format!("batches/{epoch}/settlement");
+        self.post(&route, encode(&signature)).await.map(drop)
     }
 
     /// The latest batch without its results, if there is one.

@@ -16,7 +16,7 @@ use crate::reading::{CLAIM, LATE, ON_TIME, honest, whole};
 /// that it replaced had the claim on time.
 pub struct Rescued {
     handover: Handover,
-    network: Network,
+    pub network: Network,
 }
 
 impl Rescued {

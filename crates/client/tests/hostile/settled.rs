@@ -5,13 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidemark_client::{Error, Verdict};
-use tidemark_types::api::{ClaimProof, OutcomesReply, Problem, RequestCode, Settlement};
+use tidemark_types::api::{
+    BatchReply, ClaimProof, OutcomesReply, Problem, RequestCode, Settlement,
+};
 use tidemark_types::attestation::{Attesters, Statement};
 use tidemark_types::*;
 use tokio::time::timeout;
 
+use crate::eras::Rescued;
 use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply, epoch_to_settle, submitter_key};
-use crate::reading::{CLAIM, ON_TIME, honest, result, whole};
+use crate::reading::{CLAIM, LATE, ON_TIME, honest, result, whole};
 
 /// A history whose last batch lists the claim.
 pub const LAST: &[&[Claim]] = &[&[], &[CLAIM]];
@@ -165,5 +168,102 @@ async fn retired_keys_cannot_forge_a_batch_of_their_own_era_for_a_reader() {
         forged.verify(&mesh.client.eras()).unwrap();
         let verdict = mesh.client.is_settled(&forged.batch).await;
         assert!(matches!(verdict, Err(Error::Unvouched(_))), "{verdict:?}");
+    }
+}
+
+/// A real batch, a run of gaps before epoch `REOPENS`, and that epoch's batch.
+const REOPENS: Epoch = Epoch(12);
+
+fn header_among_gaps(network: &Network, epoch: Epoch) -> BatchReply {
+    let mut header = network.chain(&[&[]])[0].header().clone();
+    header.epoch = epoch;
+    header.schedule.open[0].epoch = REOPENS.max(epoch.next());
+    if (Epoch(1)..REOPENS).contains(&epoch) {
+        header.digests = ValidatorSet::default();
+    }
+    BatchReply::new(network.sign(header), Some(Vec::new()))
+}
+
+#[tokio::test]
+async fn gaps_that_were_signed_together_do_not_settle_each_other() {
+    for (last, settled) in [(Epoch(11), Epoch(0)), (REOPENS, Epoch(11))] {
+        let mesh = Mesh::start(
+            Network::new(4, 300_000),
+            &[ANCHOR],
+            move |network, asked| {
+                let named = asked.route.split(['/', '?']).nth(1);
+                let epoch = named.and_then(|it| it.parse().ok()).unwrap_or(last);
+                let reply = header_among_gaps(network, epoch);
+                // Whatever is asked for, the last header is offered as the settlement.
+                match epoch_to_settle(&asked.route) {
+                    Some(_) => Reply::json(&Settlement::Followed(
+                        header_among_gaps(network, last).batch.into(),
+                    )),
+                    None if asked.route.starts_with("batches") => Reply::json(&reply),
+                    None => honest(network, ON_TIME, asked),
+                }
+            },
+        );
+        let mesh = mesh.settling_by_script();
+        let gap = mesh.client.batch(Epoch(5)).await.unwrap();
+        assert_eq!(gap.is_some(), last == REOPENS);
+        assert_eq!(
+            mesh.client.newest_settled(last).await.unwrap(),
+            Some(settled)
+        );
+    }
+}
+
+/// The liar tells of the rescue only with the successor, which follows the batch that replaced its own.
+#[tokio::test]
+async fn the_rescued_meshs_batches_settle_none_that_it_replaced() {
+    let mesh = Mesh::start(young_network(599_000).0, &[ANCHOR], |old, asked| {
+        let rescued = Rescued::new(old);
+        match epoch_to_settle(&asked.route) {
+            Some(_) => {
+                let later = rescued.network.chain(LATE).pop().unwrap().signed;
+                Reply::InEra(
+                    Rescue::STRIDE,
+                    Reply::json(&Settlement::Followed(later)).into(),
+                )
+            }
+            None if asked.route == "outcomes" => Reply::Binary(encode(&outcomes(old))),
+            None => rescued.says(asked),
+        }
+    });
+    let mesh = mesh.settling_by_script();
+    let fates = mesh.client.outcomes(&[CLAIM], ValidatorId(0)).await;
+    assert!(
+        matches!(fates, Err(Error::Invalid(Invalid::Replaced))),
+        "{fates:?}"
+    );
+}
+
+#[test]
+fn no_changed_byte_of_a_settlement_passes() {
+    let (network, attest) = young_network(1000);
+    let chain = network.chain(ON_TIME);
+    let header = chain[1].header();
+    for settlement in [
+        attest(header),
+        Settlement::Followed(chain[2].signed.clone()),
+    ] {
+        settlement.verify(&network.genesis, header).unwrap();
+        assert!(
+            settlement
+                .verify(&network.genesis, chain[2].header())
+                .is_err()
+        );
+        let bytes = encode(&settlement);
+        for place in 0..bytes.len() {
+            let mut changed = bytes.clone();
+            changed[place] ^= 1 << (place % 8);
+            let read = decode::<Settlement>(&changed);
+            assert!(
+                read.and_then(|it| it.verify(&network.genesis, header))
+                    .is_err()
+            );
+            assert!(decode::<Settlement>(&bytes[..place]).is_err());
+        }
     }
 }

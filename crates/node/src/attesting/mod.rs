@@ -27,6 +27,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
+use tidemark_client::Server;
 use tidemark_store::Error;
 use tidemark_types::Epoch;
 
@@ -42,6 +43,7 @@ pub async fn attest(
     handle: Handle,
     key_folder: Option<Arc<KeyFolder>>,
     founders: Vec<String>,
+    log: Server,
     without_entries: bool,
 ) -> Error {
     let history = &handle.history;
@@ -54,6 +56,7 @@ pub async fn attest(
         let Err(error) = tokio::try_join!(
             inheriting::inherit(&handle, us, &founders, without_entries),
             retiring::keep_retiring(&handle, (us, key_folder), &founders),
+            prompt::keep_telling_the_log(history, &log).map(Ok::<Infallible, _>),
             retiring::keep_reminding(history, key_folder).map(Ok::<Infallible, _>),
         );
         Err(error)

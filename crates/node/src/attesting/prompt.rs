@@ -7,11 +7,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
+use tidemark_client::Server;
 use tidemark_store::Error;
 use tidemark_types::api::Settlement;
 use tidemark_types::attestation::{Attesters, Combined, ShortSignature, SignaturePart, Statement};
 use tidemark_types::{Epoch, Genesis};
 use tokio::time::timeout;
+use tracing::debug;
 
 use super::Slot;
 use super::headers::{attesters, standing_header};
@@ -50,6 +52,21 @@ pub async fn keep_attesting_the_newest(
             }
         }
         drop(anchoring.changed().await);
+    }
+}
+
+/// Gives the anchor log each new attestation, for those who read from the log. Every validator does,
+/// so a failure is not tried again.
+pub async fn keep_telling_the_log(history: &History, log: &Server) -> Infallible {
+    let mut whole = history.attestations.newest.whole.subscribe();
+    loop {
+        let newest = *whole.borrow_and_update();
+        if let Some((epoch, signature)) = newest
+            && let Err(error) = log.offer_attestation(epoch, signature).await
+        {
+            debug!(%epoch, %error, "cannot give the anchor log an attestation");
+        }
+        drop(whole.changed().await);
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidemark_client::Directory;
 use tidemark_lab::mesh::Node;
 use tidemark_node::Config;
-use tidemark_types::api::State;
+use tidemark_types::api::{Settlement, State};
 use tidemark_types::files::write_secret;
 use tidemark_types::{Epoch, SecretKey};
 use tokio::time::sleep;
@@ -109,12 +109,21 @@ async fn with_no_directory_every_batch_stays_attestable_through_a_handover_and_n
 #[tokio::test]
 async fn a_share_is_erased_only_once_a_quorum_serves_its_attestations() {
     let rig = Rig::start().await;
-    rig.mesh.kill(&VALIDATORS[2..]);
-    let _silent = [2, 3].map(|it| launch_misdirected(&rig, VALIDATORS[it]));
-    rig.resume(&[]).await;
+    // Each of these two misses some attestations while it is down, and then has nobody to ask for them.
+    let mut silent = Vec::new();
+    for node in [VALIDATORS[2], VALIDATORS[3]] {
+        rig.mesh.kill(&[node]);
+        rig.save().await;
+        rig.save().await;
+        silent.push(launch_misdirected(&rig, node));
+        rig.until_ready(node).await;
+    }
     let end = change_the_coin(&rig).await;
     until_attested(&rig, 0, end).await;
     assert_all_keep_their_shares(&rig).await;
+    for index in [2, 3] {
+        assert!(!attests_before(&rig, index, end).await);
+    }
 
     rig.mesh.kill(&VALIDATORS[2..]);
     rig.launch(&VALIDATORS[2..3]);
@@ -202,9 +211,63 @@ async fn nor_does_one_that_has_caught_up_but_has_yet_to_gather_the_later_attesta
     let (rig, node) = (Rig::start().await, VALIDATORS[0]);
     let latest = async || rig.mesh.get(node, "/v1/batches/latest/attestation").await;
     until("an attestation", async || latest().await.ok()).await;
+    // These two never see a batch anchored, so too few shares come on the peers' links.
+    let nowhere = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", nowhere.local_addr().unwrap());
+    for &other in &VALIDATORS[2..] {
+        rig.mesh.kill(&[other]);
+        let settings = [("TIDEMARK_ANCHOR", url.as_ref())];
+        rig.mesh.launch_with(other, &settings).unwrap();
+        rig.until_ready(other).await;
+    }
     rig.mesh.kill(&[node]);
     let _silent = launch_misdirected(&rig, node);
     rig.until_ready(node).await;
     sleep(Duration::from_secs(7)).await;
     assert!(latest().await.is_err());
+    let batch = rig.mesh.get(node, "/v1/batches/latest").await;
+    assert!(batch.is_ok(), "it has caught up");
+}
+
+#[tokio::test]
+async fn new_batches_are_attested_by_validators_that_cannot_reach_each_others_apis() {
+    let rig = Rig::start().await;
+    rig.mesh.kill(&VALIDATORS);
+    let _silent = VALIDATORS.map(|it| launch_misdirected(&rig, it));
+    rig.resume(&[]).await;
+    let epoch = rig.listing(&rig.save().await).await;
+    let route = format!("/v1/batches/{epoch}/attestation");
+    let attestation = async || rig.mesh.get(VALIDATORS[0], &route).await.ok();
+    until("its attestation", attestation).await;
+}
+
+#[tokio::test]
+async fn the_log_alone_settles_its_last_batch_and_takes_no_other_batchs_attestation() {
+    let rig = Rig::start().await;
+    let (log, wait) = (rig.client.anchor(), Duration::from_secs(5));
+    let attested = async || {
+        let epoch = log.latest_header().await.ok()??.epoch;
+        match log.settlement(epoch, wait).await.unwrap()? {
+            Settlement::Attested(signature) => Some((epoch, signature)),
+            Settlement::Followed(_) => None,
+        }
+    };
+    let (earlier, earlier_signature) = until("an attestation in the log", attested).await;
+    let later = async || attested().await.filter(|it| it.0 > earlier);
+    until("a later one", later).await;
+
+    // The log forgets the attestation when it stops, and validators offer each only once.
+    rig.mesh.kill(&VALIDATORS);
+    rig.mesh.kill(&[Node::Anchor]);
+    rig.launch(&[Node::Anchor]);
+    rig.until_anchor_has_started().await;
+    let last = log.anchor_status().await.unwrap().next.minus(1);
+    assert!(
+        log.offer_attestation(last, earlier_signature)
+            .await
+            .is_err()
+    );
+    assert_eq!(log.settlement(last, Duration::ZERO).await.unwrap(), None);
+    let settled = rig.client.newest_settled(last).await.unwrap().unwrap();
+    assert!((earlier..last).contains(&settled));
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crate::attestation::{Attesters, ShortSignature, SignaturePart, Statement};
-use crate::{BatchHeader, Genesis, Invalid, SignedHeader, data};
+use crate::{BatchHeader, Epoch, Genesis, Invalid, SignedHeader, data};
 
 /// The header, and its value, that ask for a binary reply with outcomes to be followed by the
 /// [`Settlement`] of its last batch, if that comes soon.
@@ -17,7 +17,7 @@ data! {
     pub enum Settlement {
         /// The signature of the batch's attestation. A quorum has seen the batch in the anchor log.
         Attested(ShortSignature),
-        /// The header of any later batch. Its signers hold this one, and every quorum of rescuers
+        /// The header of a later batch. Its signers hold this one, and every quorum of rescuers
         /// includes an honest one of them.
         #[schema(value_type = SignedHeader)]
         Followed(Arc<SignedHeader>),
@@ -25,6 +25,16 @@ data! {
 }
 
 impl Settlement {
+    /// The first epoch whose header settles this one. A run of gaps is signed all at once, so the
+    /// signers of one gap need not hold the one before.
+    pub fn first_successor(header: &BatchHeader) -> Epoch {
+        let next = header.epoch.next();
+        match header.schedule.open.first() {
+            Some(open) if header.is_gap() => next.max(open.epoch),
+            _ => next,
+        }
+    }
+
     /// Checks that it settles a header, which must have been verified against the same eras.
     pub fn verify(&self, eras: &Genesis, header: &BatchHeader) -> Result<(), Invalid> {
         match self {
@@ -32,7 +42,9 @@ impl Settlement {
                 &Statement::of(eras, header)?,
                 &SignaturePart::whole(*signature),
             ),
-            Self::Followed(later) if later.header.epoch > header.epoch => later.verify(eras),
+            Self::Followed(later) if later.header.epoch >= Self::first_successor(header) => {
+                later.verify(eras)
+            }
             Self::Followed(_) => Err(Invalid::Coverage),
         }
     }
