@@ -4,5 +4,4 @@ None of these has a test of its own, and we have tried no fix.
 
 ## Seen by a tester on real processes, mostly once
 
-- [An observer on a pruned leaver's folder](handovers/leavers-kept-folder-cannot-be-opened.md) does not serve the old attestations that the leaver did.
 - If root runs `ceremony join` under a umask of 077, the genesis and `mesh.json` stay root's, so `init` fails until their owner is changed.

@@ -10,6 +10,7 @@
 
 **Cost.** That cannot be undone. If a rescue brings the leaver's committee back, it signs on an empty folder. The folder of a validator that lost its key while in office is still refused, since it cannot be told from one that is only stopped.
 
-**What is left.** This brings back batches and their entries. A tester saw once that an observer on a pruned leaver's folder did not serve the old attestations that the leaver had served.
+**A second fault.** On a pruned leaver's folder, the observer did not serve the old attestations. Their signatures were there, but each is served with its batch's header, and an observer never opened the outlines.
+It now reads them, at no cost if there are none, and still adds none.
 
-**Test.** `an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators`, in `crates/tidemark/tests/operators/leavers.rs`.
+**Test.** `an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators`, in `crates/tidemark/tests/operators/leavers.rs`, and `an_observer_has_the_outlines_in_a_leavers_folder_and_adds_none`.
