@@ -16,7 +16,7 @@ from typing import Any
 import pytest
 from nacl.signing import SigningKey
 
-from tidemark_mesh import AckedReceipt, Entry, Genesis, ListedReceipt, Receipt, load
+from tidemark_mesh import AckedReceipt, Entry, Genesis, ListedReceipt, Receipt, dump, load
 from tidemark_mesh.codec import U32, U64, Bytes32, Hex, _fields, _split
 from tidemark_mesh.shapes import (
     BatchHeader,
@@ -92,6 +92,12 @@ def signed_by(era: Era, header: BatchHeader) -> SignedHeader:
     said = message("batch", era.hash, tagged("batch-header", header))
     signatures = [KEYS[member.key].sign(said).signature for member in era.validators]
     return SignedHeader(header, Quorum([*range(len(signatures))], signatures))
+
+
+def settlement(era: Era, signed: Any) -> Any:
+    """Proof that a signed header of this era is settled, in the form of a successor."""
+    header = load(BatchHeader, signed["header"])
+    return {"followed": dump(signed_by(era, replace(header, epoch=header.epoch + 1)))}
 
 
 def handover(

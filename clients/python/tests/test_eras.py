@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 import web
-from forge import CHARTER, VECTORS, answers, batch_reply, set_clock, signed_by
+from forge import CHARTER, VECTORS, answers, batch_reply, set_clock, settlement, signed_by
 from web import servers
 
 from tidemark_mesh import (
@@ -35,7 +35,7 @@ RESCUE = PLAIN["told"][0]["handovers"]
 # Epoch 10 as the rescue replaced it, and as it was made anew.
 OLD, NEW = (shown["batch"] for shown in PLAIN["shown"][1:3])
 
-# Gives the reply to a route, from the first word after `/v1/`.
+# Gives the reply to a route, from the first word after `/v1/`, or from "settlement".
 Script = Callable[[str], web.Response]
 
 
@@ -55,13 +55,15 @@ def down(_: str) -> web.Response:
 def has(batch: Any, era: int = 0) -> Script:
     none = dump(ProjectResult(0, None, 0, 0))
     reply = batch_reply({"batch": batch, "results": [], "result": none, "proof": []})
-    return says(era, handovers=RESCUE if era else [], batches=reply, stream=reply)
+    (genesis := Genesis(CHARTER)).believe(load_handovers(RESCUE), from_log=True)
+    proof = settlement(genesis.eras[0 if batch is OLD else -1], batch)
+    return says(era, handovers=RESCUE if era else [], batches=reply, stream=reply, settlement=proof)
 
 
 @contextlib.asynccontextmanager
 async def mesh(log: Script, *validators: Script) -> AsyncIterator[AsyncClient]:
     def routed(script: Script) -> web.Script:
-        return lambda request: script(request.path.split("/")[2])
+        return lambda it: script(it.path.split("/")[-1 if "/settlement" in it.path else 2])
 
     async with servers(*map(routed, [log, *validators])) as (anchor, *urls):
         async with AsyncClient(Genesis(CHARTER), urls, anchor) as client:
@@ -151,7 +153,8 @@ def test_a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_
 def test_a_newcomer_whose_era_has_not_begun_sends_the_client_on_at_once() -> None:
     listed = next(c["receipt"] for c in VECTORS["receipts"] if c["receipt"]["kind"] == "listed")
     not_yet = says(submissions=answers("handed_over", retry_after_ms=5000))
-    serving = says(submissions=answers(load_receipt(listed)))
+    proof = settlement(Genesis(CHARTER).eras[0], listed["batch"])
+    serving = says(submissions=answers(load_receipt(listed)), settlement=proof)
 
     async def send() -> None:
         async with mesh(down, not_yet, serving, serving, serving) as client:
