@@ -1,5 +1,8 @@
+import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { expect, test } from "vitest";
-import { Client } from "../src/index.js";
+import vectors from "../../../docs/vectors.json";
+import { checkAttested } from "../src/attestation.js";
+import { Client, Network } from "../src/index.js";
 import { charter, HASH, History, OTHER } from "./forge.js";
 import { down, serve, serveAll, telling, urls } from "./servers.js";
 
@@ -50,4 +53,15 @@ test("a client that waits for a successor holds one request, once f + 1 validato
   await expect(read).rejects.toMatchObject({ name: "TimeoutError" });
   const paths = servers.flatMap((it) => it.asked).map((it) => it.path);
   expect(paths.filter((it) => it.endsWith("/settlement?wait_ms=14000"))).toHaveLength(1);
+});
+
+test.each(vectors.attestations.filter((it) => it.valid))("an attestation settles only its header: $why", (given) => {
+  const network = new Network(given.genesis);
+  network.learn(given.handovers);
+  const [x, y] = given.attestation.signature.match(/.{128}/g).map((it) => BigInt(`0x${it}`));
+  const signature = bls12_381.G1.Point.fromAffine({ x, y }).toHex();
+  checkAttested(network, given.header, signature);
+  expect(() => checkAttested(network, { ...given.header, previous: OTHER }, signature)).toThrow("fails");
+  for (const bad of [null, "", `c0${"0".repeat(94)}`])
+    expect(() => checkAttested(network, given.header, bad)).toThrow();
 });
