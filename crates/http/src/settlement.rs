@@ -29,12 +29,17 @@ impl SettlementWait {
 
 /// Waits until a server has an epoch's attestation or a later batch, or until the time is up. `next`
 /// has the epoch after its last batch, and `attested` its newest attestation.
+///
+/// It does not wait for an epoch beyond its next. Whoever has that batch should ask a server that has too.
 pub async fn wait_for_settlement(
     epoch: Epoch,
     mut next: watch::Receiver<Epoch>,
     mut attested: watch::Receiver<Option<(Epoch, ShortSignature)>>,
     wait: Duration,
 ) {
+    if epoch > *next.borrow() {
+        return;
+    }
     let either = async {
         tokio::select! {
             _ = next.wait_for(|it| it.minus(1) > epoch) => {}

@@ -10,7 +10,7 @@ use tidemark_node::Config;
 use tidemark_types::api::{Settlement, State};
 use tidemark_types::files::write_secret;
 use tidemark_types::{Epoch, SecretKey};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::handovers::drop_directory;
 use crate::pruning::{launch_keeping_less, pruned};
@@ -268,6 +268,8 @@ async fn the_log_alone_settles_its_last_batch_and_takes_no_other_batchs_attestat
             .is_err()
     );
     assert_eq!(log.settlement(last, Duration::ZERO).await.unwrap(), None);
+    let far = log.settlement(last.plus(2), Duration::from_secs(30));
+    assert_eq!(timeout(wait, far).await.unwrap().unwrap(), None);
     let settled = rig.client.newest_settled(last).await.unwrap().unwrap();
     assert!((earlier..last).contains(&settled));
 }
