@@ -175,7 +175,7 @@ pub const SHORTEST_OFFER_ROUND: Duration = Duration::from_secs(1);
 // Attestations.
 
 /// How long a reply with outcomes is held for its batch's attestation, and how long an observer waits
-/// for each validator's. A healthy mesh needs about three round trips.
+/// for each validator's. A healthy mesh needs about two round trips.
 pub const ATTESTATION_WAIT: Duration = Duration::from_millis(750);
 /// The least time between two fruitless rounds of gathering signatures, however short epochs are.
 pub const SHORTEST_GATHERING_ROUND: Duration = Duration::from_millis(250);

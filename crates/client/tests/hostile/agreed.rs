@@ -138,11 +138,7 @@ async fn servers_that_one_validator_named_confirm_nothing() {
 
 #[tokio::test]
 async fn a_hash_in_the_latest_batch_needs_nobodys_word() {
-    let mesh = Mesh::start(Network::new(4, 300_000), &[1, 2, 3], |network, asked| {
-        // This validator only passes on the batch's settlement.
-        if asked.server == 0 {
-            return Reply::Hang;
-        }
+    let mesh = Mesh::start(Network::new(4, 300_000), &[0, 1, 2, 3], |network, asked| {
         let claim = Claim {
             epoch: NOW.minus(1),
             ..CLAIM

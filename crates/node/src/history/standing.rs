@@ -108,16 +108,19 @@ impl History {
         let (asked_at, patience) = (Instant::now(), 5 * LONGEST_STANDING_POLL);
         // A log that is down or hangs is reported by those who offer it batches.
         let status = timeout(patience, log.anchor_status_in(self.genesis().hash()));
-        let status = status.await.ok()?.ok()?;
+        let header = async |epoch| timeout(patience, log.header(epoch)).await.ok()?.ok()?;
+        // The log usually has our last batch. Readers are waiting, so its header is asked for at once.
+        let ours = self.next().minus(1);
+        let (status, usual) = tokio::join!(status, header(ours));
+        let status = status.ok()?.ok()?;
         if let Some(epoch) = status.next.min(self.next()).0.checked_sub(1).map(Epoch)
             && !self.stands(epoch)
             && self.has_outline(epoch)
         {
-            let theirs = timeout(patience, log.header(epoch))
-                .await
-                .ok()?
-                .ok()??
-                .batch;
+            let theirs = match usual.filter(|_| epoch == ours) {
+                Some(usual) => usual.batch,
+                None => header(epoch).await?.batch,
+            };
             let this = self.clone();
             drop(spawn_blocking(move || this.note_anchored(epoch, theirs.header.hash())).await);
         }
