@@ -67,7 +67,8 @@ impl Client {
             redeemable.retain(|it| epochs.contains(it));
             let mut last = epochs.end().plus(late_window);
             if !redeemable.is_empty() {
-                last = last.max(self.keep_trying(|| self.recent_epoch()).await?);
+                let newest = || async { self.newest_settled(self.recent_epoch().await?).await };
+                last = last.max(self.keep_trying(newest).await?.unwrap_or_default());
             }
             let (batches, total) = (epochs.start().0..=last.0, last.0 - epochs.start().0 + 1);
             let numbers = self.keep_trying(|| self.proved_numbers(keys)).await?;
