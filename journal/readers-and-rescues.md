@@ -18,7 +18,7 @@ Only the last was built. The figures for the others are arithmetic, for 400,000 
 | polling for the attestation | 0.7 to 1 s | several requests, and 1 kB | nothing can be read |
 | **the attestation, sent with the outcomes, or else any later header** | see below | no request, and 49 bytes | one batch behind, and up to three small requests |
 
-`Settlement` in `types` has a variant for each proof, and is where another would go. Other reads make one more request for the newest batch, and one in all for any number of older ones.
+`Settlement` in `types` has a variant for each proof, and is where another would go, such as a signed statement of outcomes. Each client decides in one place: `knows_settled` in Rust, and `seek` in TypeScript. Other reads make one more request for the newest batch, and one in all for any number of older ones.
 A receipt with acks needs nothing, so a submission's path is unchanged. A `listed` receipt, which answers a repeat, waits like any other header.
 
 ## Quick attestations
@@ -26,7 +26,26 @@ A receipt with acks needs nothing, so a submission's path is unchanged. A `liste
 Validators used to look for an anchored batch every 100 ms, and then ask each other's APIs for shares once a second. Now anchoring wakes the signer, which sends its share on the peers' links.
 That is 24 messages of 57 bytes from each validator, and no wave of clients is in their way. The protocol's machine never sees them. Polling remains for whatever is lost.
 
-MEASURED
+Each validator then gives the whole signature to the anchor log, which passes it on. Without that, a reader of the log alone was always one batch behind, and saw nothing at all of a log with one batch.
+
+This is how long a reader waits for the settlement, once it has the batch. `tests/settling.py` took the figures over 8 epochs, from `tidemark bench --workload quarry --scale 0.05` with 25 validators.
+The 32 cores were shared with other work, and the new programs were not release builds, so the figures are upper bounds.
+
+| links | program | median | worst | lag of the batch itself |
+|---|---|---|---|---|
+| `data/world-rtt.csv` | the last release, polled for its attestation | 965 ms | 1,675 ms | 495 ms |
+| the same | shares on the peers' links | 439 ms | 469 ms | 482 ms |
+| the same, with 8 crashed | the same | 547 ms | 682 ms | 700 ms |
+| loopback | the same | 38 ms | 120 ms | 130 ms |
+
+At the log the medians were 439, 621 and 40 ms. All of the wait is round trips: a validator asked for the log's status, and then for its header, before its share could travel.
+It now asks for both at once.
+
+## Gaps
+
+The gaps of one run are signed all at once, so the signers of one need not hold the one before, and a rescue may reopen it. Nor does a gap have an attestation.
+So a gap is settled only by a header from the next real batch on, whose epoch its own schedule names. After an outage, a reader sees the gaps up to an epoch later than it did.
+While the newest batch is a gap, "the latest" is the batch before the run. A client finds that by steps that double, since no header says where a run began.
 
 ## Retired committees
 
@@ -36,7 +55,7 @@ That costs a request to the log for each header, or f + 1 requests without the l
 ## What it costs besides
 
 - A client checks one pairing for each batch. The TypeScript bundle now includes BLS12-381, and grew from 109 kB to 169 kB.
-- A reader is one batch behind if the log is down, if it reads from the log alone, or if the validators are of a release without the route. A gap has no attestation, and waits for the next header.
+- A reader is one batch behind if the log is down, if the servers are of a release without the route, or if a quorum's shares cannot be had. With f validators down, one more that withholds its share causes that.
 - If the mesh stops while the log is down, its last batch stays pending until one of them is back.
 - The registry is still read as the last final batch left it, since a vote cannot wait. Clients look numbers up again after a rescue.
 
@@ -50,4 +69,7 @@ So a client still asks before it believes anything that is over 20 s old, at mos
 - We first meant to ask the log before sending a read. A liar can hold its reply for 40 s, so the client asks once the reply has come.
 - We took each era's validators to follow on from the era before it in the list. After a rescue during a handover, the list has the old
   council, the new, and then both again, and the founders who were leaving lost their URLs.
+- We first let any later header settle a batch. That is wrong for gaps. It is also wrong if the reply with the successor tells of a rescue, since that successor follows the batch which replaced this one.
+- A server first held every request for a settlement for as long as it was asked to, even for an epoch far ahead. It now waits only for a batch that it has, or its next.
+- While it waited for a successor, the TypeScript client first polled every validator. It now holds one request.
 - A follower first waited for its next batch to settle, and only then said that a rescue had replaced the earlier ones. It must say so at once.
