@@ -19,6 +19,7 @@ use tracing::{info, warn};
 
 use crate::disk::Writer;
 use crate::history::{History, NotHeld};
+use crate::keys::KeyFolder;
 use crate::timers::{OFFER_RETRY, SALVAGE_RETRY};
 use crate::{Handle, survivors};
 
@@ -27,7 +28,7 @@ pub async fn save_the_last_batches(
     log: &Server,
     (eras, key): (&Genesis, &SecretKey),
     writer: &mut Writer,
-    history: &History,
+    (history, keys): (&History, &KeyFolder),
     records: &[Record],
     end: Epoch,
 ) -> Result<()> {
@@ -52,7 +53,16 @@ pub async fn save_the_last_batches(
         let pooled = [records, &theirs.records].concat();
         extend_archive(log, writer, history, &pooled, known_before).await?;
     }
-    let held = last.filter_map(|it| history.batch(it));
+    let mut held = BTreeMap::new();
+    for epoch in last {
+        let earlier = |it| held.get(&it).cloned().or_else(|| history.batch(it));
+        let batch = match history.batch(epoch).filter(|it| !it.is_hollow()) {
+            None => from_tips(log, (eras, key), keys, records, epoch, earlier).await,
+            whole => whole,
+        };
+        held.extend(batch.map(|it| (epoch, it)));
+    }
+    let held = held.into_values();
     for batch in held.filter(|it| !it.entries.is_empty() && it.signed.verify(eras).is_ok()) {
         let epoch = batch.epoch();
         (log.offer_entries(epoch, &batch.entries).await).with_context(|| {
@@ -60,6 +70,27 @@ pub async fn save_the_last_batches(
         })?;
     }
     Ok(())
+}
+
+/// An anchored batch that this signer once computed. Unless another has left its entries, they come from
+/// the tips in the key folder and the signers' parcels.
+async fn from_tips(
+    log: &Server,
+    (eras, key): (&Genesis, &SecretKey),
+    keys: &KeyFolder,
+    records: &[Record],
+    epoch: Epoch,
+    earlier: impl Fn(Epoch) -> Option<Arc<FinalBatch>>,
+) -> Option<Arc<FinalBatch>> {
+    let tips = Some(keys.held().tips(epoch)).filter(|it| !it.is_empty())?;
+    if let Ok(Some(left)) = left_with(log, eras, epoch).await {
+        return Some(left.into());
+    }
+    let (theirs, _) = survivors::gather(log, (eras, &key.public()), &[epoch], records).await;
+    let mut remains = Remains::by_epoch(&[records, &theirs.records].concat()).remove(&epoch)?;
+    remains.tips = tips;
+    let signed = log.header(epoch).await.ok()??.batch;
+    remains.salvage(eras, &signed, earlier).map(Arc::new)
 }
 
 /// Extends a signer's archive with the anchored batches before `end`, as far as these records and the log allow.

@@ -276,6 +276,7 @@ impl Unsynced {
         self.output.muted.extend(muted);
         self.urgency = self.urgency.min(later.urgency);
         self.writes.batches.extend(later.writes.batches);
+        self.writes.tips.extend(later.writes.tips);
         self.writes.records.extend(later.writes.records);
         self.writes.prune_below = self.writes.prune_below.max(later.writes.prune_below);
         self.writes.final_before = self.writes.final_before.max(later.writes.final_before);
@@ -293,6 +294,7 @@ impl Unsynced {
             let writes = Writes {
                 handovers: std::mem::take(&mut self.writes.handovers),
                 batches: std::mem::take(&mut self.writes.batches),
+                tips: std::mem::take(&mut self.writes.tips),
                 ..Writes::default()
             };
             Self::new(writes, Output::default())
@@ -338,9 +340,13 @@ pub struct Writes {
     /// The handovers that have just been believed, in order. They are kept for ever.
     pub handovers: Vec<Handover>,
     /// The next final batches for the archive, in order. If the validator has skipped some epochs,
-    /// the archive is left without those. Once the batches are synced, they may be reported and
-    /// anchored.
+    /// the archive is left without those. A validator also keeps their headers and results beside its
+    /// key, with the amendments that they name, until they are anchored. Once both copies are synced, the
+    /// batches may be reported and anchored.
     pub batches: Vec<Arc<FinalBatch>>,
+    /// For each of those that was computed here, the hash of the last parcel that it took from each
+    /// lane. These are kept beside the key too, so that its entries can be [computed again](crate::Remains).
+    pub tips: Vec<(Epoch, Vec<Hash>)>,
     /// Records to append to the write-ahead log. A crash may keep any prefix of them.
     pub records: Vec<Record>,
     /// Once these writes are synced, the write-ahead log may drop any record of an *earlier* step

@@ -27,6 +27,8 @@ pub struct Remains {
     digests: BTreeMap<Hash, Arc<SignedDigest>>,
     /// The digests of each pick that the validator echoed. The agreed one is nearly always among them.
     picks: Vec<BTreeMap<ValidatorId, Hash>>,
+    /// The lanes' agreed tips, if a key folder has kept them. A replaced batch may have left others.
+    pub tips: Vec<Vec<Hash>>,
 }
 
 impl Remains {
@@ -68,8 +70,10 @@ impl Remains {
         let is_agreed = |pick: &&BTreeMap<_, _>| pick.keys().copied().eq(header.digests.iter());
         let picks = self.picks.iter().filter(is_agreed);
         let picks = picks.map(|pick| pick.values().copied().collect());
-        let guesses = picks.chain(self.combinations(header.digests.iter()));
-        let mut guesses = VecDeque::from_iter(guesses.map(|it| self.listed_by(&it)));
+        let digests = picks.chain(self.combinations(header.digests.iter()));
+        let mut guesses =
+            VecDeque::from_iter(self.tips.iter().map(|it| self.under(it.iter().copied())));
+        guesses.extend(digests.map(|it| self.listed_by(&it)));
         // Without the digests, we know only that they listed the start of each lane. So we begin with all
         // the parcels, and drop last ones from any guess that gives too many entries.
         guesses.push_back(self.parcels.keys().copied().collect());
@@ -133,9 +137,14 @@ impl Remains {
     /// The parcels here that these digests list.
     fn listed_by(&self, digests: &[Hash]) -> BTreeSet<Hash> {
         let digests = digests.iter().filter_map(|it| self.digests.get(it));
+        let tips = digests.flat_map(|it| it.digest.tips.iter().flatten());
+        self.under(tips.map(|it| it.hash))
+    }
+
+    /// The parcels here that have these hashes, and all before them in their lanes.
+    fn under(&self, tips: impl Iterator<Item = Hash>) -> BTreeSet<Hash> {
         let mut listed = BTreeSet::new();
-        for tip in digests.flat_map(|it| it.digest.tips.iter().flatten()) {
-            let mut next = tip.hash;
+        for mut next in tips {
             while let Some(parcel) = self.parcels.get(&next)
                 && listed.insert(next)
             {
@@ -144,4 +153,11 @@ impl Remains {
         }
         listed
     }
+}
+
+/// The hashes of those of a batch's parcels that no other follows. They name all the rest.
+pub(crate) fn tips_of(parcels: &[Authentic]) -> Vec<Hash> {
+    let followed = foldhash::HashSet::from_iter(parcels.iter().map(|it| it.header().previous));
+    let hashes = parcels.iter().map(Authentic::hash);
+    hashes.filter(|it| !followed.contains(it)).collect()
 }

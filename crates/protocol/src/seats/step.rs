@@ -50,6 +50,7 @@ impl<M: Machine> Seats<M> {
                 self.write(era, record);
             }
             self.writes.prune_below = self.writes.prune_below.max(writes.prune_below);
+            self.writes.tips.extend(writes.tips);
             self.follower.append(writes.batches);
             self.complete_heartbeats(now, era, output);
             self.muted.extend(&output.muted);
