@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_types::{
-    Batch, Checks, Domain, Epoch, FinalBatch, Hash, Quorum, Signature, ValidatorId, ValidatorSet,
+    Batch, Checks, Domain, Epoch, Era, FinalBatch, Handover, Hash, Quorum, Signature, ValidatorId,
+    ValidatorSet,
 };
 
 use crate::context::Context;
@@ -118,6 +119,17 @@ impl Finality {
         !self.drafts.is_empty()
             || self.attempts.iter().any(|it| it.may_sign)
             || self.voted_earlier.contains(&ledger.next_epoch())
+    }
+
+    /// Whether no rescue can undo the handover to this era, because it is anchored or a quorum of the old
+    /// committee holds it. Until then the era's receipts could be void, so it gives none.
+    pub fn is_in_office(&self, era: &Era, ledger: &Ledger) -> bool {
+        let Some(Handover::Batch(handover)) = &era.handover else {
+            return true;
+        };
+        let epoch = handover.header.epoch;
+        ledger.next_epoch() > epoch.next()
+            || (self.horizon.anchored.iter()).any(|it| it.header.epoch >= epoch)
     }
 
     pub fn repeat(&self, cx: &mut Context, to: ValidatorSet) {

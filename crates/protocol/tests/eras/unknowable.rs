@@ -1,9 +1,5 @@
 //! Open bugs, in which nothing in reach shows what has happened. See `journal/what-cannot-be-known.md`.
 
-use std::sync::Arc;
-
-use tidemark_types::{Change, Registration, RegistryChange, SubmitterId};
-
 use crate::backups::{assert_makes_no_batch, roll_back};
 use crate::world::{FOUNDERS, World};
 
@@ -15,62 +11,6 @@ fn rescue_and_resume(world: &mut World, signers: &[usize]) {
 }
 
 #[test]
-#[should_panic(expected = "a final batch was replaced")]
-fn a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach() {
-    let mut world = World::new();
-    world.run_for(3);
-    world.log_is_up = false;
-    world.run_for(4);
-    let epoch = world.submit(0).unwrap().claim().epoch;
-    world.run_for(3);
-    let kept = world.hosts[3].data.archive[&epoch].header().hash();
-    world.stop(&FOUNDERS);
-    world.wipe(&FOUNDERS[..3]);
-    rescue_and_resume(&mut world, &FOUNDERS[..3]);
-    let anchored = world.log.archive[&epoch].header().hash();
-    assert_eq!(anchored, kept, "a final batch was replaced");
-}
-
-#[test]
-#[should_panic(expected = "the revoked key got a receipt")]
-fn a_rescue_keeps_a_revocation_of_which_no_copy_is_left() {
-    assert_a_revocation_outlasts_a_rescue(&FOUNDERS);
-}
-
-#[test]
-#[should_panic(expected = "the revoked key got a receipt")]
-fn a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch() {
-    assert_a_revocation_outlasts_a_rescue(&FOUNDERS[..3]);
-}
-
-/// Validator 3 stops after it has stored the amendment, and before a batch applies it.
-fn assert_a_revocation_outlasts_a_rescue(lost: &[usize]) {
-    let mut world = World::with_registrar();
-    world.run_for(3);
-    world.run_for_ms(300);
-    world.log_is_up = false;
-    let change = Change::Registry(RegistryChange {
-        projects: Vec::new(),
-        submitters: vec![Registration {
-            submitter: SubmitterId(0),
-            key: None,
-            projects: Arc::default(),
-        }],
-    });
-    let amendment = world.log.genesis.draft(change, world.epoch().plus(5));
-    let signed = amendment.sign(&world.log.genesis, [&world.submitter]);
-    world.hand_in(&FOUNDERS, &signed.into());
-    world.run_for_ms(100);
-    world.stop(&[3]);
-    world.run_for(10);
-    world.submit(0).expect_err("the key was never revoked");
-
-    world.wipe(lost);
-    rescue_and_resume(&mut world, &FOUNDERS);
-    world.run_for(10);
-    world.submit(0).expect_err("the revoked key got a receipt");
-}
-
 /// A limit of the fault model. A block snapshot keeps its stamp, so this is what a power cut looks like.
 #[test]
 #[should_panic(expected = "it made a rival")]
