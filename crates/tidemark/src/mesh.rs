@@ -87,15 +87,30 @@ pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     outcome
 }
 
-/// Waits until an amendment that a batch has applied is anchored, or else says that it is not.
-pub async fn await_anchoring(client: &Client, applied: &Amendment) {
-    let (number, hash) = (applied.number, applied.hash());
-    if !client
-        .has_anchored(applied.kind(), Edition { number, hash })
-        .await
-    {
-        eprintln!(
-            "warning: amendment {number} is final, but the anchor log does not show it yet, so a rescue could still undo it"
+/// Waits until no rescue can undo an amendment that a batch has applied: that batch is anchored, or has a
+/// successor, whose signers all hold it. Like the wait for the batch, this lasts through any outage.
+pub async fn await_settling(client: &Client, applied: &Amendment) -> Result<()> {
+    let (kind, number, hash) = (applied.kind(), applied.number, applied.hash());
+    let last_rescue = || client.eras().last_restart().map(|it| it.era);
+    let (before, mut is_first) = (last_rescue(), true);
+    loop {
+        let is_settled = client.has_anchored(kind, Edition { number, hash }).await
+            || client.has_built_on(kind, number).await;
+        ensure!(
+            last_rescue() == before,
+            "a rescue may have undone amendment {number}: repeat this command"
         );
+        if is_settled {
+            return Ok(());
+        }
+        if std::mem::take(&mut is_first) {
+            eprintln!(
+                "The anchor log does not show amendment {number}, so a rescue could still undo it. \
+                 Waiting for the log, or for the next batch."
+            );
+        }
+        tokio::time::sleep(SETTLING_POLL).await;
     }
 }
+
+const SETTLING_POLL: std::time::Duration = std::time::Duration::from_millis(250);

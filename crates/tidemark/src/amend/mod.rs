@@ -17,7 +17,7 @@ use self::propose::ProposeCommand;
 use crate::ceremony::address;
 use crate::ceremony_files::{PrivateFiles, PublicFiles, read_json, write_json_whole};
 use crate::config::ValidatorFlags;
-use crate::mesh::{MeshArgs, await_anchoring};
+use crate::mesh::{MeshArgs, await_settling};
 use crate::output::OutputArgs;
 use crate::succession::councils::{check_against_history, council_of};
 use crate::succession::ready;
@@ -162,7 +162,7 @@ impl Copies {
             }
             client.amend(&signed).await?
         };
-        await_anchoring(&client, &signed.amendment).await;
+        await_settling(&client, &signed.amendment).await?;
         show_applied(&self.output, era, first)
     }
 

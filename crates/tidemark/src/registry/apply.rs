@@ -14,7 +14,7 @@ use tidemark_types::{
 
 use super::describe::{ORDERS, summary};
 use crate::ceremony_files::write_json_whole;
-use crate::mesh::{MeshArgs, await_anchoring};
+use crate::mesh::{MeshArgs, await_settling};
 use crate::output::OutputArgs;
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -172,7 +172,7 @@ impl Apply {
             }
         }
         let in_force = client.amend(signed).await?;
-        await_anchoring(client, &signed.amendment).await;
+        await_settling(client, &signed.amendment).await?;
         Ok(in_force)
     }
 }

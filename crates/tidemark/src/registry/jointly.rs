@@ -14,7 +14,7 @@ use tidemark_types::{Change, RegistryChange};
 use super::describe::ORDERS;
 use super::draft::Draft;
 use crate::ceremony_files::write_json_whole;
-use crate::mesh::{MeshArgs, await_anchoring};
+use crate::mesh::{MeshArgs, await_settling};
 use crate::output::{OutputArgs, create_json};
 
 /// Write the changes that a file of orders lists as a draft, for the registrar's keys to sign.
@@ -124,7 +124,7 @@ impl Copies {
         draft.check_signed().context("nothing was sent")?;
         for part in &draft.amendments {
             let (number, epoch) = (part.number, client.amend(&part.signed).await?);
-            await_anchoring(&client, &part.signed.amendment).await;
+            await_settling(&client, &part.signed.amendment).await?;
             let value = json!({ "number": number, "hash": part.hash, "in_force": epoch });
             let summary = &part.summary;
             let text = format!("Amendment {number} {summary}. It is in force from epoch {epoch}.");

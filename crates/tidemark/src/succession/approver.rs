@@ -12,7 +12,7 @@ use tidemark_types::{Epoch, SecretKey};
 use super::councils::check_against_history;
 use super::ready;
 use super::ready::Bench;
-use crate::mesh::await_anchoring;
+use crate::mesh::await_settling;
 
 pub struct Approver<'a> {
     client: Client,
@@ -50,7 +50,7 @@ impl<'a> Approver<'a> {
             let any_coin = || proposed.amendment(era.membership.council().coin.clone());
             let ours = board.amendment().map_or_else(any_coin, |it| it.amendment);
             if era.membership.editions().committee.hash == ours.hash() {
-                await_anchoring(&self.client, &ours).await;
+                await_settling(&self.client, &ours).await?;
                 return Ok(Some((draft.number, era.first_epoch)));
             }
         }
