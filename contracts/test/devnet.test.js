@@ -1,7 +1,7 @@
 // `tidemark devnet --chain` under load, with the commands of the operator's guide.
 
 import assert from "node:assert/strict";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { packProof } from "../calls.js";
 import { chainAt, expected } from "./chain.js";
@@ -37,14 +37,17 @@ async function kill(command, urls) {
   }
 }
 
-/** Loses every validator's disk while the anchor log is down, and returns a final batch that is lost with them. */
+/** Loses every copy of the batches that are made while the anchor log is down, and returns one of those. */
 async function loseFinalBatches() {
   await kill("anchor", [anchor]);
   const final = (epoch) => eventually("a batch", () => devnet.get(`batches/${epoch}`, validators[0]));
   const lost = await final(devnet.now());
   await final(lost.epoch + 3);
   await kill("validator", validators);
-  for (const name of OPERATORS) rmSync(devnet.inFolder(name, "data"), { recursive: true });
+  for (const name of OPERATORS) {
+    const copies = readdirSync(devnet.inFolder(name)).filter((file) => file.endsWith(".batches"));
+    for (const file of ["data", ...copies]) rmSync(devnet.inFolder(name, file), { recursive: true });
+  }
   devnet.start("anchor --config anchor.toml", { cwd: "anchor" });
   const { roll_call } = await eventually("the anchor log", () => devnet.get("status"));
   await devnet.run(`vouch ${roll_call}`, { cwd: "anchor" });

@@ -1,5 +1,5 @@
 """Shows that a receipted vote on an intact disk, which returns within its late window after a
-rescue, is dropped if another vote of its bundle is for a project that the rescue undid. With
+rescue, is not dropped although its bundle names a project that was added while the log was down. With
 --control both votes are for founding projects.
 """
 

@@ -300,6 +300,12 @@ class Mesh {
     return Promise.all(servers.map((server) => fs.promises.rm(this.disk(server), { recursive: true, force: true })));
   }
 
+  /** Takes from stopped validators' key folders their copies of the batches that are not anchored. */
+  loseCopies(servers) {
+    const copies = (folder) => fs.readdirSync(folder).filter((name) => name.endsWith('.batches')).map((name) => path.join(folder, name));
+    for (const file of servers.flatMap((server) => copies(this.folder(server)))) fs.rmSync(file);
+  }
+
   async rollBack(servers) {
     await this.wipe(servers);
     for (const server of servers) fs.cpSync(path.join(this.#backup(server), 'data'), this.disk(server), { recursive: true });

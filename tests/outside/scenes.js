@@ -569,7 +569,7 @@ scene('rescue-log-behind', 'the log lacks three batches, which the one good disk
 });
 
 /**
- * Validator 3 falls asleep with batches that the log lacks, the others lose their disks, and they rescue without it.
+ * Validator 3 falls asleep with batches that the log lacks, the others lose their disks and their key folders' copies, and they rescue without it.
  * If the command refuses, and they do not `giveUp`, they wait for the sleeper. Gives the first epoch that was at risk.
  */
 async function rescuePastSleeper(s, { giveUp, sleep: how = 'pause' }) {
@@ -577,6 +577,7 @@ async function rescuePastSleeper(s, { giveUp, sleep: how = 'pause' }) {
   const signers = [0, 1, 2];
   s.saved = (await s.reader.get(3, `/v1/batches/${first}`)).json;
   await Promise.all([s.act(how, [3]), s.lose('wipe', signers)]);
+  s.mesh.loseCopies(signers);
   await s.act('joinToLog', signers);
   await s.wait(5);
   const files = await s.operators.signRescue(signers, { giveUp });
@@ -680,6 +681,7 @@ for (const [name, bare] of [['called-off-rescue', false], ['called-off-rescue-ba
   scene(name, about, {}, async (s) => {
     const [first, signers] = [await outrunLog(s), [0, 1, 2]];
     await Promise.all([s.act('kill', [3]), s.lose('wipe', signers)]);
+    s.mesh.loseCopies(signers);
     await s.act('joinToLog', s.founders);
     await s.wait(5);
     const calledOff = await s.operators.signRescue(signers, { giveUp: true });
@@ -716,6 +718,7 @@ scene('rescue-replaces-committee', 'a handover to four newcomers never reaches t
   const era = await s.announce(submit);
   await s.expect('a batch of the new committee', 6, () => s.reader.next[4] > era.from);
   await s.lose('wipe', s.founders);
+  s.mesh.loseCopies(s.founders);
   await s.act('joinToLog', s.founders);
   await s.rescue(s.founders, { giveUp: true });
   await s.start(s.founders);

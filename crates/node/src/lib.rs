@@ -27,8 +27,8 @@ mod disk;
 mod driver;
 mod fair;
 mod handle;
-mod held_batches;
 mod history;
+mod holding;
 mod identity;
 mod inbox;
 mod keys;
@@ -58,7 +58,6 @@ mod run;
 mod salvage;
 mod signals;
 mod stamp;
-mod surplus;
 mod surveys;
 mod survivors;
 mod timers;
@@ -74,10 +73,12 @@ pub use handle::Handle;
 pub use observer::{observe, recall_network};
 pub use peers::Port as PeerPort;
 pub use release::{FORMAT, PEER_FORMAT};
-pub use rescue::{RescueFile, draft_rescue, sign_rescue};
+pub use rescue::{RescueFile, draft_rescue, pool_entries, sign_rescue};
 pub use run::{init, run, run_machine};
 pub use signals::{survive_hangups, terminated};
 pub use upgrade_request::{ask as ask_to_upgrade, cancel as cancel_upgrade, check};
 
+#[cfg(fuzzing)]
+pub use holding::HeldBatches;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;

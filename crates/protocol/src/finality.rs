@@ -3,7 +3,7 @@
 //!
 //! A batch need not be stored before it is signed, because the write-ahead log keeps everything
 //! that it was computed from until the final batch is in the archive. But a batch is signed only by those
-//! who hold the one before it, [beside their keys too](crate::Writes::batches), unless that is a gap. So any
+//! who hold the one before it, [beside their keys too](crate::Writes::batches), unless both are gaps. So any
 //! quorum that signs a rescue has a copy of every batch but the last.
 //!
 //! A signature also serves as a vote in the [`subset`](crate::subset), so a validator may sign two
@@ -25,7 +25,7 @@ use crate::epoch::OpenEpoch;
 use crate::job::Work;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
-use crate::reduce::{self, Reduction};
+use crate::reduce::{self, Recipe, Reduction};
 use crate::subset::{ChosenSubset, Note};
 use crate::{Event, Fault, Horizon, Mark, Message, Record, SignedDigest, Stage};
 
@@ -54,8 +54,6 @@ pub(crate) struct Finality {
 
 struct Attempt {
     outcome: ChosenSubset,
-    /// The hashes of the last parcels that its digests list.
-    tips: Vec<Hash>,
     may_sign: bool,
     /// The batch, and whether it includes both branches of a fork. This is set once the batch is
     /// computed, and taken when it is signed.
@@ -64,7 +62,6 @@ struct Attempt {
 
 struct PendingBatch {
     batch: Batch,
-    tips: Vec<Hash>,
     signatures: BTreeMap<ValidatorId, Signature>,
 }
 
@@ -87,7 +84,7 @@ impl Finality {
         if ledger.next_epoch() < open.epoch {
             if self.drafts.is_empty() {
                 cx.mark(Mark::Gap);
-                self.sign(cx, gaps(ledger), &[]);
+                self.sign(cx, gaps(ledger));
             }
         } else if let Some(outcome) = open.subset.outcome() {
             self.awaited = first_lacking(cx, ledger, open, &outcome);
@@ -163,11 +160,12 @@ impl Finality {
             .position(|attempt| attempt.outcome == outcome);
         let place = known.unwrap_or_else(|| {
             let reduction = Box::new(reduction(cx, ledger, open, &outcome));
-            let tips = reduce::tips_of(&reduction.parcels);
+            // This is usually a guess, and so is synced with a vote, well before the signature.
+            let recipe = Recipe::of(&reduction, cx.committee());
+            cx.out.writes.recipes.push(recipe);
             cx.start(Work::Reduce(outcome.clone(), reduction));
             self.attempts.push(Attempt {
                 outcome,
-                tips,
                 may_sign: false,
                 reduced: None,
             });
@@ -180,8 +178,7 @@ impl Finality {
     /// there was one.
     pub fn sign_reduced(&mut self, cx: &mut Context) -> bool {
         let mut allowed = self.attempts.iter_mut().filter(|attempt| attempt.may_sign);
-        let reduced = allowed.find_map(|it| Some((it.reduced.take()?, it.tips.clone())));
-        let Some(((batch, forked), tips)) = reduced else {
+        let Some((batch, forked)) = allowed.find_map(|attempt| attempt.reduced.take()) else {
             return false;
         };
         if self.horizon.rules_out(&batch.header) {
@@ -191,11 +188,11 @@ impl Finality {
             cx.mark(Mark::ForkAgreed);
         }
         cx.report(Event::Stage(batch.header.epoch, Stage::Signed));
-        self.sign(cx, vec![batch], &tips);
+        self.sign(cx, vec![batch]);
         true
     }
 
-    fn sign(&mut self, cx: &mut Context, batches: Vec<Batch>, tips: &[Hash]) {
+    fn sign(&mut self, cx: &mut Context, batches: Vec<Batch>) {
         let mut ours = Vec::new();
         for batch in batches {
             let hash = batch.header.hash();
@@ -203,7 +200,6 @@ impl Finality {
             ours.push((hash, signature));
             self.drafts.entry(hash).or_insert(PendingBatch {
                 batch,
-                tips: tips.to_vec(),
                 signatures: BTreeMap::from([(cx.me, signature)]),
             });
         }
@@ -262,7 +258,7 @@ impl Finality {
     }
 
     /// The batches after the ledger that now have a quorum of signatures, in order.
-    pub fn take_final(&mut self, cx: &mut Context, ledger: &Ledger) -> Vec<FinalBatch> {
+    pub fn take_final(&mut self, cx: &Context, ledger: &Ledger) -> Vec<FinalBatch> {
         let signed = self
             .drafts
             .iter()
@@ -273,17 +269,10 @@ impl Finality {
         let run = std::iter::successors(successors.get(&ledger.previous()), |hash| {
             successors.get(hash)
         });
-        let mut finalize = |PendingBatch {
-                                batch,
-                                tips,
-                                signatures,
-                            }| {
-            if !tips.is_empty() {
-                cx.out.writes.tips.push((batch.header.epoch, tips));
-            }
+        let finalize = |PendingBatch { batch, signatures }| {
             Some(batch.with_signatures(Quorum::gather(&cx.genesis, &signatures)?))
         };
-        run.filter_map(|hash| self.drafts.remove(hash).and_then(&mut finalize))
+        run.filter_map(|hash| self.drafts.remove(hash).and_then(finalize))
             .collect()
     }
 
@@ -366,7 +355,7 @@ mod tests {
         let (cx, ledger) = (&mut network.context(), Ledger::new(&network.genesis));
         let batch = reduce::gap(Epoch(0), ledger.previous(), ledger.schedule().clone());
         let hash = batch.header.hash();
-        finality.sign(cx, vec![batch], &[]);
+        finality.sign(cx, vec![batch]);
 
         let signature = network.validators[0].sign(&cx.genesis, Domain::Batch, &hash);
         let checked = || Operation::CheckAlone.take_count() + Operation::CheckInBatch.take_count();

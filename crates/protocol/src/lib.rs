@@ -100,7 +100,7 @@ pub use pulse::Pulse;
 pub use query::{Asked, HistorySetup, Query, Server};
 pub use record::{ForkNote, Record};
 pub use redeem::Listings;
-pub use reduce::Remains;
+pub use reduce::{Recipe, Remains};
 pub use rescuer::{RescueRefusal, Rescuer};
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use survey::Survey;

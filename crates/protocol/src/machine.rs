@@ -216,7 +216,10 @@ impl Unsynced {
 
     /// Whether there is anything to sync.
     pub fn has_writes(&self) -> bool {
-        !self.writes.has_only_records() || !self.writes.records.is_empty()
+        let Writes {
+            records, recipes, ..
+        } = &self.writes;
+        !self.writes.has_only_records() || !records.is_empty() || !recipes.is_empty()
     }
 
     /// How long the shell should wait for later steps to [share](Self::absorb) this sync, on a disk
@@ -276,7 +279,7 @@ impl Unsynced {
         self.output.muted.extend(muted);
         self.urgency = self.urgency.min(later.urgency);
         self.writes.batches.extend(later.writes.batches);
-        self.writes.tips.extend(later.writes.tips);
+        self.writes.recipes.extend(later.writes.recipes);
         self.writes.records.extend(later.writes.records);
         self.writes.prune_below = self.writes.prune_below.max(later.writes.prune_below);
         self.writes.final_before = self.writes.final_before.max(later.writes.final_before);
@@ -294,7 +297,6 @@ impl Unsynced {
             let writes = Writes {
                 handovers: std::mem::take(&mut self.writes.handovers),
                 batches: std::mem::take(&mut self.writes.batches),
-                tips: std::mem::take(&mut self.writes.tips),
                 ..Writes::default()
             };
             Self::new(writes, Output::default())
@@ -344,9 +346,9 @@ pub struct Writes {
     /// key, with the amendments that they name, until they are anchored. Once both copies are synced, the
     /// batches may be reported and anchored.
     pub batches: Vec<Arc<FinalBatch>>,
-    /// For each of those that was computed here, the hash of the last parcel that it took from each
-    /// lane. These are kept beside the key too, so that its entries can be [computed again](crate::Remains).
-    pub tips: Vec<(Epoch, Vec<Hash>)>,
+    /// The recipes of batches that we may come to sign. They are kept beside the key, and may be synced
+    /// in any order with the rest.
+    pub recipes: Vec<crate::Recipe>,
     /// Records to append to the write-ahead log. A crash may keep any prefix of them.
     pub records: Vec<Record>,
     /// Once these writes are synced, the write-ahead log may drop any record of an *earlier* step
@@ -361,6 +363,7 @@ pub struct Writes {
 }
 
 impl Writes {
+    /// Recipes count as records here, since no other write must come before or after them.
     pub(crate) fn has_only_records(&self) -> bool {
         let is_beside_key = self.erasure.is_some() || self.final_before.is_some();
         self.handovers.is_empty() && self.batches.is_empty() && !is_beside_key

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tidemark_types::files::{create_whole, make_durable};
+use tidemark_types::files::create_whole;
 
 use crate::blocking::Blocking;
 
@@ -45,13 +45,6 @@ impl OutputArgs {
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Writes a file in place, so that it may be a pipe, and syncs it.
-pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let json = serde_json::to_string_pretty(value)? + "\n";
-    std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(make_durable(path)?)
 }
 
 /// Writes a new file, whole and synced. Fails if the file exists.

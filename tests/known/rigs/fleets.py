@@ -235,11 +235,13 @@ class Mesh:
         return int(re.findall(r"epoch (\d+)", said)[-1])
 
     def lose_disks_and_rescue(self):
-        """Every validator loses its data folder, and the operators rescue the mesh as docs/operators.md says."""
+        """Every copy of the unanchored batches is lost, and the operators rescue the mesh as docs/operators.md says."""
         everyone = range(self.size)
         self.kill(*everyone)
         for i in everyone:
             shutil.rmtree(self.dir / f"v{i}/data")
+            for copy in (self.dir / f"v{i}").glob("network-*.batches"):
+                copy.unlink()
         if self.servers["anchor"].poll() is not None:
             self.start("anchor")
         unsigned, end = {i: [] for i in everyone}, time.time() + 60

@@ -5,7 +5,10 @@ use std::ops::Range;
 use tidemark_protocol::RescueRefusal;
 use tidemark_types::Epoch;
 
-use super::NO_QUORUM_YET;
+pub(super) const NO_LOG: &str = "cannot use the anchor log";
+pub(super) const NO_QUORUM_YET: &str = "the anchor log lacks final batches, and takes none until a quorum has \
+                             answered its roll call: sign again once the other operators have tried, \
+                             or run `tidemark vouch` beside the log if it has merely restarted";
 
 /// What the words depend on, besides the refusal.
 pub(super) struct Advice {

@@ -26,8 +26,7 @@ use tidemark_types::{
 
 use self::count::{Contents, count};
 pub(crate) use self::presort::{Merge, Presorter};
-pub use self::salvage::Remains;
-pub(crate) use self::salvage::tips_of;
+pub use self::salvage::{Recipe, Remains};
 pub(crate) use self::sorted::SortedClaims;
 use crate::SignedDigest;
 use crate::check::Authentic;

@@ -50,7 +50,7 @@ impl<M: Machine> Seats<M> {
                 self.write(era, record);
             }
             self.writes.prune_below = self.writes.prune_below.max(writes.prune_below);
-            self.writes.tips.extend(writes.tips);
+            self.writes.recipes.extend(writes.recipes);
             self.follower.append(writes.batches);
             self.complete_heartbeats(now, era, output);
             self.muted.extend(&output.muted);

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use tidemark_protocol::Record;
-use tidemark_types::FinalBatch;
 use tidemark_types::api::Offer;
+use tidemark_types::{Epoch, FinalBatch};
 
 use crate::world::{FOUNDERS, World};
 
 /// A bundle has votes for a founding project and for a new one. The disk that kept it misses the rescue,
-/// and returns within the late window. Unless `is_anchored`, the rescue undoes the new project.
-fn assert_the_founding_projects_vote_is_listed(mut world: World, is_anchored: bool) {
+/// and returns within the late window. Unless `is_anchored`, the new project's batch is then in no signer's
+/// data folder. Only if their key folders have lost it too does the rescue undo that project.
+fn assert_the_founding_projects_vote_is_listed(is_anchored: bool, has_copies: bool) {
+    let mut world = World::with_registrar();
     world.run_for(2);
     world.log_is_up = is_anchored;
     world.add_a_project();
@@ -23,7 +25,11 @@ fn assert_the_founding_projects_vote_is_listed(mut world: World, is_anchored: bo
         world.wipe(&[host]);
         world.hosts[host].data.wal = amendments;
     }
-    world.rescue(&[1, 2, 3]);
+    if has_copies {
+        world.try_rescue(&[1, 2, 3], Epoch(u64::MAX)).unwrap();
+    } else {
+        world.rescue(&[1, 2, 3]);
+    }
     world.log_is_up = true;
     world.start(&[1, 2, 3]);
     world.run_until(|it| it.log.next() > receipt.deadline());
@@ -37,14 +43,19 @@ fn assert_the_founding_projects_vote_is_listed(mut world: World, is_anchored: bo
 
 #[test]
 fn an_orphaned_bundle_is_listed() {
-    assert_the_founding_projects_vote_is_listed(World::with_registrar(), true);
+    assert_the_founding_projects_vote_is_listed(true, false);
 }
 
-// Open bug: journal/bugs/rescues/orphan-is-lost-with-its-bundle.md
+#[test]
+fn and_so_is_one_whose_other_project_was_added_while_the_log_was_down() {
+    assert_the_founding_projects_vote_is_listed(false, true);
+}
+
+// A limit of the last resort: journal/bugs/rescues/orphan-is-lost-with-its-bundle.md
 #[test]
 #[should_panic(expected = "the vote is listed 0 times")]
 fn an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle() {
-    assert_the_founding_projects_vote_is_listed(World::with_registrar(), false);
+    assert_the_founding_projects_vote_is_listed(false, false);
 }
 
 /// Every disk is lost just after a vote is listed, and its submitter sends it again.

@@ -180,7 +180,11 @@ fn a_batch_that_redeemed_a_vote_is_computed_again_from_a_disk_that_signed_it() {
     let (log, anchored) = (&world.log, world.log.last().unwrap());
     let remains = &Remains::by_epoch(&world.hosts[1].data.wal)[&anchored.epoch()];
     let earlier = |epoch| log.archive.get(&epoch).cloned();
-    let again = remains.salvage(&log.genesis, &anchored.signed, earlier);
+    let again = remains.salvage(
+        (&log.genesis, &anchored.signed),
+        &world.hosts[1].secrets.recipes,
+        earlier,
+    );
     assert_eq!(again.as_ref(), Some(&**anchored));
 }
 

@@ -1,4 +1,4 @@
-//! Computing an anchored batch again from its parcels alone, when its digests are lost.
+//! Computing an anchored batch again from its parcels and a key folder's recipe.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use tidemark_types::{Hash, Parcel};
 use crate::world::World;
 
 /// The disks also hold this many parcels that no agreed digest listed.
-fn assert_is_computed_again(extras: u8) {
+fn assert_is_computed_again(extras: u8, has_recipe: bool) {
     let mut world = World::new();
     world.run_for(3);
     let epoch = world.submit(0).unwrap().deadline();
@@ -24,7 +24,11 @@ fn assert_is_computed_again(extras: u8) {
 
     let (log, remains) = (&world.log, &Remains::by_epoch(&records)[&epoch]);
     let anchored = &log.archive[&epoch];
-    let again = remains.salvage(&log.genesis, &anchored.signed, |it| {
+    let recipes = match has_recipe {
+        true => &world.hosts[1].secrets.recipes[..],
+        false => &[],
+    };
+    let again = remains.salvage((&log.genesis, &anchored.signed), recipes, |it| {
         log.archive.get(&it).cloned()
     });
     assert!(again.as_ref() == Some(anchored), "its entries are lost");
@@ -32,17 +36,15 @@ fn assert_is_computed_again(extras: u8) {
 
 #[test]
 fn a_batch_is_computed_again_from_its_parcels() {
-    assert_is_computed_again(0);
+    assert_is_computed_again(0, false);
 }
 
 #[test]
 fn and_from_those_and_a_few_that_it_left_out() {
-    (1..=3).for_each(assert_is_computed_again);
+    (1..=3).for_each(|it| assert_is_computed_again(it, true));
 }
 
-// Open bug: journal/bugs/rescues/entries-survive-only-in-pieces.md
 #[test]
-#[should_panic(expected = "its entries are lost")]
 fn a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out() {
-    assert_is_computed_again(20);
+    assert_is_computed_again(20, true);
 }

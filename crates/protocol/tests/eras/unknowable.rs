@@ -10,7 +10,6 @@ fn rescue_and_resume(world: &mut World, signers: &[usize]) {
     world.assert_resumes(signers);
 }
 
-#[test]
 /// A limit of the fault model. A block snapshot keeps its stamp, so this is what a power cut looks like.
 #[test]
 #[should_panic(expected = "it made a rival")]

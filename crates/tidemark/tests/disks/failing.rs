@@ -199,6 +199,13 @@ async fn so_does_one_whose_key_folder_fails() {
 }
 
 #[tokio::test]
+async fn and_one_that_cannot_keep_a_batch_beside_its_key() {
+    let points = [("write", 1), ("write", 3), ("sync", 2), ("sync", 3)];
+    let points = points.map(|(call, nth)| at(call, ".batches", nth));
+    suffer_all(VICTIM, in_turn(points)).await;
+}
+
+#[tokio::test]
 async fn and_one_that_cannot_record_how_far_its_batches_are_anchored() {
     let points = ["write", "sync"].map(|call| at(call, "anchored", 2));
     suffer_all(VICTIM, in_turn(points)).await;

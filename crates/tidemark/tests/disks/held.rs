@@ -1,8 +1,12 @@
 //! Tests of the key folder's copy of the batches that are not anchored.
 
-use tidemark_lab::mesh::Node;
+use std::fs;
+use std::process::Command;
 
-use crate::rig::{Rig, VALIDATORS, until};
+use tidemark_lab::mesh::Node;
+use tidemark_types::ValidatorId;
+
+use crate::rig::{PROGRAM, Rig, VALIDATORS, assert_fails_saying, until};
 
 #[tokio::test]
 async fn one_key_folder_saves_every_batch_that_its_validator_has_shown() {
@@ -10,22 +14,34 @@ async fn one_key_folder_saves_every_batch_that_its_validator_has_shown() {
     rig.receipt().await;
     rig.mesh.kill(&[Node::Anchor]);
     let epoch = rig.receipt().await.deadline();
-    let keeper = rig.client.validator(tidemark_types::ValidatorId(3));
+    let keeper = rig.client.validator(ValidatorId(3));
     let shown = until("its batch", async || keeper.header(epoch).await.ok()?).await;
     rig.wipe_data_folders(&VALIDATORS);
     (VALIDATORS[..3].iter()).for_each(|it| rig.lose_held_batches(*it));
 
-    rig.launch(&[Node::Anchor]);
-    until("the log", async || {
-        rig.client.anchor().anchor_status().await.ok()
-    })
-    .await;
+    rig.resume_anchor().await;
     for node in VALIDATORS {
         rig.sign_rescue(node, &["--accept-the-risk", "--give-up-before=1000000"]);
     }
     rig.rescue(&VALIDATORS);
-    assert_eq!(
-        rig.anchored().await.get(epoch.0 as usize),
-        Some(&shown.hash)
-    );
+    let anchored = rig.anchored().await;
+    assert_eq!(anchored.get(epoch.0 as usize), Some(&shown.hash));
+}
+
+#[tokio::test]
+async fn nothing_is_signed_unless_the_signature_can_be_saved() {
+    let rig = Rig::start().await;
+    let node = VALIDATORS[0];
+    rig.mesh.kill(&[node]);
+    let file = rig.rescue_file(node);
+    let mut command = Command::new(PROGRAM);
+    command.args(["rescue", "sign", "--accept-the-risk"]);
+    command.arg(file.with_file_name("missing/rescue.json"));
+    command.arg("--config").arg(rig.mesh.network.config(node));
+    assert_fails_saying(command.output().unwrap(), "nothing was signed");
+
+    let refused = rig.sign_rescue(node, &["--accept-the-risk", "--number=7"]);
+    assert_fails_saying(refused, "the next rescue is number 1");
+    assert!(!fs::exists(file).unwrap());
+    rig.resume(&[node]).await;
 }

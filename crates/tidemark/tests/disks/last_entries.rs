@@ -27,13 +27,18 @@ async fn stop_after(rig: &Rig, epoch: Epoch) {
 
 /// Has validator 0 leave a parcel with these claims in the first epoch that a rescue would reopen.
 async fn leave_a_parcel(rig: &Rig, claims: &[Claim]) -> Epoch {
-    let (log, genesis, lane) = (rig.client.anchor(), rig.client.genesis(), ValidatorId(0));
+    let log = rig.client.anchor();
     let last = log.anchor_status().await.unwrap().next.minus(1);
     let last = log.header(last).await.unwrap().unwrap().batch.header;
+    leave_a_parcel_in(rig, last.schedule.open[0].epoch, claims).await
+}
+
+async fn leave_a_parcel_in(rig: &Rig, epoch: Epoch, claims: &[Claim]) -> Epoch {
+    let (log, genesis, lane) = (rig.client.anchor(), rig.client.genesis(), ValidatorId(0));
     let (owner, submitter) = (key_of(rig, lane), submitter_key(SEED, 0));
     let submissions = Vec::from_iter(claims.iter().map(|it| it.sign(genesis, &submitter)));
     let header = ParcelHeader {
-        epoch: last.schedule.open[0].epoch,
+        epoch,
         lane,
         height: Height(0),
         previous: Hash::ZERO,
@@ -104,8 +109,9 @@ fn keep_only_lanes(rig: &Rig, index: u8, epoch: Epoch, is_kept: impl Fn(Validato
     wal.append(&group, u64::MAX, 0).unwrap();
 }
 
-#[tokio::test]
-async fn signers_pool_the_parcels_of_an_anchored_batch_that_none_of_them_can_compute_alone() {
+/// Stops a mesh in which only validators 2 and 3 have parcels of an anchored batch, and each has only some.
+/// Only validator 1's key folder has its recipe. Returns the receipts of two of its votes.
+async fn scatter_a_batch() -> (Rig, [Receipt; 2]) {
     let rig = Rig::start_with(|it| it.epoch_ms = 3000).await;
     // Every receipt now needs the acks of both good disks.
     rig.mesh.kill(&VALIDATORS[..1]);
@@ -129,15 +135,51 @@ async fn signers_pool_the_parcels_of_an_anchored_batch_that_none_of_them_can_com
     };
     let (receipts, epoch, lane) = until("votes in two lanes", in_two_lanes).await;
     stop_after(&rig, epoch).await;
-    rig.wipe(&VALIDATORS[..2]);
+    rig.wipe_data_folders(&VALIDATORS[..2]);
     keep_only_lanes(&rig, 2, epoch, |it| it == lane);
     keep_only_lanes(&rig, 3, epoch, |it| it != lane);
+    (rig, receipts)
+}
 
-    rig.rescue(&VALIDATORS);
+async fn assert_is_whole_again(rig: &Rig, receipts: &[Receipt; 2]) {
     rig.launch(&VALIDATORS);
+    let epoch = receipts[0].claim().epoch;
     let copy = async || rig.server(0).batch_bytes(epoch).await.ok();
     let batch = FinalBatch::from_bytes(&until("its entries", copy).await).unwrap();
     assert!(receipts.iter().all(|it| batch.lists(it.claim())));
+}
+
+#[tokio::test]
+async fn signers_pool_the_parcels_of_an_anchored_batch_that_none_of_them_can_compute_alone() {
+    let (rig, receipts) = scatter_a_batch().await;
+    rig.wipe(&VALIDATORS[..2]);
+    rig.rescue(&VALIDATORS);
+    assert_is_whole_again(&rig, &receipts).await;
+}
+
+/// A liar leaves a parcel that the batch did not take, so only the recipe helps. Each signs once.
+async fn assert_a_recipe_serves_in_this_order(signers: [usize; 4]) {
+    let (rig, receipts) = scatter_a_batch().await;
+    let stray = Claim {
+        hash: Hash::ZERO,
+        ..*receipts[0].claim()
+    };
+    leave_a_parcel_in(&rig, stray.epoch, &[stray]).await;
+    for signer in signers {
+        rig.sign_giving_up_what_is_lost(VALIDATORS[signer], &[]);
+    }
+    assert_succeeds(rig.submit_once_copied(&VALIDATORS, &[]));
+    assert_is_whole_again(&rig, &receipts).await;
+}
+
+#[tokio::test]
+async fn a_recipe_tells_them_from_a_stray_parcel_if_its_holder_signs_first() {
+    assert_a_recipe_serves_in_this_order([1, 0, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn and_if_its_holder_signs_last() {
+    assert_a_recipe_serves_in_this_order([2, 3, 0, 1]).await;
 }
 
 #[tokio::test]

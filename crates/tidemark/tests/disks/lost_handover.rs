@@ -1,4 +1,4 @@
-//! A change of committee that the anchor log missed, and of which every batch is then lost.
+//! A change of committee that the anchor log missed, and after which every data folder is lost.
 
 use std::fs;
 use std::path::PathBuf;
@@ -8,13 +8,19 @@ use tidemark_store::{Archive, Folder, Label};
 use tidemark_types::files::read_key;
 use tidemark_types::{Change, Handover};
 
-use crate::rig::{Rig, VALIDATORS, assert_fails_saying, until};
+use crate::rig::{Rig, VALIDATORS, assert_fails_saying, assert_succeeds, until};
 
 const GIVE_UP: [&str; 2] = ["--accept-the-risk", "--give-up-before=1000000"];
 
-/// Changes a limit while the log is down, and then wipes every validator's data folder. Returns the
+/// Changes a limit while the log is down, and then destroys every copy of those batches. Returns the
 /// file of the handovers that were saved just before that.
 async fn lose_a_handover(rig: &Rig) -> PathBuf {
+    let saved = hand_over_without_the_log(rig).await;
+    rig.wipe(&VALIDATORS);
+    saved
+}
+
+async fn hand_over_without_the_log(rig: &Rig) -> PathBuf {
     rig.save().await;
     rig.mesh.kill(&[Node::Anchor]);
     let key_file = |node| {
@@ -43,8 +49,59 @@ async fn lose_a_handover(rig: &Rig) -> PathBuf {
     let handovers = async || rig.mesh.get(VALIDATORS[0], "/v1/handovers").await.ok();
     let saved = rig.folder.path().join("handovers.json");
     fs::write(&saved, until("the handovers", handovers).await).unwrap();
-    rig.wipe(&VALIDATORS);
     saved
+}
+
+/// No operator gives anything up. The first rounds answer the log's roll call, and give it the batches.
+async fn assert_the_handover_is_kept(rig: &Rig, everyone: &[Node], successors: &[Node]) {
+    rig.wipe_data_folders(everyone);
+    let final_before = everyone.iter().map(|it| rig.final_before(*it)).max();
+    rig.resume_anchor().await;
+    for node in [everyone, everyone].concat() {
+        rig.sign_rescue(node, &["--accept-the-risk"]);
+    }
+    for &node in successors {
+        assert_succeeds(rig.sign_rescue(node, &["--accept-the-risk"]));
+    }
+    assert_succeeds(rig.submit_rescue(successors, &[]));
+    let log = rig.client.anchor();
+    assert!(Some(log.anchor_status().await.unwrap().next) >= final_before);
+    let handovers = log.handovers(0).await.unwrap();
+    assert!(matches!(
+        handovers[..],
+        [Handover::Batch(_), Handover::Rescue(_)]
+    ));
+    rig.launch_without_entries(successors);
+    rig.save().await;
+}
+
+#[tokio::test]
+async fn key_folders_keep_a_handover_that_the_log_missed() {
+    let rig = Rig::start().await;
+    hand_over_without_the_log(&rig).await;
+    assert_the_handover_is_kept(&rig, &VALIDATORS, &VALIDATORS).await;
+}
+
+#[tokio::test]
+async fn and_one_to_a_wholly_new_committee() {
+    let rig = Rig::start_with_newcomers(Vec::from_iter(0..4), |_| {}).await;
+    let newcomers = [0, 1, 2, 3].map(|it| rig.mesh.take_newcomer(it).unwrap());
+    rig.save().await;
+    rig.mesh.kill(&[Node::Anchor]);
+    let has_taken_over = async || {
+        let Handover::Batch(signed) = rig.server(0).handovers(0).await.ok()?.pop()? else {
+            unreachable!("there has been no rescue")
+        };
+        let first = signed.header.schedule.newest().epoch;
+        (rig.status(newcomers[0]).await?.next > first.next()).then_some(())
+    };
+    tokio::select! {
+        biased;
+        () = until("the new committee's batches", has_taken_over) => {}
+        Err(error) = rig.mesh.amend(&VALIDATORS, &newcomers, |_| {}) => panic!("{error}"),
+    }
+    let everyone = [VALIDATORS, newcomers].concat();
+    assert_the_handover_is_kept(&rig, &everyone, &newcomers).await;
 }
 
 async fn assert_can_be_given_up(rig: &Rig) {

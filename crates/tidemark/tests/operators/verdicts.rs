@@ -165,6 +165,15 @@ fn without_the_anchor_log_no_command_claims_what_only_it_could_show() {
     };
     processes.remove(0);
     assert!(apply("revoke 0").contains("a rescue could still undo it"));
+    // Each batch opens one epoch, so a second epoch with the amendment shows that its batch has a successor.
+    let has_a_successor = |seat| {
+        let latest = get(network.ports.api(seat), "/v1/batches/latest").unwrap_or_default();
+        let latest = latest.parse::<Value>().unwrap_or_default();
+        let open = latest["batch"]["header"]["schedule"]["open"].as_array();
+        let amended = |it: &&Value| it["editions"]["registry"]["number"] == 1;
+        open.into_iter().flatten().filter(amended).count() > 1
+    };
+    assert!((0..4).any(has_a_successor), "the command returned too soon");
 
     desk.run("registry draft orders.txt old.json --expires-in 5s");
     desk.run("amend draft 1.json --no-registrar --expires-in 5s");

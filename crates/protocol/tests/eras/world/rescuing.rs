@@ -11,6 +11,7 @@ use super::{Host, World};
 impl Host {
     /// Copies a step's batches to the key folder, with the amendments that they name.
     pub(super) fn hold(&mut self, writes: &Writes) {
+        self.secrets.recipes.extend_from_slice(&writes.recipes);
         for whole in &writes.batches {
             let Offer { batch, results } = Offer::from(&**whole);
             let editions = batch.header.schedule.newest().editions;
@@ -61,8 +62,10 @@ impl World {
         }
         let mut signatures = Vec::new();
         for &signer in signers {
-            let Host { key, data, .. } = &mut self.hosts[signer];
-            data.extend_towards(&self.log);
+            let Host {
+                key, data, secrets, ..
+            } = &mut self.hosts[signer];
+            data.extend_towards(&self.log, &secrets.recipes);
             signatures.push(rescue.approve(&self.founding, key));
             // The real log gives these back after the start.
             data.wal.extend_from_slice(&self.log.wal);

@@ -8,15 +8,15 @@ use tidemark_client::Server;
 use tidemark_types::api::{AnchorState, Offer};
 use tidemark_types::{AmendmentLog, Epoch, Genesis};
 
+use super::advice::{NO_LOG, NO_QUORUM_YET};
 use crate::anchoring::{self, Holder, OFFER_BYTES};
 use crate::history::History;
-use crate::keys::KeyFolder;
-use crate::rescue::{NO_LOG, NO_QUORUM_YET};
+use crate::holding::HeldBatches;
 use crate::{anchor_copies, copies};
 
 pub struct Surplus<'a> {
     history: &'a History,
-    key_folder: &'a KeyFolder,
+    held: &'a HeldBatches,
     /// Every era that the signer or the anchor log knows of.
     eras: Genesis,
     /// The eras up to the last that the signer's own folders show.
@@ -30,12 +30,12 @@ pub struct Surplus<'a> {
 
 impl<'a> Surplus<'a> {
     /// `eras` are those of the data folder, and any later ones that the anchor log has told of.
-    pub fn new(history: &'a History, key_folder: &'a KeyFolder, mut eras: Genesis) -> Self {
+    pub fn new(history: &'a History, held: &'a HeldBatches, mut eras: Genesis) -> Self {
         let last = history.latest().pop();
         let replaced_from = last.and_then(|it| eras.replaced_from(it.header()));
         let archived_before = replaced_from.unwrap_or(history.next());
         let (mut own_eras, mut end) = (Genesis::clone(&history.genesis()), archived_before);
-        let (held, mut amendments) = (key_folder.held(), history.library.log());
+        let mut amendments = history.library.log();
         for Offer { batch, .. } in held.batches(Epoch(0)..Epoch(u64::MAX), &eras.clone()) {
             end = end.max(batch.header.epoch.next());
             if eras.follow(&batch) == Ok(true) {
@@ -45,7 +45,7 @@ impl<'a> Surplus<'a> {
         held.add_amendments_to(&mut amendments);
         Self {
             history,
-            key_folder,
+            held,
             eras,
             own_eras,
             amendments,
@@ -63,8 +63,9 @@ impl<'a> Surplus<'a> {
         archived
             .filter(|_| epoch < self.archived_before)
             .or_else(|| {
-                let held = self.key_folder.held();
-                held.batches(epoch..epoch.next(), &self.eras).next_back()
+                self.held
+                    .batches(epoch..epoch.next(), &self.eras)
+                    .next_back()
             })
     }
 
@@ -73,7 +74,7 @@ impl<'a> Surplus<'a> {
         format!(
             "Only if no copy of what the log needs is left anywhere, move this data folder aside, and \
              {} too, which gives up all that they hold",
-            self.key_folder.held().path().display()
+            self.held.path().display()
         )
     }
 
