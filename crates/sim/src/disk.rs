@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_protocol::{Disk, Output, Position, Record, Unsynced, Writes};
-use tidemark_types::{AmendmentLog, Epoch, FinalBatch, Genesis, ValidatorId};
+use tidemark_types::{AmendmentLog, Epoch, FinalBatch, Genesis, Hash, ValidatorId};
 
 use crate::dice::Dice;
 
@@ -59,6 +59,23 @@ pub(crate) struct KeyFolder {
     pub final_before: Epoch,
     /// The shares of coins that have been deleted.
     pub erased: Vec<Vec<u8>>,
+    /// The hashes of the batches of which it has a copy.
+    pub batches: BTreeMap<Epoch, Hash>,
+    /// The highest epoch for which it has a recipe.
+    pub last_recipe: Option<Epoch>,
+}
+
+impl KeyFolder {
+    /// How far the chain was final here, less the batches that a rescue among these eras has replaced.
+    pub fn final_before_in(&self, eras: &Genesis) -> Epoch {
+        let restarts = eras.eras().iter().filter_map(|it| it.restart.as_ref());
+        let new = restarts.filter(|it| it.era > self.ended_before);
+        new.map(|it| it.epoch).fold(self.final_before, Epoch::min)
+    }
+
+    pub fn held_before(&self) -> Epoch {
+        (self.batches.keys().next_back()).map_or(Epoch(0), |it| it.next())
+    }
 }
 
 impl SimDisk {
@@ -110,15 +127,7 @@ impl SimDisk {
 
     /// Cuts off the batches that a rescue has replaced, as the shell does at each start.
     pub fn cut_replaced(&mut self) {
-        let restarts = self
-            .genesis
-            .eras()
-            .iter()
-            .filter_map(|it| it.restart.as_ref());
-        let new = restarts.filter(|it| it.era > self.keys.ended_before);
-        self.keys.final_before = new
-            .map(|it| it.epoch)
-            .fold(self.keys.final_before, Epoch::min);
+        self.keys.final_before = self.keys.final_before_in(&self.genesis);
         let last = self.last_batch().map(|it| it.header());
         if let Some(first) = last.and_then(|it| self.genesis.replaced_from(it)) {
             self.archive.split_off(&first);
@@ -210,6 +219,10 @@ impl SimDisk {
         }
         let batches = writes.batches.iter().map(|it| (it.epoch(), it.clone()));
         self.archive.extend(batches);
+        let copies = writes.batches.iter().map(|it| it.header());
+        (self.keys.batches).extend(copies.map(|it| (it.epoch, it.hash())));
+        let recipes = writes.recipes.iter().map(|it| it.epoch);
+        self.keys.last_recipe = self.keys.last_recipe.max(recipes.max());
         self.wal.extend_from_slice(&writes.records);
         self.keys.final_before = writes.final_before.unwrap_or(self.keys.final_before);
         if let Some(erasure) = &writes.erasure {
@@ -232,6 +245,7 @@ impl SimDisk {
             .records
             .truncate(kept.saturating_sub(lengths[0] + lengths[1]));
         Writes {
+            recipes: Vec::new(),
             prune_below: None,
             erasure: None,
             final_before: None,

@@ -193,6 +193,7 @@ impl Scenario {
             ValidatorSet::EMPTY
         };
         self.deal(start..end, Harm::Rescue { lost, absent });
+        self.keeps_copies = self.seed % 32 >= 16;
         if dice.percent(70) {
             let down_at = start.saturating_sub(dice.roll(0..=5 * EPOCH_MS));
             self.deal(down_at..end, Harm::StopAnchorLog);

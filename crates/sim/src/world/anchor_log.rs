@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, Genesis, ValidatorSet};
+use tidemark_types::{Epoch, Genesis, ValidatorId, ValidatorSet};
 
 use super::World;
 use super::era::oldest_at_work;
@@ -42,17 +42,24 @@ impl World<'_> {
             validators.contains(host.id) && host.is_running() && self.reaches_anchor_log(host.id)
         };
         let offering = self.hosts.iter().filter(is_offering).map(|host| host.id);
-        self.anchor_from(offering.collect());
+        self.anchor_from(offering.collect(), ValidatorSet::EMPTY);
     }
 
-    /// Extends the log by as many batches as these operators hold.
-    pub(super) fn anchor_from(&mut self, operators: ValidatorSet) {
+    /// Extends the log by as many batches as these operators' archives hold, and the key folders of `signers`.
+    pub(super) fn anchor_from(&mut self, operators: ValidatorSet, signers: ValidatorSet) {
         let log = &mut self.anchor_log;
+        let disk = |it: ValidatorId| &self.hosts[it.index()].disk;
         for batch in &self.chain[log.next_epoch.0 as usize..] {
-            let mut held = operators
+            let epoch = batch.epoch();
+            let mut archived = operators
                 .iter()
-                .filter_map(|it| self.hosts[it.index()].disk.archive.get(&batch.epoch()));
-            if !held.any(|it| it.header() == batch.header()) {
+                .filter_map(|it| disk(it).archive.get(&epoch));
+            let mut copies = signers
+                .iter()
+                .filter_map(|it| disk(it).keys.batches.get(&epoch));
+            if !archived.any(|it| it.header() == batch.header())
+                && !copies.any(|it| *it == batch.header().hash())
+            {
                 return;
             }
             if log.genesis.is_news(&batch.signed) {

@@ -107,6 +107,28 @@ fn what_a_rescue_replaced_is_of_no_use_to_a_liar_that_kept_it() {
     assert!(sweep.rescues.of_handovers > 20, "\n{sweep}");
 }
 
+/// The anchor log stops before the handover, and every data folder is lost at some moment of it. The world
+/// checks that no signer has to give anything up.
+#[test]
+fn key_folders_keep_a_rescue_from_replacing_any_batch_that_has_a_successor() {
+    let sweep = passes(30, |seed| {
+        let rescue = Harm::Rescue {
+            lost: machines(0..6),
+            absent: ValidatorSet::EMPTY,
+        };
+        let blows = vec![
+            (2 * EPOCH_MS + seed * EPOCH_MS / 10..10 * EPOCH_MS, rescue),
+            (epochs(1..10), Harm::StopAnchorLog),
+        ];
+        Scenario {
+            keeps_copies: true,
+            without_entries: machines(0..6),
+            ..handing_over(seed, 1, [0, 1, 3, 4], Attack::Reminisce, blows)
+        }
+    });
+    assert_eq!((sweep.rescues.all, sweep.rescues.of_batches), (30, 0));
+}
+
 /// Validator 2 may lose its disk, since it has retired. But the rescue replaces the handover, and so
 /// puts it back in one committee with the liar, who takes no part. It must therefore sign.
 #[test]
