@@ -48,10 +48,12 @@ Asking a person does not change the view, unless that person knows more. One who
 
 In one run a disk has burned. In the other it is cut off, and holds the only copy of a final batch. The signers' views are the same. If they ever go on, their batch for that
 epoch is a second one. Skipping the epoch breaks the order, and its receipts too if the disk has burned. **Waiting keeps every promise,** since those let a mesh with no quorum pause.
-But it may last for ever. So the mesh waits, and only its operators can choose otherwise, with `--give-up-before`. Two things follow from that choice:
+But it may last for ever. So the mesh waits, and only its operators can choose otherwise.
+
+We once applied this to every unanchored batch, which went too far. The signers had seen most of those, and now [they keep them](held-batches.md). The argument covers a last batch that no honest signer held,
+and batches whose copies in the key folders are lost too, which only `--give-up-before` replaces. Two things follow from that last resort:
 
 - **Amendments go with their batches.** If no copy is left, a run in which a key was revoked looks like one in which it was not, and must be served. So the key works again, and a number can pass to another.
-  The registrar [is told of success once its change is final](bugs/registry/applied-before-anchored.md), with a warning if it is not yet anchored.
 - **The contract keeps a batch that was given up.** To it the rescued mesh's batch looks just like a rival from stolen shares, and taking it would give one epoch two answers. Before either is
   posted, the old attestation looks as it would if there had been no rescue.
 
@@ -80,7 +82,6 @@ shares are erased already, and leavers are told to destroy their keys.
 
 These parts are not covered by the argument. We built a fix for each, and kept none:
 
-- [Reviving an amendment that a signer still holds](bugs/rescues/rescue-undoes-amendments.md).
 - [Asking the log before every answer](bugs/rescues/liar-passes-off-a-replaced-batch.md).
 - [Saying "cannot tell" until the rescued mesh has made a batch](bugs/rescues/log-hides-a-rescue.md).
 
@@ -90,7 +91,8 @@ These are expected to fail.
 
 | where | what |
 |---|---|
-| `crates/protocol/tests/eras/unknowable.rs` | a batch out of reach; a revocation with no copy, and with one; restored machines; a second rescue; a forged batch |
+| `crates/protocol/tests/eras/holding.rs` | a last batch that no signer held; a revocation with no copy |
+| `crates/protocol/tests/eras/unknowable.rs` | restored machines; a second rescue; a forged batch |
 | `crates/client/tests/hostile/unknowable.rs` | a liar; a log that hides a rescue, or shows one; a reader with one URL |
 | `contracts/test/posting.test.js` | a batch that was given up; retired shares |
 | `nor_does_it_together_with_an_old_data_folder` | a revived era |

@@ -1,13 +1,16 @@
-# After a rescue, a receipted vote on an intact disk is lost with its bundle
+# After a rescue, a receipted vote on an intact disk was lost with its bundle
 
-**Status:** open.  **Found by:** a review, and then a tester on real processes.
+**Status:** fixed, unless the key folders' copies are lost too.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** A fleet bundled a vote for a founding project with one for a new project. A rescue gave up the batch that had added the new one.
 The intact disk returned within the late window, and the first vote still ended `absent`.
 
 **Cause.** `seats/orphans.rs` drops a bundle that is refused for good, and nobody can sign its claims apart.
 
-**What was tried.** `b59cc06d`, on the branch `attempt/late-orphans`, lets a parcel carry such a bundle with the disallowed claim *struck*. That claim serves only to check the signature, and
+**Fix.** The rescue no longer undoes the project. A receipt for it needs acks from a quorum that holds the batch which added it, and
+[they hold that in their key folders](../../held-batches.md). That page gives the cost.
+
+**What was tried first.** `b59cc06d`, on the branch `attempt/late-orphans`, lets a parcel carry such a bundle with the disallowed claim *struck*. That claim serves only to check the signature, and
 has no receipt and no entry. It works: `version_2_lists_what_the_registry_allows_of_an_orphaned_bundle` passes there. It was not kept, for three reasons.
 
 - A released validator takes such a parcel for a forgery. So it needs a new version of the protocol, which no network has until its operators vote for it, or a new format, which ends upgrades by a rolling restart.
@@ -17,7 +20,5 @@ has no receipt and no entry. It works: `version_2_lists_what_the_registry_allows
 Two cures need no new rule for parcels, and were not built. Applying the lost amendment again would ignore its expiry, on which a registrar relies. Answering `unbundle` while an amendment
 is not anchored would refuse honest bundles whenever the log is down, and would not bind a lying validator.
 
-**Cost.** That receipt is broken. It takes more than f lost disks, and a rescue `--without-the-rest`, which gives up by name what only the absent disks hold.
-
-**Test.** `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle`, in `crates/protocol/tests/eras/orphans.rs`, is expected to fail.
-`tests/known/run orphan-is-lost-with-its-bundle` shows it on real processes.
+**Test.** `and_so_is_one_whose_other_project_was_added_while_the_log_was_down`, in `crates/protocol/tests/eras/orphans.rs`, and `tests/known/run orphan-is-lost-with-its-bundle` on real processes.
+`an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` also loses the key folders' copies, and is expected to fail.

@@ -1,13 +1,16 @@
-# A rescue replaces final batches whose copies are merely out of reach
+# A rescue replaced final batches whose copies were merely out of reach
 
-**Status:** open.  **Found by:** the outside check.
+**Status:** fixed, but for a last batch that no honest signer held.  **Found by:** the outside check.
 
-**How it shows.** The signers give `--give-up-before`, and a disk that was only cut off then returns. Its batches have been replaced, and their receipts broken.
+**How it showed.** The signers gave `--give-up-before`, and a disk that was only cut off then returned. Its batches had been replaced, and their receipts broken.
 
-**Cause.** The signers cannot tell a lost disk from a silent one.
+**Cause.** The signers had seen those batches final themselves, but their key folders recorded only that fact.
 
-**Why it stays open.** [Any batch that they make rivals the absent one](../../what-cannot-be-known.md#a-rescue-is-a-choice). Waiting keeps every promise, and is the default.
+**A wrong guess.** We thought that no fix was possible, since the signers cannot tell a lost disk from a silent one. They need not tell, if they have the batches.
 
-**What to do.** Wait for every operator, and name every observer with `--from`.
+**Fix.** [The key folder keeps every unanchored batch](../../held-batches.md), and no flag replaces a batch of which a signer has a copy. That page gives the cost.
 
-**Test.** `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach`, in `crates/protocol/tests/eras/unknowable.rs`, is expected to fail.
+**What is left.** A batch that was final only at absent validators or liars, and so has no successor. [Any batch that the signers make rivals it](../../what-cannot-be-known.md#a-rescue-is-a-choice).
+
+**Test.** `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach`, in `crates/protocol/tests/eras/holding.rs`, and `one_key_folder_saves_every_batch_that_its_validator_has_shown` on real processes.
+`and_a_last_batch_that_was_final_only_there` is expected to fail.
