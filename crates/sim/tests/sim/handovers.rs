@@ -1,7 +1,8 @@
 //! Tests in which the committee changes.
 
 use tidemark_protocol::Mark::{AmendmentsFetched, Barred, CaughtUp, Forgot, Gap};
-use tidemark_sim::scenario::{Aftermath, Blow, Harm, Term, Traffic};
+use tidemark_sim::liar::Attack;
+use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role, Term, Traffic};
 use tidemark_sim::{EPOCH_MS, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
@@ -44,8 +45,17 @@ fn assert_passes(seeds: u64, eras: usize, scenario: impl Fn(u64) -> Scenario + S
 #[test]
 fn runs_with_handovers_reach_the_rare_paths_too() {
     let drawn = (0..).map(|seed| Scenario::draw(Scenario::usual_size(seed), seed));
-    let runs = Vec::from_iter(drawn.filter(|it| it.terms.len() > 1).take(150));
-    let sweep = sweep(0..150, all_cores(), 1, |run| runs[run as usize].clone());
+    let mut runs = Vec::from_iter(drawn.filter(|it| it.terms.len() > 1).take(150));
+    // Few liars that are drawn fork their lanes, so some of the runs are played again with liars that all do.
+    let is_liar = |role: &Role| matches!(role, Role::Liar(_) | Role::Plotter(_));
+    let with_liars = runs.iter().filter(|it| it.roles.iter().any(is_liar));
+    let mut forked = Vec::from_iter(with_liars.take(20).cloned());
+    let roles = forked.iter_mut().flat_map(|it| &mut it.roles);
+    (roles.filter(|it| is_liar(it))).for_each(|it| *it = Role::Liar(vec![Attack::ForkLane]));
+    runs.extend(forked);
+    let sweep = sweep(0..runs.len() as u64, all_cores(), 1, |run| {
+        runs[run as usize].clone()
+    });
     assert!(sweep.failures.is_empty(), "\n{sweep}");
     for mark in [AmendmentsFetched, Barred, CaughtUp, Forgot, Gap] {
         assert!(
