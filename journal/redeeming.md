@@ -34,10 +34,16 @@ New rescues are signed under a new tag. A released reader cannot follow one, so 
 
 ## What it costs
 
-These figures are computed from the limits, and not measured.
+We measured four validators on one busy machine, with 4 s epochs of 24,000 votes. Three disks were lost near a cutoff, and the fourth returned after the late window, while the load went on.
+21,758 receipts had missed their deadline, and 22,022 votes were redeemed in 21 batches. The audit found none listed twice. Meanwhile all 633,286 new votes got receipts and were on time, and the longest lag was 56 ms.
+The file `listings` grew to 1.2 MB.
+
+That is half the rate that we had computed. A petition is filled with whole parcels, so it holds a little more than a digest can name, and every second batch lists only that remainder. It is slow but loses nothing, so we left it.
+
+The other figures are computed from the limits.
 
 - A network that has had no rescue does no more work, and its digests have the same bytes.
-- A batch redeems about 2,048 votes, which adds 96 kB to each digest. A whole epoch of 120,000 votes takes 59 epochs, or 12 minutes.
+- A digest names at most 2,048 votes, which adds 96 kB to it. From one disk, a whole epoch of 120,000 votes takes about 118 epochs, or 24 minutes.
 - Each rescue leaves its epochs' listed claims in memory and in the file `listings` for good. At 120,000 votes an epoch, seven epochs take about 10 MB and 3 MB. A redeemed claim adds 56 bytes to the file.
 - A score of a range that includes a rescue reads every batch since, which is 4 GB for each day at the rated load.
 - Liars' petitions can take a quarter of one background thread.
