@@ -39,3 +39,66 @@ What is the largest crowd of lone TLS clients whose worst epoch counts 99.9%, wh
 
 One machine cannot say. The validators alone have 100 cores between them, the clients' handshakes need dozens more at a crest, and our links add no loss to TCP.
 The smallest set-up that can has a machine for each validator, one for the anchor log, and enough in each region to keep its clients on time.
+
+### The set-up
+
+Each validator had a four-core virtual machine (AMD EPYC with AVX-512) capped at 200 Mbit/s each way, with the round trips of `data/world-rtt.csv`, 1,500-byte packets, and 0.5% loss between regions.
+A process could open 20,000 files, so a validator held at most 15,000 connections. Our own unit file would allow it 20,000. The clients had up to 24 eight-core machines, in their regions:
+
+```sh
+tidemark layout net --hosts HOST,... --anchor HOST --workload crowd --scale 1.75 --seed 77 --tls
+tidemark load --mesh net/mesh.json --workload crowd --scale 1.75 --seed 77 --tls --spread --epochs 5 \
+  --first-epoch 1 --shard I/24 --per-region 7,4,3,2,2,2,2,2
+tidemark audit record --mesh net/mesh.json --tls
+```
+
+The program was that of the commit "Play lone clients in workers, and report their first epoch apart". Each row is one run of five epochs, on one seed. No run broke a promise.
+
+**These machines were slow.** In its worst second, a typical validator lost 1.2 to 1.9 of its four cores to other tenants of its host, and the unluckiest lost 3. The tunnel that carried its packets took 0.8 more at a crest.
+So no validator got over 2 cores for itself. Machines of an operator's own should do better.
+
+### The figures
+
+**The largest crowd that held was 70,000, leaving out the first epoch. 100,000 did not hold.** With the first epoch included, 50,000 counted 99.8% in one run, whose load was late, and all in another. Times are in ms.
+
+| clients | counted, first epoch | counted, worst later one | later receipt p50, p99 | later outcome p99 | worst lag | asks | connections a client | kB a client | MB |
+|---|---|---|---|---|---|---|---|---|---|
+| 50,000 | 99.81% | 99.991% | 386, 1,771 | 3,336 | 622 | 1.62 | 5.3 | 19.9 | 518 |
+| 70,000 | 99.22% | **99.950%** | 594, 2,803 | 3,355 | 1,125 | 2.49 | 5.2 | 24.9 | 715 |
+| 100,000 | 97.73% | **95.93%** | 1,029, 7,118 | 4,836 | 990 | 3.12 | 3.6 | 27.5 | 773 |
+| 50,000, with validators 0 to 7 frozen from the third crest | all | 99.930% | 948, 4,670 | 11,197 | 3,421 | 3.12 | 6.2 | | 703 |
+
+The load was on time in every epoch of the last row. In the others it ran late in the first epoch, by 1,339, 149 and 295 ms at the p99, and at 50,000 also by 228 ms in the second.
+With no fault, the worst later epoch was always the second, which meets the first one's stragglers. At 100,000 the third counted 99.87%, and the last two all, including the heavy one.
+So a crowd of that size might hold if it arrived gradually. We did not try that, nor 200,000, for which the load would have needed about 400 cores.
+
+### What fills first
+
+1. **The uplink, at every cutoff, from 50,000 clients.** All outcomes leave at once. A typical validator offered 225 Mbit/s in its busiest second at 50,000, and 414 at 100,000, and TCP sent the excess again.
+   That delays outcomes by about 2 s, and probably also a wave that comes early in the next epoch. During a wave itself the uplink carried only 50 to 120 Mbit/s.
+2. **Connections, from 70,000.** A client that has not yet surveyed the validators draws a new one for each request, and asks others when that is slow. So it holds five connections after five epochs.
+   At 70,000 the validators were at their limit of 15,000. At 100,000 they reached it within 2 s of the first wave, and from then on each newcomer evicted another.
+3. **Processors, with those handshakes. We think that this is what loses votes.** At 100,000, a validator's machine stayed over 3 of its 4 cores from the first wave until the third epoch's end.
+   Its uplink was under half full for most of that time. Validators closed 67,000 connections that had waited 5 s, and refused almost nothing for want of room in a lane.
+4. **Memory did not fill.** The largest validator held 773 MB.
+
+A client cost the validators 3.5 ms of processor time in each epoch, all of them together. Of its 27.5 kB at 100,000, peers got 4.7 and the client 22.9. The interfaces counted 33.8, with packets that were sent again.
+
+This is one validator's machine, for 3 s of the fourth wave and 3 s from that epoch's cutoff, with 100,000 clients:
+
+| | API | workers | driver | links | allocator's thread | other threads | tunnel | idle |
+|---|---|---|---|---|---|---|---|---|
+| the wave | 28% | 8% | 7% | 3% | 3% | 3% | 19% | 23% |
+| the cutoff | 20% | 3% | 3% | 1% | 1% | 3% | 21% | 40% |
+
+The API's threads take over half of the validator's time, and a third of theirs is in the kernel. The profile is flat: their largest entries are SHA-512 (2.0% of the machine) and X25519 (1.4%).
+
+### What the load needs
+
+*Wrong guess:* we expected 11 machines to be enough for 100,000 clients. They ran 5 to 8 s late with 25,000 and with 50,000, and those runs counted only 92% and 87% in their worst epochs.
+A late client times out, asks more validators and so makes more handshakes, which makes it later still. In the run of 25,000, only machines that were losing half their cores to other tenants fell behind.
+
+We then gave the validators addresses in place of names, which spares a thread for each connection, and doubled the machines. The load's allocator was also told to keep freed pages. We did not measure those apart.
+**One eight-core machine kept about 4,500 clients on time.** In a first run of 100,000, one machine had 8,500. Its tunnel dropped 1.3 million packets, and its clients were the only ones left without receipts, or nearly so.
+
+All of one machine's clients share an address, and a full validator evicts from the address that holds the most. Real clients would be evicted more evenly.
