@@ -123,8 +123,9 @@ fn a_receipt_that_cannot_be_redeemed_keeps_no_other_waiting() {
     world.wipe(&SIGNERS);
     world.rescue(&SIGNERS);
     world.start(&SIGNERS);
-    post(&mut world, &SIGNERS, &stuck);
     world.run_for(10);
+    post(&mut world, &SIGNERS, &stuck);
+    world.run_for(2);
     assert_eq!(listings(&world, receipt.claim()), []);
     post(&mut world, &SIGNERS, &receipt);
     world.run_for(7);
