@@ -1,8 +1,8 @@
 """Shows that a fleet deletes a receipt on the word of a batch that is not anchored, and whose
-promise is then broken.
+deadline is then missed.
 
 A fleet with --keep-votes 0 votes while the anchor log is down. Five epochs later every disk is
-lost, and a rescue gives up the batches that the log lacks. `verify` calls the receipt BROKEN,
+lost, and a rescue gives up the batches that the log lacks. `verify` calls the receipt redeemable,
 so the store should still have it, and give it for the repeated line. With --control the store
 has its default size.
 """
@@ -26,10 +26,13 @@ def main():
         fleet.end()
         (mesh.dir / "receipt.json").write_text(json.dumps(fleet.having("receipt")[0]["receipt"]))
         mesh.lose_disks_and_rescue()
-        verdict = json.loads(
-            mesh.run("verify", "receipt.json", "--wait", "--json", check=False).stdout
-        )["verdict"]
-        assert verdict == "broken", verdict
+        # With --wait, `verify` would hand the receipt in, and a batch would list its vote.
+        verdict, end = "pending", time.time() + 60
+        while verdict == "pending" and time.time() < end:
+            time.sleep(0.2)
+            answer = mesh.run("verify", "receipt.json", "--json", check=False).stdout
+            verdict = json.loads(answer or "{}").get("verdict", "pending")
+        assert verdict == "redeemable", verdict
         said = mesh.run("submit", "--keys", "keys", "--json", input=line, check=False).stdout
         is_gone = '"receipt"' not in said and "forgotten" in said
         return (
