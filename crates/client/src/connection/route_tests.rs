@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use hyper_rustls::MaybeHttpsStream;
 use hyper_util::client::proxy::matcher::Matcher;
 use parking_lot::Mutex;
 use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair, date_time_ymd};
-use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
+use rustls::{HandshakeKind, ServerConfig};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -292,4 +293,25 @@ async fn so_is_a_server_that_speaks_only_http_1() {
         let why = server.status().await.unwrap_err().to_string();
         assert!(why.contains(words), "{why}");
     }
+}
+
+#[tokio::test]
+async fn a_second_connection_resumes_the_first_ones_session_until_the_process_forbids_it() {
+    let (port, certificate) = tls_server(|_| {}).await;
+    let route = route("", "", &[certificate]);
+    let shake = async || {
+        let url = format!("https://localhost:{port}").parse().unwrap();
+        let MaybeHttpsStream::Https(stream) = route.connector("h2").call(url).await.unwrap() else {
+            panic!("it has no TLS");
+        };
+        let mut stream = stream.into_inner();
+        // The server's tickets come before it hangs up, which it does without a word.
+        stream.shutdown().await.unwrap();
+        _ = copy(&mut stream, &mut sink()).await;
+        stream.get_ref().1.handshake_kind().unwrap()
+    };
+    assert_eq!(shake().await, HandshakeKind::Full);
+    assert_eq!(shake().await, HandshakeKind::Resumed);
+    trust::resume_no_tls_sessions();
+    assert_eq!(shake().await, HandshakeKind::Full);
 }
