@@ -76,7 +76,8 @@ So a crowd of that size might hold if it arrived gradually. We did not try that,
 
 1. **The uplink, at every cutoff, from 50,000 clients.** All outcomes leave at once. A typical validator offered 225 Mbit/s in its busiest second at 50,000, and 414 at 100,000, and TCP sent the excess again.
    That delays outcomes by about 2 s, and probably also a wave that comes early in the next epoch. During a wave itself the uplink carried only 50 to 120 Mbit/s.
-2. **Connections, from 70,000.** A client that has not yet surveyed the validators draws a new one for each request, and asks others when that is slow. So it holds five connections after five epochs.
+2. **Connections, from 70,000.** A client asks a second validator after 700 ms, and up to nine 600 ms later, and keeps those connections. A first receipt, behind a handshake with a distant validator, usually took longer than 700 ms.
+   So a client held five connections after five epochs. *Wrong guess:* that it draws a new validator for each request. With no delays, each kept to one.
    At 70,000 the validators were at their limit of 15,000. At 100,000 they reached it within 2 s of the first wave, and from then on each newcomer evicted another.
 3. **Processors, with those handshakes. We think that this is what loses votes.** At 100,000, a validator's machine stayed over 3 of its 4 cores from the first wave until the third epoch's end.
    Its uplink was under half full for most of that time. Validators closed 67,000 connections that had waited 5 s, and refused almost nothing for want of room in a lane.
@@ -99,6 +100,6 @@ The API's threads take over half of the validator's time, and a third of theirs 
 A late client times out, asks more validators and so makes more handshakes, which makes it later still. In the run of 25,000, only machines that were losing half their cores to other tenants fell behind.
 
 We then gave the validators addresses in place of names, which spares a thread for each connection, and doubled the machines. The load's allocator was also told to keep freed pages. We did not measure those apart.
-**One eight-core machine kept about 4,500 clients on time.** In a first run of 100,000, one machine had 8,500. Its tunnel dropped 1.3 million packets, and its clients were the only ones left without receipts, or nearly so.
+**One eight-core machine kept about 4,500 clients on time.** In a first run of 100,000, one machine had 8,500. Its tunnel dropped 1.3 million packets, and 99.8% of the sends that got no receipt were its own.
 
 All of one machine's clients share an address, and a full validator evicts from the address that holds the most. Real clients would be evicted more evenly.
