@@ -17,7 +17,7 @@ cd clients/typescript
 npm ci --loglevel error
 npx biome ci --error-on-warnings
 npm run --silent build
-page=crates/node/src/api/page/tidemark.js
+page=crates/api/src/page/tidemark.js
 if ! cmp --silent dist/tidemark.js "../../$page"; then
     echo "FAILED the status page has an old client: cp clients/typescript/dist/tidemark.js $page"
     exit 1

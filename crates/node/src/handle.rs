@@ -5,6 +5,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use tidemark_history::{History, Host, Refill};
 use tidemark_http::{BatchSource, Library, Loan};
 use tidemark_protocol::{Machine, Seats, Tuning};
 use tidemark_types::api::{Offer, State, Status};
@@ -15,7 +17,6 @@ use tidemark_types::{
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use crate::history::History;
 use crate::inbox::{Call, Inbox};
 use crate::metrics::labelled;
 use crate::report::Report;
@@ -200,5 +201,23 @@ impl Handle {
             Box::new(move || drop(answer.send(found)))
         }));
         in_time(answered).await
+    }
+}
+
+impl Host for Handle {
+    fn history(&self) -> &Arc<History> {
+        &self.history
+    }
+
+    fn status(&self) -> Status {
+        self.status()
+    }
+
+    fn is_current(&self) -> bool {
+        self.report.freshness().is_current
+    }
+
+    fn refill(&self) -> &Mutex<Refill> {
+        &self.report.refill
     }
 }

@@ -19,7 +19,6 @@
 
 mod anchoring;
 mod api;
-mod attesting;
 mod commit;
 mod config;
 mod copies;
@@ -27,7 +26,6 @@ mod disk;
 mod driver;
 mod fair;
 mod handle;
-mod history;
 mod holding;
 mod identity;
 mod inbox;
@@ -49,7 +47,6 @@ mod queries;
 pub mod readiness;
 mod reclaiming;
 mod redeeming;
-mod refill;
 mod refilling;
 mod release;
 mod report;
@@ -65,7 +62,6 @@ mod upgrade;
 mod upgrade_missed;
 mod upgrade_request;
 mod upkeep;
-mod urls;
 
 pub use config::{Config, ObserverConfig};
 pub use copies::anchor_copies;

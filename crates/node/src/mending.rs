@@ -9,6 +9,9 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidemark_client::{Directory, Server};
+use tidemark_history::History;
+use tidemark_history::attesting::Servers;
+use tidemark_history::urls::validator_urls;
 use tidemark_store::{Error, Folder, Wal};
 use tidemark_types::api::{State, Status};
 use tidemark_types::{Epoch, FinalBatch, Genesis, PublicKey, SignedHeader};
@@ -17,10 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::error;
 
-use crate::attesting::Servers;
-use crate::history::History;
 use crate::timers::OUT_OF_REACH;
-use crate::urls::validator_urls;
 use crate::{Config, disk, salvage};
 
 /// Any validator's copy of a batch, if it is signed and fits this history.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::seq::IteratorRandom;
 use tidemark_client::{Server, printable};
+use tidemark_history::urls::validator_urls;
 use tidemark_protocol::{HistorySetup, ProcessSetup, Tuning, VERSION};
 use tidemark_types::api::{Addresses, State};
 use tidemark_types::{Epoch, Evidence, Genesis, Hash, files};
@@ -21,7 +22,6 @@ use crate::config::ObserverConfig;
 use crate::mending::find_copy;
 use crate::process::{Process, Runtimes};
 use crate::report::Report;
-use crate::urls::validator_urls;
 use crate::{Handle, anchoring, disk, release, terminated};
 
 /// The files in which an observer that began with one server's URL keeps what that server told it.

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::{Error, Server};
-use tidemark_types::api::{Piece, Wanted};
-use tidemark_types::{Epoch, FinalBatch, Hash, RefusalCode, encode};
+use tidemark_history::urls::validator_urls;
+use tidemark_history::{History, first_run};
+use tidemark_types::api::Piece;
+use tidemark_types::{FinalBatch, Hash, RefusalCode, encode};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 use tracing::debug;
 
 use crate::Handle;
-use crate::history::History;
 use crate::timers::{OFFER_RETRY, SHORTEST_OFFER_ROUND};
-use crate::urls::validator_urls;
 
 /// The most that one offer holds, which leaves room in a request for the batches' lengths.
 pub(crate) const MOST_BYTES: usize = 1000 << 10;
@@ -115,34 +115,6 @@ async fn offer_in_pieces(batch: &[u8], most_bytes: usize, validator: &Server) ->
         }
     }
     Ok(())
-}
-
-/// As many of the first wanted batches as are here and fit in so many bytes, or one that does not fit,
-/// and where to go on from.
-pub(crate) fn first_run(
-    history: &History,
-    wanted: Wanted,
-    most_bytes: usize,
-) -> (Vec<Vec<u8>>, Epoch) {
-    let (mut run, mut bytes, mut epoch) = (Vec::new(), 0, wanted.from);
-    // The anchor log gives hollow batches, and the validator would wait for an upload of one. It also
-    // goes on wanting those that it has hollow, so ours would be sent for ever.
-    if let Some(end) = history.given_up_until(epoch) {
-        return (run, end);
-    }
-    let is_whole = |batch: &[u8]| FinalBatch::from_bytes(batch).is_ok_and(|it| !it.is_hollow());
-    while epoch <= wanted.to
-        && let Some(batch) = history.bytes(epoch)
-        && history.given_up_until(epoch).is_none()
-        && (bytes + batch.len() <= most_bytes || run.is_empty() && is_whole(&batch))
-    {
-        (bytes, epoch) = (bytes + batch.len(), epoch.next());
-        run.push(batch);
-    }
-    if run.is_empty() {
-        epoch = history.next_held(epoch).unwrap_or(history.next());
-    }
-    (run, epoch)
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tidemark_client::Server;
+use tidemark_history::urls::{named_urls, validator_urls};
 use tidemark_protocol::HistorySetup;
 use tidemark_types::Epoch;
 use tokio::task::spawn_blocking;
@@ -21,7 +22,6 @@ use self::filling::{AT_A_VALIDATOR, AT_THE_LOG, Filling, Trails};
 use self::losses::{Denials, Judge};
 use crate::Handle;
 use crate::timers::{OUT_OF_REACH, OUTLINE_POLL};
-use crate::urls::{named_urls, validator_urls};
 
 /// How long one validator is asked before the log is tried again, since it may be slow on purpose.
 const TURN: Duration = Duration::from_secs(30);

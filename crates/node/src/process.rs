@@ -9,6 +9,7 @@ use std::{future, io, thread};
 use anyhow::{Result, anyhow};
 use rustix::process::{getpriority_process, setpriority_process};
 use tidemark_client::Server;
+use tidemark_history::attesting::attest;
 use tidemark_http::{Ports, TlsSettings};
 use tidemark_protocol::{Machine, MakeSeat, ProcessSetup, Seats};
 use tidemark_store::Folder;
@@ -18,7 +19,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::attesting::attest;
 use crate::driver::{Ending, Exits, drive};
 use crate::keys::KeyFolder;
 use crate::offering::offer_history;
@@ -135,8 +135,8 @@ impl Process {
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
         let founders = setup.history.founders.clone();
         let attesting = attest(
-            handle.clone(),
-            self.key_folder.clone(),
+            handle,
+            self.key_folder.clone().map(|it| it as _),
             founders,
             self.log.clone(),
             setup.history.without_entries,

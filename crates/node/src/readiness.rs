@@ -3,7 +3,7 @@
 
 use tidemark_ceremony::fingerprint_for;
 use tidemark_types::api::{State, Status};
-use tidemark_types::{AmendmentError, Council, Epoch, Era, Genesis};
+use tidemark_types::{Council, Epoch};
 
 /// What would keep a validator from its seat.
 #[derive(Debug, thiserror::Error)]
@@ -48,17 +48,6 @@ pub fn obstacle(status: &Status, next: &Council, format: &str, reached: Epoch) -
     lack(status, next)
         .or((peer_format(status) != format).then_some(Obstacle::Release))
         .or((lags || is_out_of_touch(status)).then_some(Obstacle::OutOfTouch))
-}
-
-/// Refuses a council that goes back to a retired coin. Its shares should have been erased, and the
-/// contract keeps only one term for each coin.
-pub fn check_coin(eras: &Genesis, next: &Council) -> Result<(), AmendmentError> {
-    let has_it = |era: &Era| era.membership.council().coin == next.coin;
-    if !has_it(eras.newest()) && eras.eras().iter().any(|it| has_it(it)) {
-        let why = "it goes back to a retired coin: hold a ceremony in a new folder";
-        return Err(AmendmentError::Council(why.into()));
-    }
-    Ok(())
 }
 
 /// The format in which a validator speaks to its peers. It is empty for a release that did not say.

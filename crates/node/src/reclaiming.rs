@@ -7,15 +7,15 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use tidemark_client::{Error, Server};
+use tidemark_history::History;
+use tidemark_history::urls::validator_urls;
 use tidemark_types::Epoch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::debug;
 
-use crate::history::History;
 use crate::offering::round;
 use crate::timers::RECLAIMING_TURN;
-use crate::urls::validator_urls;
 
 /// A turn also ends after this many requests that bring nothing, since the entries may be gone for good.
 const MOST_IN_VAIN: usize = 8;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidemark_client::Server;
+use tidemark_history::urls::validator_urls;
 use tidemark_types::api::RedeemRequest;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -12,7 +13,6 @@ use tracing::debug;
 use crate::Handle;
 use crate::offering::round;
 use crate::timers::UPKEEP_PAUSE;
-use crate::urls::validator_urls;
 
 /// The most parcels that a process with no seat posts in one round.
 const POSTED_AT_ONCE: usize = 64;

@@ -1,11 +1,11 @@
-//! Finds out when a new disk lacks no scarce [remains](crate::refill).
+//! Finds out when a new disk lacks no scarce [remains](tidemark_history::Refill).
 
+use tidemark_history::attesting::Servers;
 use tidemark_types::PublicKey;
 use tidemark_types::api::State;
 use tokio::time::sleep;
 
 use crate::Handle;
-use crate::attesting::Servers;
 use crate::timers::{OUTLINE_POLL, REFILL_POLL};
 
 /// Returns once the disk has been lost, and has the remains again or can do without.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidemark_client::{Error, Server};
+use tidemark_history::{History, NotHeld};
 use tidemark_protocol::{Disk, Recipe, Record, Remains, ShellInput, Writes};
 use tidemark_store::Folder;
 use tidemark_types::api::{Deposit, Offer};
@@ -18,7 +19,6 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::disk::Writer;
-use crate::history::{History, NotHeld};
 use crate::holding::HeldBatches;
 use crate::keys::KeyFolder;
 use crate::timers::{OFFER_RETRY, SALVAGE_RETRY};

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidemark_client::Server;
+use tidemark_history::urls::url_of;
 use tidemark_protocol::{ShellInput, Survey};
 use tidemark_types::api::Status;
 use tidemark_types::{Amendment, AmendmentKind, Change, Hash, Member, SignedAmendment};
@@ -14,8 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
-use crate::readiness::{check_coin, commonest, obstacle, peer_format};
-use crate::urls::url_of;
+use crate::readiness::{commonest, obstacle, peer_format};
 use crate::{Handle, PEER_FORMAT};
 
 /// The pause between two surveys.
@@ -54,7 +54,7 @@ async fn survey(handle: Handle, signed: Arc<SignedAmendment>, founders: Vec<Stri
     };
     let eras = handle.history.genesis();
     // With no survey, the protocol never announces it.
-    if check_coin(&eras, next).is_err() {
+    if eras.check_coin(next).is_err() {
         return;
     }
     let server = |member| Server::at(url_of(&eras, next, member, &founders)?).ok();

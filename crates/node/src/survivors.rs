@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use tidemark_client::{Error, Server};
+use tidemark_history::History;
 use tidemark_protocol::{Disk, ForkNote, Record, Writes};
 use tidemark_store::Folder;
 use tidemark_types::api::Deposit;
@@ -24,7 +25,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tracing::{info, warn};
 
 use crate::disk::Writer;
-use crate::history::History;
 use crate::timers::{LOG_RETRY, OUT_OF_REACH};
 
 /// How many lanes are downloaded at a time.

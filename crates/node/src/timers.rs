@@ -3,6 +3,10 @@
 
 use std::time::Duration;
 
+use tidemark_api::timers::OFFER_GAP;
+pub use tidemark_api::timers::STALE_STATUS;
+pub use tidemark_history::timers::OUT_OF_REACH;
+
 // The driver and the disk.
 
 /// How long one peer's packets may keep the driver between two steps.
@@ -24,15 +28,11 @@ pub const UPKEEP_PAUSE: Duration = Duration::from_secs(1);
 /// The same while the archive is being read back. It leaves the disk mostly free for the syncs that
 /// receipts wait for.
 pub const READ_BACK_PAUSE: Duration = Duration::from_millis(100);
-/// The further pause after the disk has failed one of those reads.
-pub const FAILED_READ_PAUSE: Duration = Duration::from_secs(1);
 
 // What the operator sees and does.
 
 /// The published status is refreshed at least this often, and also after any step that has events.
 pub const STATUS_MS: u64 = 100;
-/// A driver that has published no status for this long is paused or stuck.
-pub const STALE_STATUS: Duration = Duration::from_millis(1500);
 /// How long a validator that has just started may take to reach a quorum before it warns.
 pub const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 /// The least time between two like warnings about a link, whose cause may recur several times a second.
@@ -48,12 +48,8 @@ pub const FURTHEST_UPGRADE: Duration = Duration::from_hours(90 * 24);
 
 // The API.
 
-/// How long the protocol may take to judge an amendment and write it down.
-pub const AMENDMENT_PATIENCE: Duration = Duration::from_secs(3);
 /// The longest that a read waits to learn that no batch follows our last, unless two round trips take longer.
 pub const LONGEST_CONFIRMATION: Duration = Duration::from_secs(4);
-/// The longest that a request for outcomes waits for their batch.
-pub const OUTCOME_WAIT: Duration = Duration::from_secs(30);
 /// How long we wait for the API's threads to end, since some may be reading the disk.
 pub const API_SHUTDOWN: Duration = Duration::from_secs(1);
 
@@ -132,9 +128,6 @@ pub const BATCHES_WITHIN: Duration = Duration::from_secs(120);
 
 // The anchor log, and other servers.
 
-/// A server that has not answered for this long counts as out of reach. A start gives the anchor log
-/// a whole epoch, if that is longer.
-pub const OUT_OF_REACH: Duration = Duration::from_secs(3);
 /// The pause after a request to the log has failed.
 pub const LOG_RETRY: Duration = Duration::from_millis(250);
 /// How long the log may be failing before we warn. Short failures are normal, since processes start
@@ -145,10 +138,6 @@ pub const LOG_TOLERANCE: Duration = Duration::from_secs(5);
 pub const LOG_POLL: Duration = Duration::from_secs(2);
 /// How often a validator looks for a roll call. A log that has just started waits for the answers.
 pub const ROLL_CALL_POLL: Duration = Duration::from_millis(500);
-/// The log usually has a final batch within moments, so it is first asked after this long, and then
-/// less and less often.
-pub const FIRST_STANDING_POLL: Duration = Duration::from_millis(10);
-pub const LONGEST_STANDING_POLL: Duration = Duration::from_secs(1);
 /// How often a validator looks for old headers and results that it must fetch from the log.
 pub const OUTLINE_POLL: Duration = Duration::from_millis(500);
 /// How often a validator looks whether it has begun to vote on a new disk.
@@ -161,34 +150,10 @@ pub const RECLAIMING_TURN: Duration = Duration::from_secs(10);
 
 // Offers of the batches that a validator wants.
 
-/// The least time between two offers that we take. Each costs signature checks.
-pub const OFFER_GAP: Duration = Duration::from_millis(100);
-/// How long the next offer waits at most for the check of the one before.
-pub const LONGEST_OFFER_CHECK: Duration = Duration::from_secs(30);
-/// An upload is dropped once no piece has come for this long.
-pub const UPLOAD_IDLE: Duration = Duration::from_secs(60);
 /// The pause in our offers to a validator, which checks only one at a time.
 pub const OFFER_RETRY: Duration = Duration::from_millis(200);
 /// The least time between two rounds of asking validators what they want, however short epochs are.
 pub const SHORTEST_OFFER_ROUND: Duration = Duration::from_secs(1);
-
-// Attestations.
-
-/// How long a reply with outcomes is held for its batch's attestation, and how long an observer waits
-/// for each validator's. A healthy mesh needs about two round trips.
-pub const ATTESTATION_WAIT: Duration = Duration::from_millis(750);
-/// The least time between two fruitless rounds of gathering signatures, however short epochs are.
-pub const SHORTEST_GATHERING_ROUND: Duration = Duration::from_millis(250);
-/// How long the older epochs are left alone after a look at them that achieved nothing.
-pub const SWEEP_PAUSE: Duration = Duration::from_secs(2);
-/// The longest rest from asking for old attestations that nobody gives.
-pub const LONGEST_GATHERING_REST: Duration = Duration::from_mins(15);
-/// How often we look whether the share of a retired key may be erased.
-pub const RETIREMENT_POLL: Duration = Duration::from_secs(1);
-/// How long one member may then take to show what it holds, so that a liar holds up no other for long.
-pub const SUCCESSOR_TURN: Duration = Duration::from_secs(5);
-/// If the share is kept for longer than this, the operator is told why, and again as often.
-pub const USUAL_RETIREMENT: Duration = Duration::from_mins(5);
 
 /// Whether `long` lasts longer than `short` does so many times over.
 const fn outlasts(long: Duration, times: u32, short: Duration) -> bool {
@@ -198,8 +163,6 @@ const fn outlasts(long: Duration, times: u32, short: Duration) -> bool {
 const _: () = {
     // A driver that is only busy does not look stuck.
     assert!(outlasts(STALE_STATUS, 10, Duration::from_millis(STATUS_MS)));
-    // A request for outcomes is answered before its connection would count as idle.
-    assert!(outlasts(tidemark_http::USUAL_IDLE, 1, OUTCOME_WAIT));
     // A brief call lasts a usual round trip, and a full one several of the longest.
     assert!(outlasts(BRIEF_CALL, 1, FIRST_ROUND_TRIP));
     assert!(outlasts(HANDSHAKE, 4, LONGEST_ROUND_TRIP));
@@ -215,11 +178,8 @@ const _: () = {
     assert!(outlasts(SURGE_LINGERS, 2, TRAFFIC_SAMPLE));
     // The operator hears of a failing log only after many tries.
     assert!(outlasts(LOG_TOLERANCE, 10, LOG_RETRY));
-    // We offer no faster than a validator takes offers, and an upload survives the check of another.
+    // We offer no faster than a validator takes offers.
     assert!(outlasts(OFFER_RETRY, 1, OFFER_GAP));
-    assert!(outlasts(UPLOAD_IDLE, 1, LONGEST_OFFER_CHECK));
-    // The operator hears of a share that is being kept only after many tries.
-    assert!(outlasts(USUAL_RETIREMENT, 10, SUCCESSOR_TURN));
 };
 
 /// How soon a copy of a key folder is stamped once it has been checked. After a crash before that, it is

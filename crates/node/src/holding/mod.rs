@@ -9,6 +9,7 @@ mod file;
 
 use std::path::PathBuf;
 
+use tidemark_history::History;
 use tidemark_protocol::{Record, Writes};
 use tidemark_store::Error;
 use tidemark_types::Epoch;
@@ -16,7 +17,6 @@ use tidemark_types::api::{Deposit, Offer};
 use tracing::{info, warn};
 
 pub use self::file::HeldBatches;
-use crate::history::History;
 
 /// Anchored batches are dropped only once in this many epochs, since a file that is replaced while the
 /// folder is being copied can make the backup fail.

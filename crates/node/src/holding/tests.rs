@@ -90,7 +90,7 @@ impl Folders {
         Self {
             chain,
             amendment: Arc::new(amendment),
-            history: History::open(&folder, &genesis, None).unwrap(),
+            history: History::open_mending(&folder, &genesis, None, &|_, _| None).unwrap(),
             path: scratch.path().join("network.batches"),
             _held: (folder, scratch),
         }

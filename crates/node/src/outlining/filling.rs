@@ -11,13 +11,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidemark_client::{Error, Server};
+use tidemark_history::History;
 use tidemark_types::api::RequestCode;
 use tidemark_types::{Epoch, Hash};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tracing::debug;
-
-use crate::history::History;
 
 pub const AT_THE_LOG: &str = "batches";
 pub const AT_A_VALIDATOR: &str = "outlines";

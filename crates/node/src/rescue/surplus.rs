@@ -5,12 +5,12 @@ use std::future::ready;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::Server;
+use tidemark_history::History;
 use tidemark_types::api::{AnchorState, Offer};
 use tidemark_types::{AmendmentLog, Epoch, Genesis};
 
 use super::advice::{NO_LOG, NO_QUORUM_YET};
 use crate::anchoring::{self, Holder, OFFER_BYTES};
-use crate::history::History;
 use crate::holding::HeldBatches;
 use crate::{anchor_copies, copies};
 

@@ -6,6 +6,7 @@ use std::future::ready;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidemark_client::Server;
+use tidemark_history::urls::validator_urls;
 use tidemark_types::api::{State, Status, UpgradeStage};
 use tidemark_types::{Committee, Genesis};
 use tokio::time::sleep;
@@ -13,7 +14,6 @@ use tokio::time::sleep;
 use super::contact::Reach;
 use crate::release;
 use crate::timers::FILE_POLL;
-use crate::urls::validator_urls;
 
 pub fn has_seat(status: &Status) -> bool {
     status.validator.is_some()

@@ -1,7 +1,6 @@
 //! Finds the councils that a network has had and the one that an amendment brings, and compares them.
 
 use anyhow::{Result, bail, ensure};
-use tidemark_node::readiness::check_coin;
 use tidemark_types::{Change, Council, Genesis, Member, SignedAmendment};
 
 pub fn councils(known: &Genesis) -> Vec<&Council> {
@@ -19,7 +18,7 @@ pub fn council_of(signed: &SignedAmendment) -> Result<&Council> {
 
 /// Compares the next council with all that the network has had.
 pub fn check_against_history(known: &Genesis, next: &Council) -> Result<()> {
-    check_coin(known, next)?;
+    known.check_coin(next)?;
     check_newcomers(&councils(known), next)
 }
 

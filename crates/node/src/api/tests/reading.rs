@@ -274,7 +274,7 @@ async fn a_batch_of_any_size_is_offered_to_a_validator_that_wants_it() {
         to: Epoch(0),
     };
     let (run, _) =
-        crate::offering::first_run(&api.handle.history, wanted, crate::offering::MOST_BYTES);
+        tidemark_history::first_run(&api.handle.history, wanted, crate::offering::MOST_BYTES);
     assert!(!run.is_empty(), "a large batch is never offered");
 }
 

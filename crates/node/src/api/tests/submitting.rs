@@ -1,4 +1,5 @@
 use serde_json::json;
+use tidemark_api::{RecentReceipts, Usefulness};
 use tidemark_http::{Account, RETRY_MS};
 use tidemark_protocol::Queues;
 use tidemark_types::api::{
@@ -6,7 +7,6 @@ use tidemark_types::api::{
 };
 
 use super::*;
-use crate::api::worth::{RecentReceipts, Usefulness};
 use crate::inbox::Call;
 
 impl Fixture {
@@ -213,7 +213,7 @@ async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly()
 
 #[tokio::test]
 async fn only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_waste() {
-    let (api, receipted) = (Fixture::start(), RecentReceipts::new());
+    let (api, receipted) = (Fixture::start(), RecentReceipts::default());
     let (response, _) = tokio::join!(
         api.post("/v1/submission", json!(api.submission(0))),
         api.pack()

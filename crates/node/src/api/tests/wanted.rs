@@ -2,12 +2,12 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use tidemark_api::Uploads;
 use tidemark_client::Server;
 use tidemark_protocol::ShellInput;
 use tidemark_types::api::{Piece, Wanted};
 
 use super::*;
-use crate::api::uploads::Uploads;
 
 const PIECE: usize = 512 << 10;
 

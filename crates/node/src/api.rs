@@ -1,0 +1,46 @@
+//! Serves the routes of the `api` crate, on a validator's or an observer's [`Handle`].
+
+mod backend;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use tidemark_http::{BatchReader, Ports, ServerLimits, Site};
+use tidemark_types::SecretKey;
+use tidemark_types::api::Addresses;
+
+use crate::Handle;
+
+/// Serves the API until `stop` resolves.
+pub async fn serve(
+    ports: Ports,
+    validator: Handle,
+    addresses: Option<Addresses>,
+    key: Option<SecretKey>,
+    threads: usize,
+    stop: impl Future<Output = ()>,
+) {
+    let router = router(
+        BatchReader::new(validator.clone()),
+        validator.clone(),
+        addresses,
+        key,
+        threads,
+    );
+    let count_busy = move |reason| validator.count_busy(reason);
+    tidemark_http::serve(ports, router, ServerLimits::default(), count_busy, stop).await;
+}
+
+fn router(
+    reader: Arc<BatchReader>,
+    validator: Handle,
+    addresses: Option<Addresses>,
+    key: Option<SecretKey>,
+    threads: usize,
+) -> Site {
+    let validator = Arc::new(validator);
+    let intake = (!validator.report.is_observer()).then(|| validator.clone() as _);
+    tidemark_api::router(reader, validator, intake, addresses, key, threads)
+}

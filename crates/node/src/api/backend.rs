@@ -1,0 +1,112 @@
+//! Connects the API's routes to the driver's inbox, and to what the driver reports.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use futures_util::future::BoxFuture;
+use tidemark_api::{Backend, Intake};
+use tidemark_history::History;
+use tidemark_http::Loan;
+use tidemark_protocol::{Queues, ShellInput};
+use tidemark_types::api::{RedeemRequest, State, Status};
+use tidemark_types::{
+    Epoch, Evidence, Genesis, Receipt, Refusal, RefusalCode, SignedAmendment, Submission,
+    ValidatorSet,
+};
+
+use crate::Handle;
+
+impl Intake for Handle {
+    fn genesis(&self) -> &Genesis {
+        self.genesis()
+    }
+
+    fn queues(&self) -> Queues {
+        *self.report.queues.lock()
+    }
+
+    fn submit(
+        &self,
+        submissions: Vec<Submission>,
+        sole: bool,
+        crowd: ValidatorSet,
+        wait_ms: Option<u64>,
+        loan: Option<Arc<Loan>>,
+    ) -> BoxFuture<'_, Vec<Result<Receipt, Refusal>>> {
+        Box::pin(self.submit(submissions, sole, crowd, wait_ms, loan))
+    }
+
+    fn count_refusal(&self, code: RefusalCode, submissions: usize) {
+        self.count_refusal(code, submissions);
+    }
+}
+
+impl Backend for Handle {
+    fn history(&self) -> &Arc<History> {
+        &self.history
+    }
+
+    fn may_show(&self, epoch: Epoch) -> bool {
+        self.may_show(epoch)
+    }
+
+    fn is_observer(&self) -> bool {
+        self.report.is_observer()
+    }
+
+    fn state(&self) -> State {
+        self.state()
+    }
+
+    fn gives_receipts(&self) -> bool {
+        self.report.state() == State::Ready
+    }
+
+    fn only_lacks_a_quorum(&self) -> bool {
+        let status = self.report.status();
+        status.state == State::NoQuorum
+            && self.report.freshness().is_informed
+            && status.anchor_next.is_some_and(|it| it <= status.next)
+    }
+
+    fn obstacle(&self) -> Option<String> {
+        self.report.obstacle()
+    }
+
+    fn status(&self) -> Status {
+        self.status()
+    }
+
+    fn metrics(&self) -> String {
+        self.metrics()
+    }
+
+    fn evidence(&self) -> BoxFuture<'_, Result<Vec<Evidence>, Refusal>> {
+        Box::pin(self.evidence())
+    }
+
+    fn is_awake(&self) -> bool {
+        self.report.is_awake()
+    }
+
+    fn tell(&self, news: ShellInput) {
+        self.inbox.news(news);
+    }
+
+    fn take_amendment(&self, signed: Arc<SignedAmendment>) {
+        self.inbox.amendment(signed);
+    }
+
+    fn redeem(&self, request: RedeemRequest) {
+        self.inbox.redeem(request);
+    }
+
+    fn missing(&self) -> Vec<Range<Epoch>> {
+        self.report.wanted.lock().clone()
+    }
+
+    fn offers_done(&self) -> u64 {
+        self.report.offers_done.load(SeqCst)
+    }
+}
