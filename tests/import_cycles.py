@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """Fails if modules of a crate import each other in a circle.
 
-Usage: tests/import_cycles.py crates/protocol/src
+Usage: tests/import_cycles.py crates/*
 
 Modules are compared at every level. At the top, a folder and all that is in it count as one module.
 Inside a folder, its files are compared with each other and with its `mod.rs`. A name that a module
 only passes on with `pub use` is followed to where it is defined. Tests and comments are left out.
 A method call needs no import, so this does not see a type whose methods are spread over two files.
+
+The imports in `import_cycles.txt` are left out too. A line there that is no longer needed is an
+error, so that the list only shrinks.
 """
 
 import graphlib
@@ -14,10 +17,15 @@ import re
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 # A path from the crate's root, such as ("epoch", "lanes").
 RustPath = tuple[str, ...]
+# For each module, the modules that it imports from, and the names that it takes from each.
+Graph = dict[str, dict[str, set[str]]]
+
+TOLERATED = Path(__file__).with_suffix(".txt")
 
 USE = re.compile(r"^ *(pub\S* )?use ([^;]+);", re.MULTILINE)
 INLINE_PATH = re.compile(r"\b[a-z_]+(?:::\w+)+")
@@ -91,22 +99,46 @@ def imports(modules: dict[RustPath, str]) -> Iterator[tuple[RustPath, RustPath, 
                 yield user, used, path
 
 
-def main() -> None:
-    graph: dict[str, dict[str, set[str]]] = defaultdict(lambda: defaultdict(set))
-    for user, used, path in imports(read_modules(Path(sys.argv[1]))):
+def graph_of(crate: Path) -> Graph:
+    graph: Graph = defaultdict(lambda: defaultdict(set))
+    for user, used, path in imports(read_modules(crate / "src")):
         # The two are compared in the innermost folder that holds both.
         depth = next(n for n in range(1, len(user) + 2) if user[:n] != used[:n])
-        graph["::".join(user[:depth])]["::".join(used[:depth])].add(path[-1])
+        importer, imported = ("::".join((crate.name, *it[:depth])) for it in (user, used))
+        graph[importer][imported].add(path[-1])
+    return graph
+
+
+def circle_in(graph: Graph, left_out: set[tuple[str, str]]) -> list[str]:
+    """A circle, in which each module imports from the next, or an empty list if there is none."""
+    rest = {user: [it for it in used if (user, it) not in left_out] for user, used in graph.items()}
     try:
-        graphlib.TopologicalSorter(graph).prepare()
+        graphlib.TopologicalSorter(rest).prepare()
     except graphlib.CycleError as error:
-        circle = error.args[1][::-1]
-        print("These modules import each other in a circle:")
-        for importer, imported in zip(circle, circle[1:], strict=False):
-            print(
-                f"  {importer} uses {imported} for {', '.join(sorted(graph[importer][imported]))}"
-            )
-        sys.exit(1)
+        return list(reversed(error.args[1]))
+    return []
+
+
+def complaints(crate: Path) -> Iterator[str]:
+    graph = graph_of(crate)
+    lines = re.findall(r"^([\w:]+) uses ([\w:]+)$", TOLERATED.read_text(), re.MULTILINE)
+    tolerated = {it for it in lines if it[0].split("::")[0] == crate.name}
+    if circle := circle_in(graph, tolerated):
+        yield "These modules import each other in a circle:"
+        for importer, imported in pairwise(circle):
+            names = ", ".join(sorted(graph[importer][imported]))
+            yield f"  {importer} uses {imported} for {names}"
+        return
+    for importer, imported in sorted(tolerated):
+        if not circle_in(graph, tolerated - {(importer, imported)}):
+            yield f"Delete '{importer} uses {imported}' from {TOLERATED.name}: it closes no circle."
+            return
+
+
+def main() -> None:
+    found = [line for crate in sys.argv[1:] for line in complaints(Path(crate))]
+    if found:
+        sys.exit("\n".join(found))
 
 
 if __name__ == "__main__":
