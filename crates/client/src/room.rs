@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::eras::KnownEras;
-use crate::server::{MAX_HEADERS_BYTES, usual_time};
+use crate::reply_limits::{MAX_HEADERS_BYTES, usual_time};
 use crate::timers::TIMEOUT;
 
 /// More than one result takes as JSON.

@@ -8,7 +8,9 @@ use h2::{FlowControl, Reason, RecvStream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::JoinSet;
 
-use super::{Pulse, REPLY_WINDOW, SendError};
+use super::handshake::REPLY_WINDOW;
+use super::pulse::Pulse;
+use super::route::SendError;
 
 /// The most that is read at once from a copy.
 const PIECE_BYTES: usize = 64 << 10;

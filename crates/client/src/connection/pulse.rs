@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::handshake;
+use super::handshake::handshake;
 use crate::timers::{POLL, PONG, TIMEOUT};
 
 /// A ping may be queued behind our requests, which are taken to leave at this pace at least. That is

@@ -25,9 +25,11 @@ use tidemark_types::api::Url;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
-use super::{SendError, in_plain_words, progress, trust};
+use super::{in_plain_words, progress, trust};
 use crate::names::NAMES;
 use crate::timers::TIMEOUT;
+
+pub(super) type SendError = Box<dyn std::error::Error + Send + Sync>;
 
 /// What every request calls its sender. Common web firewalls refuse a request that names none.
 pub const AGENT: &str = concat!("tidemark/", env!("CARGO_PKG_VERSION"));

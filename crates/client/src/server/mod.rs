@@ -22,25 +22,19 @@ use std::sync::Arc;
 use hyper::Uri;
 use hyper::header::HeaderValue;
 use serde::de::DeserializeOwned;
-use tidemark_types::api::{MAX_HANDOVERS_BYTES, RequestCode, Url};
+use tidemark_types::api::{RequestCode, Url};
 use tidemark_types::{Invalid, Registry};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-pub(crate) use self::pace::usual_time;
 pub use self::stream::BatchStream;
 use crate::Error;
 use crate::eras::KnownEras;
+use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
 
-/// The largest reply that is read, which bounds the memory that a hostile server can make us use. A
-/// batch may be larger, if its header [makes room](crate::room).
-const MAX_REPLY_BYTES: usize = 8 << 20;
 /// The most lists and objects in a reply. Each can take seven times its length in memory, and a real
 /// reply has about one for each project at most.
 const MAX_RECORDS: usize = Registry::MOST_PROJECTS as usize + 10_000;
-/// The limit on a reply with a status, one header or a list of handovers, as JSON. It is kept low
-/// because a validator parses these on the thread that serves its peers.
-pub(crate) const MAX_HEADERS_BYTES: usize = 8 * MAX_HANDOVERS_BYTES;
 const LATEST_HEADER: &str = "batches/latest?results=false";
 
 /// One validator or anchor log. What it says is passed on **unverified**.

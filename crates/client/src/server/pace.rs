@@ -9,15 +9,8 @@ use tokio::time::Instant;
 
 use crate::timers::{LONGEST_DOWNLOAD, TIMEOUT};
 
-/// The rate that is expected of a link between servers.
-const USUAL_BYTES_A_SECOND: usize = 2 << 20;
 /// The slowest rate that counts as progress: about 250 kbit/s.
 const LEAST_BYTES_A_SECOND: u32 = 32 << 10;
-
-/// The time for a reply of up to this many bytes, on a link between servers.
-pub(crate) fn usual_time(bytes: usize) -> Duration {
-    TIMEOUT + Duration::from_secs((bytes / USUAL_BYTES_A_SECOND) as u64)
-}
 
 /// The time limit of one reply.
 pub(super) struct Pace {

@@ -11,10 +11,10 @@ use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::handovers::{MOST_OPERATORS, terms};
 use super::{
-    Aftermath, Blow, Choke, Harm, Role, Scenario, Term, Traffic, Trigger, Weather, tolerates,
+    Aftermath, Blow, Choke, EPOCH_MS, Harm, LIMIT_VARIANTS, Role, Scenario, Term, Traffic, Trigger,
+    Weather, tolerates,
 };
 use crate::dice::Dice;
-use crate::founding::{EPOCH_MS, Founding};
 use crate::liar::Attack;
 
 type DrawHarm = fn(&mut Dice, Committee) -> Harm;
@@ -81,7 +81,7 @@ impl Scenario {
         };
         let mut scenario = Self {
             roles: quiet.draw_roles(dice, committee),
-            limits: dice.roll(0..=Founding::VARIANTS - 1),
+            limits: dice.roll(0..=LIMIT_VARIANTS - 1),
             skew_ms: dice.pick(&[0, 0, 100, 2_000]),
             tuning: tuning(dice),
             weather: weather(dice),

@@ -3,9 +3,8 @@
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use super::draw::lost_disk;
-use super::{Aftermath, Harm, Role, Scenario};
+use super::{Aftermath, EPOCH_MS, Harm, LIMIT_VARIANTS, Role, Scenario};
 use crate::dice::Dice;
-use crate::founding::{EPOCH_MS, Founding};
 use crate::liar::Attack;
 
 /// One committee of a run. Its members are identified by their indexes in [`Scenario::roles`].
@@ -60,7 +59,7 @@ pub(super) fn terms(dice: &mut Dice, founders: usize, storm_epochs: u64) -> (Vec
         terms.push(Term {
             at: last.at + dice.magnitude(storm_epochs * EPOCH_MS / 2),
             members,
-            limits: dice.roll(0..=Founding::VARIANTS - 1) * dice.roll(0..=1),
+            limits: dice.roll(0..=LIMIT_VARIANTS - 1) * dice.roll(0..=1),
         });
     }
     (terms, operators)
