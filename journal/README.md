@@ -117,6 +117,7 @@ won, and our wrong guesses.
 |---|---|
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [simulated-costs.md](simulated-costs.md) | charging for work and bytes in the simulator, and searching for the worst attack |
+| [crates.md](crates.md) | taking the history and the routes out of the node, and the circles that are left |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side |
 | [changed-tests.md](changed-tests.md) | each test that changed with a fix, and whether it is as strict |
 | [contradictions.md](contradictions.md) | where two documents disagreed, and which stands |

@@ -14,5 +14,5 @@ gave it only the batches after the archive's last gap. The driver now also gives
 **Cost.** Such a start reads up to `late_window` more batches.
 
 **Test.** `the_protocol_sees_the_batches_just_before_a_rescue_although_the_archive_lacks_the_last` and the test after it, in
-`crates/node/src/history/tests.rs`, run the real driver on a real folder. `validators_that_were_one_batch_behind_at_a_rescue_list_nothing_again`, in
+`crates/node/src/driver/tests.rs`, run the real driver on a real folder. `validators_that_were_one_batch_behind_at_a_rescue_list_nothing_again`, in
 `crates/protocol/tests/eras/aftermath.rs`, shows the protocol's part.
