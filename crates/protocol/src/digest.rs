@@ -45,7 +45,7 @@ pub struct Digest {
     /// The proposed amendment itself, if it changes the committee. The batch's header must then
     /// carry the new council.
     pub handover: Option<Arc<Amendment>>,
-    /// Claims from around a rescue that the owner wants [redeemed](crate::redeem), in ascending order.
+    /// Claims from around a rescue that the owner wants redeemed, in ascending order.
     pub redeemed: Vec<Claim>,
 }
 
