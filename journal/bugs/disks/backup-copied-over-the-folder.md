@@ -11,4 +11,4 @@ overwrite. The validator served six replaced batches, and turned the true ones d
 
 **Cost.** One more read at a start, for each rescue. If that read fails, the start goes on: our first fix let one bad sector stop it for good.
 
-**Test.** `replaced_batches_that_a_backup_brings_back_are_dropped_and_the_later_ones_are_kept`, in `crates/node/src/history/tests.rs`.
+**Test.** `replaced_batches_that_a_backup_brings_back_are_dropped_and_the_later_ones_are_kept`, in `crates/history/src/history/tests.rs`.

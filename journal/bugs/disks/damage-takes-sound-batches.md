@@ -13,4 +13,4 @@ aside, and they are put back after a rescue.
 
 **Cost.** One more small write for each batch, which is not synced. If a power cut loses it, the next start treats damage as before.
 
-**Test.** `sound_batches_after_a_damaged_one_at_the_end_are_still_there_after_a_rescue`, in `crates/node/src/history/tests.rs`.
+**Test.** `sound_batches_after_a_damaged_one_at_the_end_are_still_there_after_a_rescue`, in `crates/history/src/history/tests.rs`.

@@ -12,4 +12,4 @@ process's life.
 
 **Cost.** One bad batch makes a validator `voting` until it has read its whole history, at up to 80 MB a second.
 
-**Test.** `each_time_that_a_read_finds_damage_the_whole_disk_is_read_back`, in `crates/node/src/history/tests.rs`.
+**Test.** `each_time_that_a_read_finds_damage_the_whole_disk_is_read_back`, in `crates/history/src/history/tests.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `and_come_back_although_the_first_start_after_it_could_not_read_them`, in `crates/node/src/history/tests.rs`.
+**Test.** `and_come_back_although_the_first_start_after_it_could_not_read_them`, in `crates/history/src/history/tests.rs`.

@@ -12,4 +12,4 @@ restart.
 **Cost.** Two small syncs. A start that finds the note reads the whole archive back, in the background.
 
 **Test.** `a_restart_does_not_make_a_distrusted_disk_complete` and `a_restart_does_not_forget_damage_that_a_read_has_found`, in
-`crates/node/src/history/tests.rs`.
+`crates/history/src/history/tests.rs`.

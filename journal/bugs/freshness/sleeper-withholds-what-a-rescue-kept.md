@@ -12,4 +12,4 @@ archive still holds what that replaced. A first draft went by the last, and serv
 
 **Cost.** None.
 
-**Test.** `the_batches_before_a_rescue_stand_as_soon_as_it_is_known`, in `crates/node/src/history/tests.rs`.
+**Test.** `the_batches_before_a_rescue_stand_as_soon_as_it_is_known`, in `crates/history/src/history/tests.rs`.

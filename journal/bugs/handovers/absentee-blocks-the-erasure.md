@@ -12,4 +12,4 @@ The leaver erased its share and was stopped, and none of 63 old batches' entries
 
 **Until then,** bring that member back, or remove it from the committee.
 
-**Test.** `a_member_that_pretends_to_be_fetching_keeps_no_share_alive`, in `crates/node/src/attesting/rules.rs`, is expected to fail.
+**Test.** `a_member_that_pretends_to_be_fetching_keeps_no_share_alive`, in `crates/history/src/attesting/rules.rs`, is expected to fail.

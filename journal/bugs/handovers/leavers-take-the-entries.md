@@ -13,4 +13,4 @@
 keep the data folder.
 
 **Test.** `nor_is_it_erased_until_a_quorum_has_a_complete_history`, in `crates/tidemark/tests/disks/attestations.rs`.
-`crates/node/src/attesting/rules.rs` tries the rule on 2,000 schedules.
+`crates/history/src/attesting/rules.rs` tries the rule on 2,000 schedules.

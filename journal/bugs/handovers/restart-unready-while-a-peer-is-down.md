@@ -13,4 +13,4 @@ damaged. The search also counts each URL once, and leaves a silent server out fo
 every page.
 
 **Test.** `a_restart_awaits_the_others_again_only_if_the_disk_is_old_or_damaged`, in
-`crates/node/src/attesting/tests.rs`.
+`crates/history/src/attesting/tests.rs`.

@@ -19,4 +19,4 @@ behind a handover skips more readily.
 **Test.** `a_retired_committees_keys_cannot_plant_a_batch_in_a_hole`, in `crates/protocol/tests/eras/histories.rs`;
 `a_retired_committees_keys_plant_nothing_in_a_validator_that_has_seen_no_later_header` and
 `nor_do_they_plant_a_batch_above_the_floor`, in `crates/protocol/tests/eras/stragglers.rs`;
-`batches_of_another_chain_are_not_let_into_a_gap`, in `crates/node/src/history/tests.rs`.
+`batches_of_another_chain_are_not_let_into_a_gap`, in `crates/history/src/history/tests.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** An old attestation that has long been out of reach may come up to 15 minutes later. A restart asks at once.
 
-**Test.** `what_nobody_gives_is_asked_for_ever_more_seldom_until_something_comes`, in `crates/node/src/attesting/rests.rs`.
+**Test.** `what_nobody_gives_is_asked_for_ever_more_seldom_until_something_comes`, in `crates/history/src/attesting/rests.rs`.

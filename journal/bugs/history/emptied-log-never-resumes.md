@@ -16,4 +16,4 @@ folder that was pruned earlier, fetches them from the log, and is not `ready` wi
 already lost a batch that nobody keeps, such a validator stays `voting`.
 
 **Test.** `an_emptied_log_regains_every_batch_although_all_keep_less_and_each_disk_was_replaced`, in
-`crates/tidemark/tests/disks/pruning.rs`, and all of `crates/node/src/history/tests/outlines.rs`.
+`crates/tidemark/tests/disks/pruning.rs`, and all of `crates/history/src/history/tests/outlines.rs`.

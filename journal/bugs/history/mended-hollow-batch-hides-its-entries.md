@@ -11,4 +11,4 @@ source. It still served the entries, but no other server asked it for them until
 
 **Cost.** None.
 
-**Test.** `entries_that_are_back_are_not_wanted_again_when_their_hollow_batch_is_mended`, in `crates/node/src/history/tests/hollow.rs`.
+**Test.** `entries_that_are_back_are_not_wanted_again_when_their_hollow_batch_is_mended`, in `crates/history/src/history/tests/hollow.rs`.

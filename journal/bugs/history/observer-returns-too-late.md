@@ -20,4 +20,4 @@ lacks them without saying so. It checks strangers' offers, ten a second at most,
 A validator can ask only the servers whose URLs it knows, from `directory` or from amendments. A batch that an older version stored hollow is wanted once it has been read since the start.
 
 **Test.** `an_observer_that_was_away_when_its_entries_were_given_up_still_gives_them_back` and `so_does_a_validator_to_the_others_and_to_an_observer`, in
-`crates/tidemark/tests/disks/observer.rs`. Those in `crates/node/src/history/tests/hollow.rs` cover lies, restarts and damage.
+`crates/tidemark/tests/disks/observer.rs`. Those in `crates/history/src/history/tests/hollow.rs` cover lies, restarts and damage.

@@ -15,4 +15,4 @@ epochs.
 
 **Cost.** That of [keeping the outlines](emptied-log-never-resumes.md).
 
-**Test.** `a_backlog_is_signed_although_it_was_deleted_first`, in `crates/node/src/attesting/tests.rs`.
+**Test.** `a_backlog_is_signed_although_it_was_deleted_first`, in `crates/history/src/attesting/tests.rs`.

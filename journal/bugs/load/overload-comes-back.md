@@ -35,6 +35,6 @@ It was least loaded for the last row.
 **Cost.** More of an overload's backlog is refused as `busy`, and its clients must ask again. On validators as starved as these, the last of it is still
 read and refused 3 to 9 s after the flood. A request whose connection fails after 4 s now counts as a failure, and goes to another validator.
 
-**Test.** `what_an_overload_left_unread_leaves_the_queue_to_fresh_requests`, in `crates/node/src/api/submit.rs`,
+**Test.** `what_an_overload_left_unread_leaves_the_queue_to_fresh_requests`, in `crates/api/src/submit.rs`,
 `a_backlog_is_stale_although_it_did_its_waiting_before_its_connection_was_accepted`, in `crates/http/tests/hostile_clients.rs`, and
 `a_request_that_a_server_has_long_left_unanswered_is_not_sent_to_it_again`, in `crates/client/src/connection.rs`.

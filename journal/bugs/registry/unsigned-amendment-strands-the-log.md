@@ -16,4 +16,4 @@ signed one.
 **Cost.** If no signed copy is left anywhere, validators that lack one stay `voting`.
 
 **Test.** `a_history_is_not_complete_while_an_applied_amendment_lacks_its_signature`, in
-`crates/node/src/history/tests.rs`.
+`crates/history/src/history/tests.rs`.

@@ -14,4 +14,4 @@ outlines.
 **Cost.** A start after a rescue reads one batch of each file.
 
 **Test.** `a_true_batch_does_not_hide_the_replaced_ones_in_a_backups_later_files`, in
-`crates/node/src/history/tests/replaced.rs`.
+`crates/history/src/history/tests/replaced.rs`.
