@@ -37,10 +37,12 @@ won, and our wrong guesses.
 | [keeping.md](keeping.md) | what may be deleted, and when: outlines, attestations and retired shares |
 | [backfill-pace.md](backfill-pace.md) | how fast an empty disk fetches the history |
 | [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
-| [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
+| [held-batches.md](held-batches.md) | whoever knows of a batch holds it, so that a rescue cannot replace it |
+| [readers-and-rescues.md](readers-and-rescues.md) | readers believe only what cannot be replaced |
+| [redeeming.md](redeeming.md) | a receipt stays redeemable after a rescue |
 | [what-cannot-be-known.md](what-cannot-be-known.md) | which losses after more than f faults no program can prevent |
 | [copies.md](copies.md) | how a restored folder knows that it is a copy |
-| [unfinished.md](unfinished.md) | four cures that are written, and not in force |
+| [unfinished.md](unfinished.md) | a cure that is written, and not in force |
 | [quorum.md](quorum.md) | one rule for whether there is a quorum |
 | [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
 
@@ -145,24 +147,22 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 
 ### Lost data and wrong answers, after more than 8 have failed
 
+These are [the limits of the fault model](../docs/promises.md#what-is-not-promised). *The last resort* is a rescue that gives up batches of which no signer has a copy, even in its key folder.
+
 | bug | a fix | expected failure |
 |---|---|---|
-| [A rescue replaces final batches whose copies are merely out of reach](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | none is possible | `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach` |
-| [A rescue undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | tried | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left`, `a_rescue_keeps_a_revocation_that_a_signer_holds_without_its_batch` |
-| [Entries that survive only in pieces on several disks are not always rebuilt](bugs/rescues/entries-survive-only-in-pieces.md) | partial | `a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out` |
-| [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bugs/rescues/absent-disk-returns-too-late.md) | tried | `and_also_if_that_disk_returns_after_its_window` |
-| [With short epochs, a slow disk that starts with the rest of a rescue loses its receipts](bugs/rescues/slow-starter-loses-its-receipts.md) | not tried | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
-| [After a rescue, a receipted vote on an intact disk is lost with its bundle](bugs/rescues/orphan-is-lost-with-its-bundle.md) | tried | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
-| [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bugs/rescues/replaced-committee-gives-void-receipts.md) | tried | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
+| [A rescue replaces a last batch that no honest signer held](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | the rest is fixed | `and_a_last_batch_that_was_final_only_there` |
+| [The last resort undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | the rest is fixed | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left` |
+| [After the last resort, a receipted vote is lost if its bundle names a project that was undone](bugs/rescues/orphan-is-lost-with-its-bundle.md) | the rest is fixed | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
+| [A committee that the last resort has replaced gives void receipts until it hears of that](bugs/rescues/replaced-committee-gives-void-receipts.md) | the rest is fixed | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
 | [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | tried | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |
-| [A liar can pass off a batch or a receipt that a rescue replaced](bugs/rescues/liar-passes-off-a-replaced-batch.md) | tried | `a_liar_cannot_pass_off_a_replaced_batch_to_a_reader_who_hears_nobody_else`, `a_liar_cannot_pass_off_a_batch_that_was_replaced_a_moment_ago` |
-| [The anchor log can hide a rescue, or show one that was called off](bugs/rescues/log-hides-a-rescue.md) | tried | `the_log_cannot_hide_a_rescue`, `the_log_cannot_show_a_rescue_that_was_called_off` |
-| [A reader with one URL cannot tell whether there was a rescue](bugs/rescues/one-url-hides-a-rescue.md) | none is possible | `a_reader_that_has_only_a_liars_url_can_tell_that_there_was_a_rescue` |
-| [The contract keeps a batch that a rescue gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
+| [A liar can pass off a settled batch that the last resort replaced](bugs/rescues/liar-passes-off-a-replaced-batch.md) | the rest is fixed | `nor_one_that_the_last_resort_replaced_although_it_was_settled` |
+| [The contract keeps a batch that the last resort gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | only block snapshots remain | `block_snapshots_make_no_rival_…` |
+| [A move and a restore look alike](copies.md) | none is possible | `a_moved_validator_completes_a_bare_quorum_without_the_log`, `nor_if_the_log_has_been_down_since_their_backups` |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | only block snapshots remain | `nor_does_a_block_snapshot_of_both_folders` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
-| [A quorum of retired keys can forge its own era](bugs/handovers/retired-keys-forge-their-era.md) | none is possible | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
+| [A quorum of retired keys can forge its own era, for a reader who is offline or has heard of no handover](bugs/handovers/retired-keys-forge-their-era.md) | the rest is fixed | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
 | [A retired committee's keys can plant forgeries in a log that has heard of no handover](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `nor_do_they_in_a_log_that_has_heard_of_no_handover` |
 | [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible | "retired shares cannot name another successor before their handover is posted" |
 
@@ -180,6 +180,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
 | [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
+| [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
 | [On slow links or with long leads, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |
@@ -196,6 +197,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if queues are long or links slow](bugs/clients/silent-validators-make-a-vote-late.md) | tried | `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` |
 | [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
 | [Votes for the epochs that a rescue reopens are late](bugs/rescues/votes-for-reopened-epochs-are-late.md) | not tried | `a_vote_for_an_epoch_that_a_rescue_has_reopened_is_on_time` |
+| [With short epochs, a slow disk that starts with the rest of a rescue misses its receipts' deadline](bugs/rescues/slow-starter-loses-its-receipts.md) | partial | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
 | [An overload leaves more in flight at the cutoff than the gate did](bugs/load/overload-queues-at-the-cutoff.md) | not tried | `in_an_overload_little_is_left_queueing_at_the_cutoff`, `it_is_gone_although_cutoffs_pass_meanwhile` |
 | [On thin links and a busy machine, receipts come long after their wait](bugs/load/thin-links-delay-receipts.md) | not tried | none |

@@ -138,16 +138,39 @@ These statements in the guides gave way to a fix:
 
 ## Since `20459948`
 
-Nobody but its author has yet checked any of these changes.
+The reviewer is again a model that wrote none of these changes. It read them, and did not run the old tests.
 
-| test | change and reason |
-|---|---|
-| Every test and script that voted with no time | It gives one, which is now demanded. |
-| `a_slow_run_votes_in_its_blocks_epoch_…`, `the_clock_chooses_no_epoch_for_a_hash_that_cannot_be_recorded`, `a_file_that_comes_slowly_…` | They expect a refusal, or the block's epoch. They pinned the clock's default. |
-| `the_clock_is_read_before_the_file_is`, `nor_is_it_if_unmarked_keys_are_accepted` | Deleted with their features. `marked_keys.rs` expects the flag to fail. |
-| `a_vote_counts_for_its_own_epoch…`, and an accepted line in `vote_lines.rs` | A repeated key gets no counts, and a line may not mix separators. |
-| `test_a_liars_genesis_does_not_bloat_the_client` | It expects `Unavailable`, since an unreadable reply proves nothing. |
-| The expected failures for the Python name, the planted key, restored machines and an empty log's roll call | They are plain tests. The last two keep expected failures for their limits. |
-| Tests that gave `--trust-folder`, founded a log or lost both its folders | They run `tidemark vouch`, or hand over `new-network`. Five failed without that. |
-| `but_never_in_a_sound_mesh_even_at_a_handover` | It also asserts that nobody is stalled. |
-| `tests/outside/relay.js` | It drops packets from unknown ports, where it threw. So it never exercises a call from a new port. |
+| test | change and reason | the reviewer's verdict |
+|---|---|---|
+| Every test and script that voted with no time | It gives one, which is now demanded. | As strict. `a_hash_is_signed_for_the_epoch_in_which_it_was_given…` can now hardly fail, since the clock that it guarded is no longer read. |
+| `a_slow_run_votes_in_its_blocks_epoch_…`, `a_file_that_comes_slowly_…` | They expect a refusal, or the block's epoch. They pinned the clock's default. | Stricter, and as exact. |
+| `the_clock_chooses_no_epoch_…`, now `a_hash_that_cannot_be_recorded_is_not_signed` | It had demanded success with `--epoch`, which was the bug. | Stricter: it tries a fleet too. |
+| `the_clock_is_read_before_the_file_is`, `nor_is_it_if_unmarked_keys_are_accepted` | Deleted with their features. `marked_keys.rs` expects the flag to fail. | Rightly deleted. |
+| The registrar's unit tests | They mark each key, in place of that flag. | The same bounds. |
+| `a_vote_counts_for_its_own_epoch…`, and an accepted line in `vote_lines.rs` | A repeated key gets no counts, and a line may not mix separators. | As exact. The old counts were the bug. |
+| `test_a_liars_genesis_does_not_bloat_the_client` | It expects `Unavailable`, since an unreadable reply proves nothing. | The same bound on memory. |
+| The expected failures for the Python name and the planted key | They are plain tests. | Stricter. |
+| Those for restored machines and an empty log's roll call | They are plain tests, with a stamp that shows the copy, or a log that has lost its folders. | No case is lost: each old set-up stays as an expected failure. |
+| `the_operators_word_is_not_taken_again…`, `nor_on_a_snapshot_from_before_it_was_given` | Moved to `words.rs`. | The second must now pass. |
+| Tests that gave `--trust-folder`, founded a log or lost both its folders, and `tests/outside/stage.js` | They run `tidemark vouch`, or hand over `new-network`. Five failed without that. | The same assertions. `words.rs` shows that the log waits without it. |
+| `a_switch_in_the_environment_takes_the_usual_words` | The log's deleted switch gave way to another. | As strict. |
+| `but_never_in_a_sound_mesh_even_at_a_handover`, `a_server_is_reached_through_the_proxy…`, `a_vote_whose_batch_most_have_deleted…` | One more assertion or case each. | Stricter. |
+| The label and the fingerprint of `validator 6`, in `stored` and `releases` | The format changed. | As exact. |
+| `tests/outside/relay.js` | It dropped packets from unknown ports, where it threw. | **Weaker:** no call from a new port was exercised. |
+| The relay's `it refuses other code…` and `…a constructor that has stored a second key` | `--bytecode` replaces the deleted `--code-hash`. | As strict. The second has three more cases. |
+| `the_log_keeps_only_the_true_entries…`, `quorum.rs`'s fixture, the audit's figures, the planner's tests, `submitters_that_send_often_are_given_sockets…` | New signatures, or another file. | Mechanical. |
+| `and_also_if_that_disk_returns_after_its_window` | No longer expected to fail, since [receipts stay redeemable](redeeming.md). | Stricter. |
+| The vectors `rescues` and `rescue_records` | They keep the old kind of rescue, and `redemptions` has the new. | The same bytes. |
+| Late marks, fates and rights, in both checkers and the simulator | A claim that a reopened epoch could carry may be listed after its window, as late and once. | As strict, but for that rule. `receipt_not_honoured` still demands the deadline. |
+| `a_rescue_keeps_the_final_batches_of_a_disk…`, `…_that_a_signer_holds_without_its_batch`, the salvage of 20 stray parcels, `orphan-is-lost-with-its-bundle` | No longer expected to fail, since [key folders hold batches](held-batches.md). The first two had tested the override. | Stricter. The cases with no copy left stay as expected failures. |
+| The other tests of salvage with stray parcels, and of a batch that redeemed a vote | They pass a key folder's recipes. With one to three strays and no recipe, the old search succeeded, and now nothing does. | No verdict. |
+| Tests and scenes that want batches to be lost | They delete `.batches` with the data folder. | The same assertions. They would otherwise reach no replaced batch. |
+| `still_files`, `an_old_share_is_erased…`, `assert_signed_entries_survive` | They pass over, delete or keep the `.batches` file. | The same lost state and assertions. |
+| `signers_pool_the_parcels…` | It is split into helpers, and has two new twins. | A draft was **weaker,** since it needed a recipe and an order of signing. It has its old set-up again. |
+| The simulator's drawn rescues | Half of them keep the key folders' copies, under stricter checks. | So only half as many seeds replace batches. |
+| `runs_with_handovers_reach_the_rare_paths_too` | It failed once a new sync had shifted the seeds, since no run reached `Barred`. No rule was broken. It keeps its 150 runs, and adds 20 with forking liars. | Sound. Its demand is easier to meet, but `Barred` is still reached across handovers, and no longer by luck. |
+| `hostile/unknowable.rs` | Four expected failures are plain tests. Their replaced batch is now the last, since [no other can be](readers-and-rescues.md). | Their old set-up stays as an expected failure, for the last resort. |
+| The mock meshes in Rust, Python and TypeScript | They answer `/settlement`. | The same assertions. |
+| `a_share_is_erased_only_once…`, `nor_does_one_that_has_caught_up…` | Wrong URLs no longer keep a validator from attestations, so they reach the same state another way. | As strict: each now asserts that state. |
+| `a_hash_in_the_latest_batch_needs_nobodys_word` | None in the end. | A draft was **weaker,** with one validator alive. Restored. |
+| The unit tests of the history and its attestations | They [moved](crates.md), and open their folder without the node's help. Two tests of the driver and `a_share_is_erased_only_once_it_is_finished` stayed in the node. That one's share is now arbitrary bytes, which the key folder only hashes. | No verdict. |

@@ -8,6 +8,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 |---|---|
 | [A validator that came back soon after a rescue dropped the submissions that only its disk held](absent-disk-breaks-receipts.md) | the outside check |
 | [A disk that was away for two rescues dropped its submissions, although it came back within their window](absent-disk-misses-two-rescues.md) | a review |
+| [Submissions that only an absent operator's disk held were never listed if it returned after their window](absent-disk-returns-too-late.md) | the outside check |
 | [A backup copied over the data folder still brought replaced batches back](backup-hides-replaced-batches.md) | a tester on real processes |
 | [One unreadable sector could keep a rescue from being signed](bad-sector-blocks-a-rescue.md) | a tester on real processes |
 | [New disks that fetched a batch twice after a rescue listed its submissions again](batch-fetched-twice-is-listed-again.md) | the simulator, in one seed of 200,000 |
@@ -32,6 +33,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescue broke the receipts that an intact disk held, if that disk started late](late-disk-breaks-receipts.md) | the outside check |
 | [Votes were listed twice after a rescue, if the one good disk signed and started late](late-signer-lets-votes-be-listed-twice.md) | a review |
 | [One liar could hold up `rescue sign` for over a minute, or make it take hundreds of megabytes](liar-holds-up-a-rescue.md) | a review |
+| [A liar could pass off a batch or a receipt that a rescue replaced](liar-passes-off-a-replaced-batch.md) | a review |
 | [The anchor log could anchor a replaced or a rival history](log-anchors-another-history.md) | a review |
 | [An anchor log that knew its batches to be replaced served them again after each restart](log-forgets-that-it-holds-replaced-batches.md) | a tester on real processes |
 | [The anchor log went on after it had failed to write a signer's parcels](log-goes-on-after-failing-to-keep-parcels.md) | a review |
@@ -47,9 +49,12 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](one-copy-is-not-enough-in-a-rescue.md) | a review |
 | [One validator's restart made all the other rescued ones fail `/readyz`](one-restart-unreadies-all-the-rescued.md) | a tester on real processes |
 | [One stale server passed for f + 1 witnesses of a rescue](one-stale-server-witnesses-a-rescue.md) | a tester on real processes |
+| [A reader with one URL could not tell whether there was a rescue](one-url-hides-a-rescue.md) | a review |
+| [After a rescue, a receipted vote on an intact disk was lost with its bundle](orphan-is-lost-with-its-bundle.md) | a review, and then a tester on real processes |
 | [After a rescue, a validator's own orphans made its first client wait a whole beat](orphans-take-the-first-beat.md) | a review |
 | [An open status page went on showing a batch that a rescue had replaced](page-keeps-replaced-batch.md) | a tester, in a browser against real processes |
 | [After a rescue, every validator passed `/readyz` while one had the only entries](readyz-hides-the-last-copy.md) | a review of [an earlier fix](voting-hides-the-last-copy.md) |
+| [A committee that a rescue had replaced gave void receipts until it heard the anchor log or the rescued mesh](replaced-committee-gives-void-receipts.md) | the outside check |
 | [A committee that a rescue had replaced went on giving receipts, although it could reach the rescued mesh](replaced-committee-ignores-the-old-one.md) | the outside check |
 | [A validator that held a replaced handover could learn of the rescue only from the anchor log](replaced-handover-needs-the-log.md) | a review |
 | [After a rescue, a liar could answer a resent submission with a void receipt](replayed-receipt-after-a-rescue.md) | a tester on real processes |
@@ -58,7 +63,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescued mesh was stuck for want of an amendment](rescue-lacks-amendment.md) | a review |
 | [A rescue could happen a second time, although a server in reach proved the first](rescue-repeated-beside-its-proof.md) | a review |
 | [A rescue replaced final batches in silence, though a copy was left](rescue-replaces-final-batches.md) | a review |
+| [A rescue replaced final batches whose copies were merely out of reach](rescue-replaces-what-is-out-of-reach.md) | the outside check |
 | [Operators could sign a rescue again after it had happened, if the log was put back to before it](rescue-signed-twice-on-old-log.md) | a review |
+| [A rescue undid the amendments of the batches that it gave up](rescue-undoes-amendments.md) | a review |
 | [A rescue replaced final batches unasked, and an observer erased the last copy](rescue-with-old-key-folders-is-silent.md) | a review, and then a tester on real processes |
 | [The log anchored a batch before it had the amendment](rescue-without-the-amendment-halts.md) | a review, and then a tester on real processes |
 | [Rescued validators said `ready` while an absent disk had the only attestations](rescued-are-ready-without-attestations.md) | a tester on real processes |

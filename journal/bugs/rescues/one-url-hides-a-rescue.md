@@ -1,4 +1,4 @@
-# A reader with one URL cannot tell whether there was a rescue
+# A reader with one URL could not tell whether there was a rescue
 
 **Status:** fixed.  **Found by:** a review.
 
