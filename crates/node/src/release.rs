@@ -26,6 +26,13 @@ pub fn speak_alike(ours: &str, theirs: &str) -> bool {
     between_peers(ours) == between_peers(theirs)
 }
 
+/// Whether a release with these [`formats`] is from before `tidemark/9`, and so knows no void epochs. A
+/// validator that may go back to one is [on trial](tidemark_protocol::Tuning::is_on_trial).
+pub fn has_earlier_rules(formats: &str) -> bool {
+    let number = between_peers(formats).strip_prefix("tidemark/");
+    number.is_some_and(|it| it.parse().is_ok_and(|it: u32| it < 9))
+}
+
 /// The one of these [`formats`] that peers speak.
 pub fn between_peers(formats: &str) -> &str {
     formats.split_once(',').map_or(formats, |it| it.0)

@@ -17,6 +17,8 @@ use crate::subset::Hint;
 
 /// The most claims that one digest names. They take 96 kB.
 pub(crate) const MOST_REDEEMED: usize = 2048;
+/// No committee has a validator with this number.
+const NOBODY: ValidatorId = ValidatorId(u8::MAX);
 
 /// One validator's list of parcels for an epoch. It covers every valid parcel that the validator
 /// acked, and perhaps more.
@@ -31,11 +33,11 @@ pub struct Digest {
     /// may follow. They list *side branches*: the other branches of lanes that have forked. One more
     /// `None` after the last row says that the owner keeps the batches from before the rescue.
     pub tips: Vec<Option<Tip>>,
-    /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an
-    /// outage.
+    /// The earliest epoch that the owner finds worth opening. That is the one that its clock showed,
+    /// or a later one if agreements are slow.
     pub clock: Epoch,
     /// The owner's report on how long the last epoch took, which is used to judge that epoch's
-    /// favourite.
+    /// favourite. It also says whether the owner [missed](Self::is_missed) this epoch.
     pub hint: Hint,
     /// Evidence of forks for which no batch has barred the lane yet.
     pub evidence: Vec<Evidence>,
@@ -163,6 +165,17 @@ impl Digest {
     /// digests that are in write-ahead logs.
     pub(crate) fn set_keeps_old_batches(&mut self) {
         self.tips.push(None);
+    }
+
+    /// Whether its owner could take votes for less than a quarter of the epoch.
+    pub fn is_missed(&self) -> bool {
+        self.hint.favourite == Some(NOBODY)
+    }
+
+    /// Says so, by a hint about nobody. Releases before `tidemark/9` store such a digest and ignore the
+    /// hint, so a validator whose upgrade may yet be taken back can accept it from anyone.
+    pub fn set_missed(&mut self) {
+        self.hint.favourite = Some(NOBODY);
     }
 
     /// The height of the first parcel of `lane` that this digest does not list.

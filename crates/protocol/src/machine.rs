@@ -117,6 +117,8 @@ pub enum Input {
     Debts(Arc<crate::Debts>),
     /// Replaces the redeemable claims that the validator's digests should name.
     Owed(Arc<crate::Owed>),
+    /// See [`ShellInput::UpgradeComplete`](crate::ShellInput::UpgradeComplete).
+    UpgradeComplete,
 }
 
 /// A number that matches a reply to its request. The shell never uses the same one twice.
@@ -509,6 +511,9 @@ pub struct MachineStatus {
     pub behind: bool,
     /// Whether its lane is closed in every open epoch, so that it must refuse new submissions.
     pub is_shut: bool,
+    /// Whether it is [on trial](crate::Tuning::is_on_trial), and can sign no more until its upgrade is
+    /// complete. It then has proof that an honest validator's is.
+    pub awaits_upgrade: bool,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
     /// Whether it has signed a batch for that epoch, which may therefore be final elsewhere.

@@ -34,6 +34,8 @@ pub enum Record {
     InEra(u64, Box<Record>),
     /// Something that limits how many forks peers can have us store in an epoch.
     ForkNote(Epoch, Box<ForkNote>),
+    /// Whether this validator has yet taken an epoch's votes for long enough to say so in its digest.
+    Attendance(Epoch, bool),
 }
 
 /// A peer may say each of these things once in an epoch, and we then fetch forks on its word. They are
@@ -147,7 +149,9 @@ impl Record {
         match self {
             Self::Parcel(parcel) => Some(parcel.header().epoch),
             Self::Digest(signed) => Some(signed.digest.epoch),
-            Self::Note(epoch, _) | Self::ForkNote(epoch, _) => Some(*epoch),
+            Self::Note(epoch, _) | Self::Attendance(epoch, _) | Self::ForkNote(epoch, _) => {
+                Some(*epoch)
+            }
             Self::InEra(_, record) => record.epoch(),
             Self::Evidence(_)
             | Self::Witnessed(..)

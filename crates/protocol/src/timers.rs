@@ -1,7 +1,7 @@
 //! The protocol's intervals and timeouts, in milliseconds, and the relations that they must keep.
 
-/// A validator's intervals and timeouts, in milliseconds. None of them affects safety, and
-/// validators need not agree on them.
+/// A validator's intervals and timeouts, in milliseconds, and what it must wait for from its shell.
+/// None of the times affects safety, and validators need not agree on them.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// How long submissions are collected for one parcel.
@@ -23,6 +23,9 @@ pub struct Tuning {
     /// Whether a change of committee waits for [surveys](crate::ShellInput::Survey) that find a quorum of
     /// it ready. A real validator always sets this. A shell that makes no surveys must not.
     pub awaits_surveys: bool,
+    /// Whether an upgrade may yet take this validator back to a release before `tidemark/9`. It then
+    /// stores and signs nothing that such a release would misread, or compute differently.
+    pub is_on_trial: bool,
 }
 
 impl Tuning {
@@ -54,6 +57,7 @@ const USUAL: Tuning = Tuning {
     request_ms: 15_000,
     skew_ms: 2500,
     awaits_surveys: false,
+    is_on_trial: false,
 };
 
 /// How long a full answer takes on a link of half the speed that operators are told to provide.
@@ -62,6 +66,14 @@ pub(crate) const HAUL_ANSWER_MS: u64 = 100;
 /// The longest wait for a peer's pick. A longer one would help a distant honest favourite, but a
 /// lying one could stall that long too.
 pub(crate) const LONGEST_PICK_WAIT_MS: u64 = 1300;
+
+/// A vote that reaches the protocol later than this after its cutoff is never packed in its own
+/// epoch. One that comes sooner may have been waiting in this machine's queues at the cutoff.
+pub(crate) const LONGEST_OVERTIME_MS: u64 = 1000;
+
+/// How far ahead of the clock an epoch may be opened, because agreements are slow. If they become
+/// quick again, the mesh may take no votes for this long.
+pub(crate) const LONGEST_FORESIGHT_MS: u64 = 60_000;
 
 /// A change of the clock's offset up to this size counts as drift, and is made at once.
 pub(crate) const DRIFT_MS: u64 = 100;

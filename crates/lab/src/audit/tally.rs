@@ -14,6 +14,12 @@ pub(super) fn check(record: &RunRecord, findings: &mut Findings) {
             continue;
         };
         let epoch = batch.header.epoch;
+        // A void epoch lists even its own claims as late. `timeliness` checks that it had a cause.
+        let is_void =
+            batch.results.is_empty() && entries.iter().all(|it| it.listing == Listing::Late);
+        if is_void && entries.iter().all(|it| it.claim.epoch <= epoch) {
+            continue;
+        }
         check_late_marks(epoch, entries, findings);
 
         let mut on_time: Vec<_> = entries.iter().filter(|e| e.claim.epoch == epoch).collect();

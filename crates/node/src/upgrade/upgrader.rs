@@ -2,8 +2,10 @@
 
 use std::convert::Infallible;
 use std::env;
+use std::mem::replace;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once, mpsc};
 use std::thread;
 use std::time::Instant;
@@ -11,6 +13,7 @@ use std::time::Instant;
 use anyhow::{Context, Error, Result, bail, ensure};
 use parking_lot::Mutex;
 use tidemark_client::{printable, unix_ms};
+use tidemark_protocol::ShellInput;
 use tidemark_store::Folder;
 use tidemark_types::api::UpgradeStage;
 use tokio::task::spawn_blocking;
@@ -156,6 +159,7 @@ impl Upgrader {
                 epoch: status.epoch,
                 next: status.next,
             });
+            contact.has_settled_peer = report.awaits_upgrade.load(Relaxed);
 
             let upgrader = this.clone();
             let step = spawn_blocking(move || {
@@ -167,9 +171,10 @@ impl Upgrader {
                     let Some(programs) = stepped? else {
                         return Ok(());
                     };
-                    is_current = programs.is_current(&me);
-                    if is_current {
+                    let was_current = replace(&mut is_current, programs.is_current(&me));
+                    if is_current && !was_current {
                         folder.raise_label()?;
+                        handle.inbox.news(ShellInput::UpgradeComplete);
                     }
                     let mut shown = programs.status(&me);
                     if let Some(shown) = shown

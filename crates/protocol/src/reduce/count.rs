@@ -2,7 +2,8 @@
 //! wins for each project.
 //!
 //! A hash wins if more than half of the project's submitters claim it. A claim for an earlier epoch
-//! is listed as late, unless a batch has listed it already, and changes no result.
+//! is listed as late, unless a batch has listed it already, and changes no result. So is every claim
+//! in a [void](super::is_void) epoch.
 
 use tidemark_types::{
     Claim, Entries, EntriesBuilder, Entry, Epoch, Listing, ProjectResult, Totals,
@@ -23,6 +24,7 @@ pub(super) struct Contents {
 pub(super) fn count(
     claims: &SortedClaims,
     epoch: Epoch,
+    gives_results: bool,
     is_listed: impl Fn(&Claim) -> bool,
 ) -> Contents {
     let mut entries = EntriesBuilder::with_capacity(claims.len());
@@ -33,7 +35,7 @@ pub(super) fn count(
         entries.push(entry);
     };
     for group in claims.groups() {
-        if group.subject.epoch < epoch {
+        if group.subject.epoch < epoch || !gives_results {
             let late = group.votes.iter().map(|&vote| group.claim(vote));
             late.filter(|claim| !is_listed(claim)).for_each(|claim| {
                 list(Entry {

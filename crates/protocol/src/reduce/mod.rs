@@ -59,7 +59,10 @@ impl Reduction {
         } else {
             Ledger::lists_since_rescue
         };
-        let contents = count(&claims, epoch, |claim| is_listed(&self.ledger, claim));
+        let gives_results = !is_void(&self.digests, genesis.committee());
+        let contents = count(&claims, epoch, gives_results, |claim| {
+            is_listed(&self.ledger, claim)
+        });
         let forks = self.forks();
         let owners = self
             .digests
@@ -112,9 +115,9 @@ impl Reduction {
         let before = self.ledger.schedule();
         let digests = || self.digests.iter().map(|signed| &signed.digest);
 
-        // Each digest says which epoch its owner's clock shows. The (f + 1)-th highest lies between
-        // two honest clocks. If it is ahead, as after an outage, the epochs in between are skipped
-        // as gaps.
+        // Each digest names the earliest epoch that is worth opening. The (f + 1)-th highest lies
+        // between two honest ones. If it is ahead, as after an outage, the epochs in between are
+        // skipped as gaps.
         let mut clocks: Vec<_> = digests().map(|digest| digest.clock).collect();
         clocks.sort_unstable_by(|a, b| b.cmp(a));
         let after_last = before.newest().epoch.next();
@@ -176,6 +179,16 @@ impl Reduction {
                 .collect(),
         }
     }
+}
+
+/// Whether the epoch of these agreed digests is *void*: its batch lists every claim as late, and has
+/// no results. It is, unless f + 1 of their owners, and so an honest one, could take its votes.
+///
+/// The agreed digests are a quorum's. So f + 1 of a void epoch's say that their owners missed it, and
+/// one of those is honest too.
+pub(crate) fn is_void(digests: &[Arc<SignedDigest>], committee: Committee) -> bool {
+    let attended = digests.iter().filter(|it| !it.digest.is_missed());
+    attended.count() <= committee.faults()
 }
 
 /// Whether the batch of these digests leaves out what the batches from before the last rescue list.

@@ -100,7 +100,7 @@ impl Remains {
             let claims = SortedClaims::default().with(&parcels).and(&recipe.redeemed);
             for first in BTreeSet::from([0, ignored]) {
                 let is_listed = |claim: &Claim| earlier[first..].iter().any(|it| it.lists(claim));
-                let contents = count(&claims, header.epoch, is_listed);
+                let contents = count(&claims, header.epoch, header.results.count > 0, is_listed);
                 let (results, entries) = (Paged::new(contents.results), contents.entries);
                 if (results.commitment(), entries.commitment()) == (header.results, header.entries)
                 {

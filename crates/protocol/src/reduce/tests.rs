@@ -322,7 +322,7 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
                     entries,
                     results,
                     totals,
-                } = count(&sorted.exactly(agreed), ledger.next_epoch(), |it| {
+                } = count(&sorted.exactly(agreed), ledger.next_epoch(), true, |it| {
                     ledger.lists_since_rescue(it)
                 });
                 let found = (entries.to_vec(), results, totals);

@@ -59,6 +59,8 @@ pub enum ShellInput {
     Listings(Arc<crate::Listings>),
     /// Receipts and parcels that someone has posted. Unlike the rest, the shell has verified them.
     Redeem(RedeemRequest),
+    /// The process is no longer [on trial](crate::Tuning::is_on_trial), and its disk says so.
+    UpgradeComplete,
 }
 
 impl<M: Machine> Seats<M> {
@@ -161,6 +163,10 @@ impl<M: Machine> Seats<M> {
             }
             ShellInput::Listings(listings) => self.redeemer.on_listings(listings),
             ShellInput::Redeem(request) => self.redeemer.on_posted(request),
+            ShellInput::UpgradeComplete => {
+                self.setup.tuning.is_on_trial = false;
+                self.give_all(now, || Input::UpgradeComplete);
+            }
             ShellInput::Links(links) => self.follower.on_links(links),
             ShellInput::Rival(theirs) => self.follower.on_rival(&theirs),
             ShellInput::Missing(missing) => self.follower.on_missing(missing),

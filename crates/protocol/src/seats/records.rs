@@ -78,7 +78,8 @@ impl SeatRecords {
         since.any(|(_, state)| state.sit_out > 0)
     }
 
-    /// Gives the parcels of the epochs that the last rescue reopened to the seats that reopen them.
+    /// Gives the parcels of the epochs that the last rescue reopened to the seats that reopen them,
+    /// with the record of whether we attended those epochs.
     pub fn pass_on_parcels(&mut self, genesis: &Genesis) {
         let Some(restart) = genesis.last_restart() else {
             return;
@@ -87,9 +88,12 @@ impl SeatRecords {
             // A disk may still hold parcels from before an earlier rescue, which opened the epoch
             // afresh.
             let opened_in = genesis.lanes_of(terms.epoch).editions().committee.number;
-            let is_parcel = |it: &mut Record| it.lane().is_some_and(|it| it.0 == terms.epoch);
+            let is_kept = |it: &mut Record| {
+                it.epoch() == Some(terms.epoch)
+                    && (it.lane().is_some() || matches!(it, Record::Attendance(..)))
+            };
             let ended = self.untaken.range_mut(opened_in..restart.era);
-            let parcels = Vec::from_iter(ended.flat_map(|(_, it)| it.extract_if(.., is_parcel)));
+            let parcels = Vec::from_iter(ended.flat_map(|(_, it)| it.extract_if(.., is_kept)));
             let records = self.untaken.entry(terms.era()).or_default();
             records.splice(..0, parcels);
         }
