@@ -7,7 +7,7 @@
 //! |---|---|
 //! | 1, one batch an epoch | `chain` |
 //! | 2, a receipt is honoured | `listing` |
-//! | 3, counted once, by strict majority | `listing`, `tally` |
+//! | 3, counted once, by strict majority | `listing`, `tally`, `timeliness` |
 //! | 4, in order and for good | `chain` |
 //! | 5, pauses without a quorum and resumes with one | `outage` |
 
@@ -24,6 +24,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod timeliness;
 mod violation;
 
 pub use args::Args;
@@ -44,9 +45,14 @@ pub fn violations(record: &RunRecord) -> Vec<Violation> {
     chain::check(record, &timeline, &mut findings);
     tally::check(record, &mut findings);
     outage::check_batches(record, &timeline, &mut findings);
+    timeliness::check_epochs(record, &timeline, &mut findings);
+    let is_cutoff_certain = timeliness::is_cutoff_certain(record);
     let listings = listing::Rules::new(record);
     history::for_each(record, |history| {
         listings.check(history, &mut findings);
+        if is_cutoff_certain {
+            timeliness::check_vote(record, history, &mut findings);
+        }
         outage::check_receipt(record, &timeline, history, &mut findings);
     });
     findings.into_violations()

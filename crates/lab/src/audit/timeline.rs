@@ -18,6 +18,8 @@ pub(super) struct SteadyPeriod {
     /// Whether a quorum of honest validators with intact disks was running and connected. If so,
     /// progress is required.
     pub sound_quorum: bool,
+    /// Whether every honest validator was running, connected and had its disk.
+    pub all_sound: bool,
     pub anchor_up: bool,
     /// The most by which f + 1 clocks were ahead, counting a liar's as infinitely far. Any f clocks
     /// may be wrong without harm, but f + 1 that agree cannot be told from the true time.
@@ -62,6 +64,8 @@ impl Timeline {
                 span,
                 any_quorum: mesh.has_quorum(committee, ValidatorSet::EMPTY),
                 sound_quorum: mesh.has_quorum(committee, mesh.forgot | record.conditions.liars),
+                all_sound: mesh.sides.is_empty()
+                    && (mesh.killed | mesh.paused | mesh.forgot).is_subset(record.conditions.liars),
                 anchor_up: !mesh.anchor_down,
                 clocks_ahead_ms: mesh.clocks_ahead_ms(committee, record.conditions.liars),
             }

@@ -41,6 +41,12 @@ pub enum Kind {
     WrongConflictMark,
     /// A project's result or its counts are not what the entries add up to.
     WrongResult,
+    /// A vote counted, though it was first sent well after its cutoff and no validator lied.
+    OverdueCounted,
+    /// An epoch has results, though no quorum was reachable at any time in it.
+    ResultWithoutQuorum,
+    /// An epoch is void, though it opened in time and every honest validator was there.
+    VoidWithoutCause,
     /// The anchor log skipped or repeated an epoch, or a batch does not link to the one before.
     OutOfOrder,
     /// A batch was anchored before its epoch's cutoff, by more than the clocks can explain.
@@ -68,7 +74,10 @@ impl Kind {
             | Self::ForgeryAccepted
             | Self::NeverSent
             | Self::WrongConflictMark
-            | Self::WrongResult => 3,
+            | Self::WrongResult
+            | Self::OverdueCounted
+            | Self::ResultWithoutQuorum
+            | Self::VoidWithoutCause => 3,
             Self::OutOfOrder | Self::EarlyBatch | Self::GapNotEmpty | Self::BatchLost => 4,
             Self::ReceiptWithoutQuorum
             | Self::BatchWithoutQuorum
