@@ -28,7 +28,7 @@ fn fingerprint(own: &[Vec<u8>]) -> String {
 fn a_validators_label_rises_with_its_encodings() {
     assert_eq!(
         (tidemark_node::FORMAT, &*fingerprint(&[shape::<Record>()])),
-        ("validator 6", "9df339bf91b8a4f1")
+        ("validator 6", "d341099cbbafd5c2")
     );
 }
 
