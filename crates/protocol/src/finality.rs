@@ -45,9 +45,6 @@ pub(crate) struct Finality {
     attempts: Vec<Attempt>,
     /// A batch from before a rescue, without whose entries we cannot compute the agreed one.
     pub awaited: Option<Epoch>,
-    /// Whether the agreed batch is one that the release before would compute differently, while we may
-    /// yet go back to that. We could then come to sign both.
-    pub awaits_upgrade: bool,
     /// The messages that carried our signatures, and when they were last sent.
     sent: Vec<Signatures>,
     sent_at: u64,
@@ -91,9 +88,7 @@ impl Finality {
             }
         } else if let Some(outcome) = open.subset.outcome() {
             self.awaited = first_lacking(cx, ledger, open, &outcome);
-            self.awaits_upgrade = cx.tuning.is_on_trial
-                && reduce::is_void(&digests_of(open, &outcome), cx.committee());
-            if self.awaited.is_none() && !self.awaits_upgrade {
+            if self.awaited.is_none() {
                 let attempt = self.attempt(cx, ledger, open, outcome);
                 if !std::mem::replace(&mut attempt.may_sign, true) {
                     cx.report(Event::Stage(open.epoch, Stage::Agreed));

@@ -511,9 +511,6 @@ pub struct MachineStatus {
     pub behind: bool,
     /// Whether its lane is closed in every open epoch, so that it must refuse new submissions.
     pub is_shut: bool,
-    /// Whether it is [on trial](crate::Tuning::is_on_trial), and can sign no more until its upgrade is
-    /// complete. It then has proof that an honest validator's is.
-    pub awaits_upgrade: bool,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
     /// Whether it has signed a batch for that epoch, which may therefore be final elsewhere.

@@ -24,7 +24,7 @@ pub struct Tuning {
     /// it ready. A real validator always sets this. A shell that makes no surveys must not.
     pub awaits_surveys: bool,
     /// Whether an upgrade may yet take this validator back to a release before `tidemark/9`. It then
-    /// stores and signs nothing that such a release would misread, or compute differently.
+    /// stores nothing that such a release would misread.
     pub is_on_trial: bool,
 }
 

@@ -17,7 +17,7 @@ pub enum Fate {
     Outvoted,
     /// It counted, and no hash won a majority.
     NoConsensus,
-    /// It is listed in a later batch than its own, and changed no result.
+    /// It is listed in a later batch than its own, or its epoch was void. It changed no result.
     Late,
     /// Its submitter also signed another hash, so it backed neither.
     Conflict,

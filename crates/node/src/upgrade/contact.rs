@@ -32,8 +32,6 @@ pub struct Look {
 pub struct Contact {
     /// Whether the run is of a copy, which no operator has installed.
     pub is_copy: bool,
-    /// Whether agreed digests have proved that an honest validator has settled on this program.
-    pub has_settled_peer: bool,
     began_ms: u64,
     /// The time of the first look. Until then, the process is starting.
     pub up_ms: Option<u64>,

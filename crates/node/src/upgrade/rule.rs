@@ -7,7 +7,6 @@
 //! Only one step cannot be: to *settle* on a program, which ends the plan. That takes links with every
 //! member. Two honest validators cannot settle differently, since the later would need a link with
 //! the earlier. And if any has settled, all the honest can run that program, and meet it in its turn.
-//! So proof that an honest validator has settled on the next program is as good as those links.
 
 use super::contact::{Contact, MEETING_MS};
 use super::plan::{Findings, LONG_TURN, Plan, Program, Programs, Release, Side, Stage};
@@ -35,9 +34,6 @@ pub enum Step {
 
 /// What the running release, `me`, should do now.
 pub fn decide(programs: &Programs, me: &Release, now_ms: u64, contact: Contact) -> Step {
-    if contact.has_settled_peer && !programs.is_current(me) {
-        return Step::Adopt;
-    }
     let plan = programs.next.as_ref();
     let other = programs.current.as_ref().filter(|it| it.release != *me);
     let side = match (plan.is_some_and(|it| it.program.release == *me), other) {

@@ -5,7 +5,6 @@ use std::env;
 use std::mem::replace;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once, mpsc};
 use std::thread;
 use std::time::Instant;
@@ -159,7 +158,6 @@ impl Upgrader {
                 epoch: status.epoch,
                 next: status.next,
             });
-            contact.has_settled_peer = report.awaits_upgrade.load(Relaxed);
 
             let upgrader = this.clone();
             let step = spawn_blocking(move || {

@@ -28,7 +28,7 @@ pub(super) struct Attendance {
     /// The time of day at which we found our lane closed.
     closed_ms: Option<u64>,
     has_attended: bool,
-    /// What the write-ahead log says.
+    /// What the write-ahead log says. It says nothing while we keep an earlier release's rules.
     written: Option<bool>,
 }
 
@@ -37,8 +37,8 @@ impl Attendance {
         (self.has_attended, self.written) = (has_attended, Some(has_attended));
     }
 
-    /// An epoch with votes and no record of attendance was begun by an earlier release, under whose
-    /// rules those votes count.
+    /// An epoch with votes and no record of attendance was begun under an earlier release's rules,
+    /// by which those votes count.
     pub fn restore_parcel(&mut self, parcel: &Parcel) {
         let mut claims = parcel.submissions.iter().map(|it| it.claim);
         self.has_attended |=
@@ -62,8 +62,11 @@ impl Attendance {
             self.taken_ms += self.voting_ms(cx, epoch, from, company.heard_ms);
         }
         self.has_attended |= is_enough(cx, self.taken_ms);
-        if !cx.tuning.is_on_trial && self.written != Some(self.has_attended) {
-            self.written = Some(self.has_attended);
+    }
+
+    /// Keeps the write-ahead log up to date, so that a power cut voids no epoch.
+    pub fn write(&mut self, cx: &mut Context, epoch: Epoch) {
+        if self.written.replace(self.has_attended) != Some(self.has_attended) {
             cx.write(Record::Attendance(epoch, self.has_attended));
         }
     }
@@ -71,7 +74,7 @@ impl Attendance {
     /// Whether our digest should say that we missed the epoch. That is `None` while it depends on
     /// whether the quorum is still there, which the next packets or a silence will show.
     pub fn has_missed(&self, cx: &Context, epoch: Epoch) -> Option<bool> {
-        if self.has_attended || cx.tuning.is_on_trial {
+        if self.has_attended || self.written.is_none() {
             return Some(false);
         }
         let from = self.counted_to.unwrap_or(cx.unix_ms);

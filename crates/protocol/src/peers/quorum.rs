@@ -150,6 +150,7 @@ mod tests {
             ping: last.ping,
             spare_ms: 0,
             holdup_ms: 0,
+            is_on_trial: false,
             sync_ms,
             holdings: Vec::new(),
         }

@@ -38,7 +38,12 @@ impl Validator {
         let serving = self.is_serving();
         let cx = &mut self.cx;
         match message {
-            Message::Heartbeat(heartbeat) => self.on_heartbeat(from, *heartbeat),
+            Message::Heartbeat(heartbeat) => {
+                if !heartbeat.is_on_trial {
+                    self.switch.note_upgraded(from);
+                }
+                self.on_heartbeat(from, *heartbeat)
+            }
             Message::Recall(nonce) => {
                 // The answer may tell the peer that we have stored its new incarnation, so that
                 // must be written first.

@@ -19,7 +19,7 @@ data! {
         /// It was on time, and is its submitter's only hash for the project. It counts as a vote
         /// for that hash.
         Counted,
-        /// It names an earlier epoch, and changes no result.
+        /// It names an earlier epoch, or the batch's epoch is void. It changes no result.
         Late,
         /// It was on time, but its submitter also sent another hash for the project. Neither counts
         /// as a vote.
