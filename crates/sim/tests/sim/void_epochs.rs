@@ -31,6 +31,22 @@ fn a_liar_that_backdates_votes_decides_no_epoch_of_an_outage_and_voids_no_other(
     assert!(sweep.marks.contains_key(&Mark::EpochMissed));
 }
 
+/// Every machine fails just before epoch 1, for which some votes came early. Those that lose their
+/// disks fetch these votes, and must not conclude that they attended the epoch.
+#[test]
+fn a_rescue_gives_no_result_to_an_epoch_that_began_after_the_disaster() {
+    let sweep = sweep(0..20, all_cores(), 1, |seed| {
+        let (lost, absent) = (ValidatorSet(0b1110), ValidatorSet::EMPTY);
+        let (span, harm) = (EPOCH_MS - 5..6 * EPOCH_MS, Harm::Rescue { lost, absent });
+        let mut scenario = Scenario::quiet(4, seed, span.end + 1);
+        (scenario.traffic.errands, scenario.traffic.untimely) = (20, 50);
+        scenario.blows = vec![Blow { span, harm }];
+        scenario
+    });
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+    assert_eq!(sweep.rescues.all, 20);
+}
+
 /// The release before must be able to take over at any moment, and would count the liar's votes.
 #[test]
 fn validators_whose_upgrade_can_be_taken_back_void_no_epoch() {
