@@ -17,7 +17,7 @@
 use tidemark_types::Committee;
 
 use crate::machine::Now;
-use crate::timers::DRIFT_MS;
+use crate::timers::{DRIFT_MS, WRONG_CLOCK_MS};
 
 /// Bounds on one wall clock, each as an offset from our steady clock.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +47,12 @@ impl Clock {
         self.offset.map_or(now.unix_ms, |offset| {
             now.steady_ms.saturating_add_signed(offset)
         })
+    }
+
+    /// Whether the readings say that this clock is far behind, as after the whole mesh was suspended,
+    /// though they have not yet said so for long enough to move it.
+    pub fn may_be_behind(&self) -> bool {
+        (self.proposed).is_some_and(|(step, _)| step > WRONG_CLOCK_MS as i64)
     }
 
     /// How far this clock is ahead of our wall clock.

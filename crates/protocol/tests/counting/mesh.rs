@@ -43,6 +43,8 @@ pub struct Mesh {
     pub genesis: Arc<Genesis>,
     pub hosts: Vec<Host>,
     pub now_ms: u64,
+    /// For how long every machine has been suspended, which the steady clocks do not count.
+    pub suspended_ms: u64,
     pub network: Network,
     submitters: Vec<SecretKey>,
     /// Every vote that was sent, by its ticket, and whether it got a receipt.
@@ -99,6 +101,7 @@ impl Mesh {
             genesis: Arc::new(Genesis::new(charter).unwrap()),
             hosts: keys.into_iter().zip(coin.shares).map(host).collect(),
             now_ms: 0,
+            suspended_ms: 0,
             network: Box::new(|now, _, _| Some(now)),
             submitters,
             votes: Vec::new(),
@@ -161,7 +164,7 @@ impl Mesh {
     fn now(&self) -> Now {
         Now {
             unix_ms: self.now_ms,
-            steady_ms: self.now_ms,
+            steady_ms: self.now_ms - self.suspended_ms,
         }
     }
 
