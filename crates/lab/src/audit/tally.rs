@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidemark_types::{Entry, Epoch, Hash, Listing, ProjectId, ProjectResult};
 
 use super::history::Named;
+use super::timeliness::is_void;
 use super::{Findings, Kind};
 use crate::record::RunRecord;
 
@@ -14,10 +15,8 @@ pub(super) fn check(record: &RunRecord, findings: &mut Findings) {
             continue;
         };
         let epoch = batch.header.epoch;
-        // A void epoch lists even its own claims as late. `timeliness` checks that it had a cause.
-        let is_void =
-            batch.results.is_empty() && entries.iter().all(|it| it.listing == Listing::Late);
-        if is_void && entries.iter().all(|it| it.claim.epoch <= epoch) {
+        // It has nothing to count, and `timeliness` checks that it had a cause.
+        if is_void(batch) {
             continue;
         }
         check_late_marks(epoch, entries, findings);

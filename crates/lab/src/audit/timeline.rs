@@ -18,8 +18,9 @@ pub(super) struct SteadyPeriod {
     /// Whether a quorum of honest validators with intact disks was running and connected. If so,
     /// progress is required.
     pub sound_quorum: bool,
-    /// Whether every honest validator was running, connected and had its disk.
-    pub all_sound: bool,
+    /// The validators that were down, lying, without their disks, wrong about the time, or cut off
+    /// from every quorum.
+    pub troubled: ValidatorSet,
     pub anchor_up: bool,
     /// The most by which f + 1 clocks were ahead, counting a liar's as infinitely far. Any f clocks
     /// may be wrong without harm, but f + 1 that agree cannot be told from the true time.
@@ -64,8 +65,7 @@ impl Timeline {
                 span,
                 any_quorum: mesh.has_quorum(committee, ValidatorSet::EMPTY),
                 sound_quorum: mesh.has_quorum(committee, mesh.forgot | record.conditions.liars),
-                all_sound: mesh.sides.is_empty()
-                    && (mesh.killed | mesh.paused | mesh.forgot).is_subset(record.conditions.liars),
+                troubled: mesh.troubled(committee) | record.conditions.liars,
                 anchor_up: !mesh.anchor_down,
                 clocks_ahead_ms: mesh.clocks_ahead_ms(committee, record.conditions.liars),
             }
@@ -109,6 +109,13 @@ impl Timeline {
                 .saturating_add(phase.clocks_ahead_ms)
         };
         begun.map(shown).fold(at_ms, u64::max)
+    }
+
+    /// The validators that were troubled at any time in a span.
+    pub(super) fn troubled(&self, span: Range<u64>) -> ValidatorSet {
+        (self.phases.iter())
+            .filter(|phase| phase.span.start < span.end && span.start < phase.span.end)
+            .fold(ValidatorSet::EMPTY, |all, phase| all | phase.troubled)
     }
 
     /// The longest unbroken stretches in which something held.
@@ -177,13 +184,26 @@ impl MeshFaults {
             .1
     }
 
+    fn troubled(&self, committee: Committee) -> ValidatorSet {
+        let mut stepped = self.clock_offsets_ms.clone();
+        stepped.retain(|_, offset_ms| *offset_ms != 0);
+        let unfit = self.forgot | set(&Vec::from_iter(stepped.into_keys()));
+        committee.everyone() - self.quorum(committee, unfit).unwrap_or(ValidatorSet::EMPTY)
+    }
+
     fn has_quorum(&self, committee: Committee, without: ValidatorSet) -> bool {
+        self.quorum(committee, without).is_some()
+    }
+
+    /// The running validators that reach each other, if they are a quorum.
+    fn quorum(&self, committee: Committee, without: ValidatorSet) -> Option<ValidatorSet> {
         let up = committee.everyone() - self.killed - self.paused - without;
         let unnamed = self.sides.iter().fold(up, |rest, &side| rest - side);
         self.sides
             .iter()
             .chain([&unnamed])
-            .any(|&side| (side & up).len() >= committee.quorum())
+            .map(|&side| side & up)
+            .find(|side| side.len() >= committee.quorum())
     }
 }
 

@@ -5,7 +5,7 @@ use tidemark_types::{Epoch, Listing};
 
 use super::history::{ClaimHistory, Named};
 use super::{Findings, Kind, Timeline};
-use crate::record::RunRecord;
+use crate::record::{RecordedBatch, RunRecord};
 use crate::workload::Action;
 
 /// For how long after its cutoff an honest validator may still take a vote as timely.
@@ -38,10 +38,9 @@ pub(super) fn check_vote(record: &RunRecord, history: &ClaimHistory, findings: &
 
 pub(super) fn check_epochs(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     let (genesis, skew_ms) = (&record.genesis, record.conditions.clock_skew_ms);
-    let resume_ms = 2 * u64::from(genesis.charter().epoch_ms);
+    let epoch_ms = u64::from(genesis.charter().epoch_ms);
     let mut outages = timeline.spans(|it| !it.any_quorum);
     outages.retain(|it| it.end - it.start > SILENCE_MS);
-    let calms = timeline.spans(|it| it.all_sound);
     for batch in &record.batches {
         let epoch = batch.header.epoch;
         let from_ms = genesis.start_ms(epoch).saturating_sub(skew_ms);
@@ -55,18 +54,26 @@ pub(super) fn check_epochs(record: &RunRecord, timeline: &Timeline, findings: &m
                 format_args!("epoch {epoch} has results, with no quorum during {outage:?}"),
             );
         }
-        let mut entries = batch.entries.iter().flatten();
-        if batch.results.is_empty()
-            && entries.any(|it| it.claim.epoch == epoch && it.listing == Listing::Late)
-            && (calms.iter()).any(|it| it.start + resume_ms <= from_ms && to_ms < it.end)
+        // A mesh has two epochs in which to resume.
+        let troubled = timeline.troubled(from_ms.saturating_sub(2 * epoch_ms)..to_ms);
+        if is_void(batch)
+            && troubled.len() <= genesis.committee().faults()
             && opened_by_ms(record, epoch).is_some_and(|it| it <= from_ms)
         {
             findings.add(
                 Kind::VoidWithoutCause,
-                format_args!("epoch {epoch} is void, though every honest validator was there"),
+                format_args!("epoch {epoch} is void, though a sound quorum was there"),
             );
         }
     }
+}
+
+/// Whether a batch lists claims of its own epoch, but all as late, and has no results.
+pub(super) fn is_void(batch: &RecordedBatch) -> bool {
+    let (epoch, entries) = (batch.header.epoch, || batch.entries.iter().flatten());
+    batch.results.is_empty()
+        && entries().any(|it| it.claim.epoch == epoch)
+        && entries().all(|it| it.claim.epoch <= epoch && it.listing == Listing::Late)
 }
 
 /// When the batch that opened an epoch was anchored.

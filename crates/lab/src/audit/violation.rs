@@ -45,7 +45,7 @@ pub enum Kind {
     OverdueCounted,
     /// An epoch has results, though no quorum was reachable at any time in it.
     ResultWithoutQuorum,
-    /// An epoch is void, though it opened in time and every honest validator was there.
+    /// An epoch is void, though it opened in time and at most f validators were faulty.
     VoidWithoutCause,
     /// The anchor log skipped or repeated an epoch, or a batch does not link to the one before.
     OutOfOrder,

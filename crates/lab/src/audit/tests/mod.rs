@@ -3,6 +3,7 @@
 
 mod figures;
 mod outages;
+mod timeliness;
 mod violations;
 
 use std::sync::Arc;
@@ -176,6 +177,24 @@ fn honest() -> RunRecord {
 
 fn entries(record: &mut RunRecord, epoch: usize) -> &mut Vec<Entry> {
     record.batches[epoch].entries.as_mut().unwrap()
+}
+
+/// Lists all of an epoch's votes as late, and gives it no results.
+fn make_void(record: &mut RunRecord, epoch: usize) {
+    (entries(record, epoch).iter_mut()).for_each(|entry| entry.listing = Listing::Late);
+    record.batches[epoch].results.clear();
+}
+
+fn kill(validators: &[usize]) -> Action {
+    Action::Kill {
+        validators: validators.into(),
+    }
+}
+
+fn restart(validators: &[usize]) -> Action {
+    Action::Restart {
+        validators: validators.into(),
+    }
 }
 
 fn play(record: &mut RunRecord, at_ms: u64, action: Action) {

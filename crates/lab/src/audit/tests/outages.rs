@@ -6,18 +6,6 @@ use super::*;
 use crate::audit::figures;
 use crate::record::RecoveryReport;
 
-fn kill(validators: &[usize]) -> Action {
-    Action::Kill {
-        validators: validators.into(),
-    }
-}
-
-fn restart(validators: &[usize]) -> Action {
-    Action::Restart {
-        validators: validators.into(),
-    }
-}
-
 /// The harm lasts from 3.5 s to 5.5 s.
 fn harm(record: &mut RunRecord, harm: Action, repair: Action) {
     play(record, at(3, 500), harm);
@@ -40,9 +28,10 @@ fn anchor_nothing_until(record: &mut RunRecord, until_ms: u64) {
     }
 }
 
-/// The mesh loses its quorum, and resumes receipts at 6.15 s and batches at 6.5 s.
+/// The mesh loses its quorum for all of epoch 4, and resumes receipts at 6.15 s and batches at 6.5 s.
 fn honest_outage(record: &mut RunRecord) {
     harm(record, kill(&[0, 1]), restart(&[0, 1]));
+    make_void(record, 4);
     refuse_until(record, at(5, 500));
     anchor_nothing_until(record, at(6, 500));
 }
@@ -92,7 +81,11 @@ fn carrying_on_is_caught_however_the_quorum_was_lost() {
         let kinds = found(|record| harm(record, lost, back));
         assert_eq!(
             kinds,
-            [Kind::ReceiptWithoutQuorum, Kind::BatchWithoutQuorum]
+            [
+                Kind::ResultWithoutQuorum,
+                Kind::ReceiptWithoutQuorum,
+                Kind::BatchWithoutQuorum
+            ]
         );
     }
 }
@@ -172,6 +165,7 @@ fn liars_and_lost_disks_do_not_count_toward_a_quorums_return() {
         found(|record| {
             prepare(record);
             harm(record, kill(&[0, 1]), restart(&[1]));
+            make_void(record, 4);
             refuse_until(record, at(9, 0));
             anchor_nothing_until(record, at(9, 0));
         })
