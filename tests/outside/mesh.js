@@ -251,6 +251,7 @@ class Mesh {
         if (this.#running.delete(server)) this.note('died', { server, status, signal });
       }));
     }
+    for (const relay of this.#relays) relay.send({ pids: this.all.map((i) => this.#running.get(i)?.pid) });
   }
 
   kill(servers) {
