@@ -15,6 +15,7 @@ import pace
 import replaced
 import rescue
 import safety
+import timeliness
 from encoding import Json
 from facts import Facts
 from record import ANCHOR, BRIEF_OBSERVER, FULL_OBSERVER, Exchange, Record
@@ -324,6 +325,50 @@ def progress_without_a_quorum(facts: Facts) -> Doctored:
     yield "a batch", swap(facts, facts.anchored[facts.genesis.epoch_at(end)], **moved)
 
 
+@against(timeliness.overdue_votes_do_not_count)
+def overdue_votes(facts: Facts) -> Doctored:
+    sendings = Counter(answer.claim for answer in facts.answers)
+    sent, claim = first(
+        (answer.exchange, answer.claim)
+        for answer in facts.receipts
+        if answer.receipt["kind"] == "acked"
+        and answer.deadline == answer.claim.epoch
+        and answer.claim.epoch not in facts.void
+        and sendings[answer.claim] == 1
+    )
+    overdue = facts.genesis.cutoff(claim.epoch) + timeliness.OVERTIME + 0.05
+    yield "counted, with no receipt", swap(facts, sent, asked=overdue, status=0)
+    others = facts.validators - {sent.server}
+    lane = facts.answer(sent, 0).receipt["parcel"]["header"]["lane"]
+    among_liars = rephase(facts, liars=[min(others - {lane})]).phases
+    yield "among liars", replace(swap(facts, sent, asked=overdue), phases=among_liars)
+
+
+@against(timeliness.no_result_without_a_quorum)
+def results_of_an_outage(facts: Facts) -> Doctored:
+    swallowed = facts.anchored[first(timeliness.swallowed_epochs(facts))]
+    yield "a result", edit(facts, swallowed, "results", lambda _: line(facts).body["results"])
+
+
+@against(timeliness.sound_epochs_are_not_void)
+def void_without_cause(facts: Facts) -> Doctored:
+    def voided(epoch: int) -> Record:
+        def mark(page: Exchange) -> Exchange:
+            if (page.route, page.status) != ("entries", 200) or page.subject[0] != epoch:
+                return page
+            entries = [each | {"listing": "late"} for each in page.body["entries"]]
+            return page._replace(body=page.body | {"entries": entries})
+
+        return replace(facts.record, exchanges=[*map(mark, facts.record.exchanges)])
+
+    read = (epoch for epoch in timeliness.sound_epochs(facts) if epoch in facts.entries)
+    sound = [epoch for epoch in read if facts.anchored[epoch].body["results"]]
+    yield "the first sound epoch", voided(first(sound))
+    yield "the last sound epoch", voided(sound[-1])
+    for phase, end in pace.stretched(facts):
+        yield "one of slow agreements", voided(facts.genesis.epoch_at((phase.done + end) / 2))
+
+
 @against(liveness.refused_within_two_seconds)
 def hanging(facts: Facts) -> Doctored:
     server, start, _ = outage(facts)
@@ -458,7 +503,9 @@ def idle_queue(facts: Facts) -> Doctored:
 
 @against(pace.a_quorum_is_busy_only_in_an_overload)
 def needless_busy(facts: Facts) -> Doctored:
-    sent, busy = first(facts.receipts).exchange, {"code": "busy", "status": 503}
+    served = (answer.exchange for answer in facts.receipts)
+    sent = first(exchange for exchange in served if not pace.was_closed(facts, exchange))
+    busy = {"code": "busy", "status": 503}
     refused = [sent._replace(server=v, status=503, body=busy) for v in range(facts.genesis.quorum)]
     yield "a busy quorum", replace(facts.record, exchanges=facts.record.exchanges + refused)
 

@@ -5,6 +5,7 @@ from math import inf
 
 import liveness
 import safety
+import timeliness
 from facts import Answer, Facts
 from operators import members
 from record import Phase, Record, name
@@ -197,6 +198,8 @@ CHECKS = [
     *(check for check in safety.CHECKS if check not in REPLACED),
     reported_batches_stay_in_every_era,
     refusals_are_truthful_in_every_era,
+    timeliness.overdue_votes_do_not_count,
+    timeliness.sound_epochs_are_not_void,
     liveness.refused_within_two_seconds,
     liveness.anchored_within_two_epochs,
     liveness.receipted_within_two_epochs,

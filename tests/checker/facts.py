@@ -86,6 +86,9 @@ class Facts:
     def last_committee(self) -> set[int]:
         return self.validators
 
+    def committee_of(self, epoch: int) -> set[int]:
+        return self.validators
+
     def phase_at(self, moment: float) -> Phase:
         index = bisect_right(self.record.phases, moment, key=lambda phase: phase.begun)
         return self.record.phases[max(0, index - 1)]
@@ -166,6 +169,15 @@ class Facts:
             for entry in entries:
                 listings[Claim(**entry["claim"])].append((epoch, entry["listing"]))
         return dict(listings)
+
+    @cached_property
+    def void(self) -> set[int]:
+        """The epochs whose batches list claims of their own, and all of those as late."""
+        return {
+            epoch
+            for epoch, entries in self.entries.items()
+            if {e["listing"] for e in entries if e["claim"]["epoch"] == epoch} == {"late"}
+        }
 
     @cached_property
     def forkers(self) -> dict[int, float]:

@@ -150,6 +150,7 @@ def seen(facts: Facts) -> Counter[str]:
         + [f"{entry['listing']} entries" for entries in facts.entries.values() for entry in entries]
         + ["ties" for result in results if 2 * result["backers"] == result["submitters"]]
         + ["batches" if facts.header(epoch)["digests"] else "gaps" for epoch in facts.anchored]
+        + ["void epochs" for _ in facts.void]
         + ["forks proved" for _ in facts.forkers]
         + ["reads of rot" for _ in reads_of_rot(facts)]
     )

@@ -12,6 +12,7 @@ from math import inf
 import eras
 import liveness
 import safety
+import timeliness
 from facts import Answer, Facts, Sighting, flaw_in
 from observers import KEEP_EPOCHS
 from operators import members
@@ -226,6 +227,7 @@ LEFT_OUT = [
 ]
 CHECKS = [
     *(check for check in safety.CHECKS if check not in LEFT_OUT),
+    *timeliness.CHECKS,
     liveness.refused_within_two_seconds,
     liveness.anchored_within_two_epochs,
     liveness.receipted_within_two_epochs,

@@ -103,7 +103,8 @@ def late_is_marked_late(facts: Facts) -> Evidence:
         for epoch, listing in listings:
             delay = epoch - claim.epoch
             may_list = delay <= facts.genesis.late_window or facts.genesis.is_redeemable(claim)
-            if delay < 0 or not may_list or (delay > 0) != (listing == "late"):
+            is_late = delay > 0 or epoch in facts.void
+            if delay < 0 or not may_list or is_late != (listing == "late"):
                 yield f"{claim} is {listing} in epoch {epoch}"
 
 
@@ -155,7 +156,8 @@ def forgeries_get_nowhere(facts: Facts) -> Evidence:
 
 def results_are_strict_majorities(facts: Facts) -> Evidence:
     for epoch, entries in facts.entries.items():
-        on_time = [entry for entry in entries if entry["claim"]["epoch"] == epoch]
+        counts = epoch not in facts.void
+        on_time = [entry for entry in entries if counts and entry["claim"]["epoch"] == epoch]
         votes: dict[int, dict[int, set[str]]] = defaultdict(lambda: defaultdict(set))
         for claim in (entry["claim"] for entry in on_time):
             votes[claim["project"]][claim["submitter"]].add(claim["hash"])

@@ -14,6 +14,7 @@ const KINDS = {
   rival_batches: 'B13', replaced_served: 'B14', unsigned_batch: 'B5', wrong_contents: 'B14',
   invalid_receipt: 'B15', void_receipt: 'B15', receipt_not_honoured: 'B16', receipt_thrown_away: 'B16 B27', wrong_late_mark: 'B16', too_few_digests: 'B6',
   listed_twice: 'B17', never_signed: 'B4', wrong_conflict_mark: 'B17', wrong_result: 'B4 B18', wrong_totals: 'B4',
+  overdue_counted: 'D104', result_without_quorum: 'D105', void_without_cause: 'D106',
   out_of_order: 'B19', broken_link: 'B19', gap_not_empty: 'B19', early_batch: 'D15', batch_lost: 'B20', history_missing: 'D36', log_rewritten: 'B5 B20', entries_lost: 'B28',
   receipt_without_quorum: 'B21', batch_without_quorum: 'B21', not_refused: 'D9', slow_resume: 'B22', stalled: 'B22',
   stale_answer: 'B24 B26', ready_too_soon: 'B26 D21', wrongly_refused: 'B24 D30', wrong_fate: 'D19', voted_too_soon: 'B25',
@@ -26,7 +27,7 @@ const KINDS = {
   format_misread: 'D50', not_posted: 'D88 D96', wrong_on_chain: 'D95', library_fooled: 'D97', tls_failed: 'D98', ceremony_failed: 'D99',
 };
 /** The kinds that a machine which is too busy can cause. */
-const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon', 'kept_waiting', 'vote_lost'];
+const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon', 'kept_waiting', 'vote_lost', 'void_without_cause'];
 /** The faults that take a server's data from it. */
 const LOSSES = ['wipe', 'rollBack', 'rollBackMachines', 'damage'];
 
@@ -40,6 +41,10 @@ const DEFAULT_WAIT_MS = 2400;
 const OVERDUE_MS = 160 + TRANSIT_MS;
 /** One that was packed at that last moment has this much longer for its certificate. */
 const FLIGHT_MS = 1500;
+/** For how long after its cutoff a vote may still be taken as timely. */
+const OVERTIME_MS = 1000;
+/** Packets that were sent before a fault may arrive for this long. */
+const LINK_MS = 300;
 /** All clocks are this machine's, so only rounding and the validators' own corrections can make a batch look early. */
 const CLOCK_MS = 50;
 /** The refusals that tell a client that its submission can never be taken. */
@@ -92,12 +97,15 @@ const recount = remembered((_, whole, firstOwn) => {
   const { batch: { header }, results, entries } = whole;
   const [found, late, own, projects] = [[], [], [], new Map()];
   if (whole.hollow) return { found: [['entries_lost', 'nobody gave us its entries']], late, own, totals: {} };
+  // A void epoch lists all its own claims as late. `timeliness` checks that it had a cause.
+  const isTimely = ({ claim }) => claim.epoch === header.epoch;
+  const isVoid = entries.some(isTimely) && entries.every(({ listing }) => listing === 'late');
   entries.forEach((entry, i) => {
     const { claim, listing } = entry;
     if (i && compareClaims(entries[i - 1].claim, claim) >= 0) found.push(['listed_twice', claimId(claim)]);
-    if (claim.epoch > header.epoch || (claim.epoch < header.epoch) !== (listing === 'late')) found.push(['wrong_late_mark', claimId(claim)]);
+    if (claim.epoch > header.epoch || (isVoid || claim.epoch < header.epoch) !== (listing === 'late')) found.push(['wrong_late_mark', claimId(claim)]);
     if (claim.submitter >= firstOwn) own.push(claim);
-    if (claim.epoch !== header.epoch) return late.push(claim);
+    if (isVoid || !isTimely(entry)) return late.push(claim);
     const votes = projects.get(claim.project) ?? projects.set(claim.project, new Map()).get(claim.project);
     return (votes.get(claim.submitter) ?? votes.set(claim.submitter, []).get(claim.submitter)).push(entry);
   });
@@ -120,7 +128,7 @@ const recount = remembered((_, whole, firstOwn) => {
   if (!same(header.totals, totals)) found.push(['wrong_totals', JSON.stringify(totals)]);
   if (!commits(header.entries, Entry, entries) || !commits(header.results, Result, results)) found.push(['wrong_contents', 'the roots differ']);
   if (!header.digests.length && entries.length + results.length) found.push(['gap_not_empty', `${entries.length} entries`]);
-  return { found, late, own, totals };
+  return { found, late, own, totals, isVoid };
 });
 
 /**
@@ -379,7 +387,7 @@ class Audit {
         if (!this.#sent.has(id)) this.flag('never_signed', `a receipt for ${id}`);
         this.#served.push({ at, since });
         if (astray) continue;
-        this.#receipts.push({ id, validator, at, deadline, since, acks });
+        this.#receipts.push({ id, claim, validator, at, deadline, since, acks, lane: receipt.parcel?.header.lane });
         if (listed) this.count(`receipts listed as ${listed.as}`);
         this.count(`receipts of era ${net.eraOf(deadline).number}`);
         if (!this.honest(validator)) this.count('receipts given by liars');
@@ -501,10 +509,45 @@ class Audit {
       .some((side) => this.members(era).filter((i) => side.includes(i) && up.has(i) && fit(i)).length >= era.quorum);
   }
 
+  /** The spans in which no quorum of an era, liars included, could meet at all, or with the validator `of`. */
+  outages = (era, of) => this.spans(`outages ${era.number} ${of}`, (state) => !this.quorate(state, era, { of }));
+
+  /** Promise 3: an overdue vote decides nothing, nor does an epoch that had no quorum, and no other epoch is void. */
+  timeliness() {
+    const { net, genesis: { epoch_ms: epochMs } } = this;
+    const lateMs = (claim) => this.#sent.get(claimId(claim))?.since - net.time(claim.epoch + 1);
+    const overdue = (claim, how) => lateMs(claim) > OVERTIME_MS + CLOCK_MS && this.flag('overdue_counted', `${claimId(claim)}, first sent ${lateMs(claim)} ms after its cutoff, ${how}`);
+    for (const { claim, deadline, lane } of this.#receipts.filter(({ acks }) => acks)) {
+      const owner = this.members(net.openerOf(deadline))[lane];
+      if (deadline === claim.epoch && this.honest(owner)) overdue(claim, `was taken as timely by ${owner}`);
+    }
+    const opened = [];
+    this.batches.forEach((whole, epoch) => {
+      const [era, start, cutoff] = [net.eraOf(epoch), net.time(epoch), net.time(epoch + 1)];
+      const { own, isVoid } = recount(this.genesis, whole, this.firstOwn);
+      // A liar can backdate a vote in its own lane, and a batch does not say whose lane carried it.
+      if (this.members(era).every(this.honest) && !isVoid) for (const claim of own.filter((one) => one.epoch === epoch)) overdue(claim, 'counted');
+
+      const lostMs = this.outages(era).filter(({ from, to }) => to - from > REFUSE_MS)
+        .reduce((sum, { from, to }) => sum + Math.max(0, Math.min(to, cutoff) - Math.max(from + LINK_MS, start)), 0);
+      if (4 * (epochMs - lostMs) < epochMs) {
+        if (whole.results.length) this.flag('result_without_quorum', `epoch ${epoch} had a quorum for ${epochMs - lostMs} ms, and has ${whole.results.length} results`, cutoff);
+        this.count('epochs that an outage swallowed');
+      }
+
+      for (const terms of whole.batch.header.schedule.open) opened[terms.epoch] ??= this.finalAt(epoch);
+      if (!isVoid) return;
+      const isFit = (i) => (state) => state.up.has(i) && this.isSound(state)(i) && this.quorate(state, era, { of: i, fit: this.isSound(state) });
+      const attended = this.members(era).filter((i) => within(this.spans(`fit ${era.number} ${i}`, isFit(i), true), start - 2 * epochMs, start + epochMs / 2)
+        && !this.losses(i).some(({ at }) => start < at && at < this.finalAt(epoch)));
+      if (attended.length >= era.quorum && opened[epoch] < start + epochMs / 4) this.flag('void_without_cause', `epoch ${epoch}, which ${attended} could attend`, cutoff);
+      this.count('void epochs');
+    });
+  }
+
   /** Promise 5: nothing is both begun and finished without a quorum, liars included, and requests are refused. */
   pauses() {
-    const { net } = this;
-    const outages = (era, of) => this.spans(`outages ${era.number} ${of}`, (state) => !this.quorate(state, era, { of }));
+    const { net, outages } = this;
     for (const { validator, since, at, id, deadline, acks } of this.#receipts) {
       if (within(outages(net.eraOf(deadline), acks && validator), since, at)) this.flag('receipt_without_quorum', `${id} from ${validator}`);
     }
@@ -815,7 +858,7 @@ class Audit {
 
 function check(record) {
   const audit = new Audit(record);
-  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'contents', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
+  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'contents', 'timeliness', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
     'bundles', 'waitingRoom', 'fleet', 'scores', 'registrars', 'lastAgreed', 'projectLists', 'followers', 'observations', 'hearsay']) audit[part]();
   return audit;
 }

@@ -42,6 +42,12 @@ const LIES = [
   ['wrong_result', ({ batch }) => (batch(0).results.find(({ hash }) => hash === null).hash = WRONG)],
   ['wrong_result', ({ event }) => (event(is('result')).result.backers += 1)],
   ['wrong_totals', ({ batch }) => (batch(0).batch.header.totals.late += 1)],
+  ['overdue_counted', ({ event, net, sentOnce, isTimelyAndHonest }) => {
+    const ask = event((e) => sentOnce(e) && isTimelyAndHonest(e.items[0]));
+    ask.sent = net.time(ask.items[0].claim.epoch + 1) + 1100;
+  }],
+  ['result_without_quorum', ({ batch, outage, net }) => (batch(net.epochAt(outage) + 1).results = batch(0).results)],
+  ['result_without_quorum', ({ batch, outage, net }) => (batch(net.epochAt(outage) + 4).results = batch(0).results)],
   ['out_of_order', ({ event }) => (event(isAnchored(2)).asked = 1)],
   ['broken_link', ({ batch }) => (batch(1).batch.header.previous = WRONG)],
   ['gap_not_empty', ({ batch }) => (batch(0).batch.header.digests = [])],
@@ -95,6 +101,14 @@ const LIES = [
 const RECOVERY_LIES = [
   ['slow_recovery', ({ event, net }) => (event(is('ready')).at += 3 * net.genesis.epoch_ms)],
   ...LIES.filter(([kind]) => ['voted_too_soon', 'never_recovered'].includes(kind)),
+  ['void_without_cause', ({ batch, net, lost }) => {
+    const whole = batch(net.epochAt(lost) + 1);
+    Object.assign(whole, { results: [], entries: whole.entries.map((entry) => ({ ...entry, listing: 'late' })) });
+  }],
+  ['overdue_counted', ({ event, net }) => {
+    const ask = event((e) => isAcked(e) && e.items[0].claim.project === net.genesis.described.length && e.items[0].receipt.parcel.header.epoch === e.items[0].claim.epoch);
+    Object.assign(ask, { sent: net.time(ask.items[0].claim.epoch + 1) + 1100 }).items[0].code = 'no_quorum';
+  }],
 ];
 
 /** Lies for the record of the scene `rescue`. What era 0 signs for a later epoch has been replaced. */
@@ -216,6 +230,7 @@ function tools(record, { net, figures, sound }, events, batches) {
       const [{ claim }] = record.events.find((e) => honest(e) && e.items && wanted(e.items[0])).items;
       return [claim.epoch, claim];
     },
+    isTimelyAndHonest: ({ claim, receipt: { parcel: { header } } }) => header.epoch === claim.epoch && !record.liars.includes(record.keys.indexOf(net.eraOf(header.epoch).keys[header.lane])),
     /** A receipt from the first request for its claim, after the outage: the volleys are sent only once. */
     sentOnce: (e) => isAcked(e) && e.sent > outage && e.items[0].claim.project === record.genesis.described.length,
   };
