@@ -11,7 +11,7 @@ The same cause could starve a mesh for good. Once an agreement takes as long as 
 ## What we do
 
 - **An overdue vote,** which arrives over 1 s after its cutoff, is never packed in its own epoch. That is not enough, since a liar's lane would then decide every project.
-- **Each digest says whether its owner attended the epoch,** which means that it could take votes for a quarter of it. Time counts only up to when it last heard a quorum,
+- **Each digest says whether its owner attended the epoch,** which means that it could take votes for a quarter of it. Time counts only up to the last ping that a quorum has echoed,
   since a silence takes 1.5 s to notice. It writes the answer down (`epoch/attendance.rs`).
 - **An epoch is void** unless f + 1 agreed digests say so. Its batch lists every claim as late, and has no results.
 - **When agreements are usually slow,** digests ask for an epoch that lies one and a half agreements ahead, and 60 s at most (`validator/foresight.rs`).
@@ -48,7 +48,7 @@ These are scripted runs (`protocol/tests/counting`), with one vote in the middle
 | every agreement ends 15 s after its cutoff | 17 of 17 | 17 of 17 |
 | one agreement stalls for a minute | 12 of 15 | 12 of 15 |
 | every agreement ends 45 s after its cutoff | 0 of 30 | 14 of 30 |
-| epochs of 200 ms, 2 of 7 validators down, links of 100 ms | 0 of 200 | 100 of 200 |
+| epochs of 200 ms, 2 of 7 validators down, links of 100 ms | 0 of 200 | 89 of 200 |
 | agreements of 14 s or more, forced to run one after another | none after the ninth | about half, with up to 8 lost in a row |
 
 The last row could be four fifths at best. The rule reacts only after `window` + 1 slow agreements, so that one stall leaves no gaps.
@@ -58,6 +58,8 @@ The last row could be four fifths at best. The rule reacts only after `window` +
 - Two small records for each epoch in the write-ahead log, which go with other writes, and one byte in each heartbeat.
 - An epoch that took votes for under a quarter of its length has no results, even if every vote was in by then. Its receipts are still honoured.
 - A validator that has lost its disk says that it missed the epochs that a rescue reopens. So those are void unless f + 1 agreed digests come from disks that survived.
+- Echoes confirm attendance up to two heartbeats and a round trip late. So with epochs of well under a second, a digest can wait for them.
+  That took the 200 ms run from 100 epochs to 67, until we stopped counting the wait twice when looking ahead. Heartbeats twice an epoch gave 101, which was not worth another rule.
 - If slow agreements suddenly become quick, the mesh may take no votes for up to 60 s.
 
 ## What it does not cure
@@ -74,3 +76,5 @@ The last row could be four fifths at best. The rule reacts only after `window` +
   Three such validators said that they had attended an epoch through which every machine was off. The simulator found it in one of 500 seeds.
 - *That record is written before any parcel, since each step begins with it.* An epoch can open in the middle of a step, and get a parcel in the same one. It is now written as the epoch opens.
 - *The time of day is right whenever a quorum is heard.* It is not for two seconds after the whole mesh has slept.
+- *Any packet from a quorum shows that votes can be taken.* The outside checker cut the links in one direction. Those that still heard the rest attended for 1.5 s more, and an epoch of 4 s had results after 0.57 s with a quorum.
+- *A gap has always ended when it is signed.* Not once epochs open ahead of the clock: 2 of 3,000 seeds anchored one early. A run of gaps now waits for its last cutoff.

@@ -82,7 +82,8 @@ impl Finality {
     /// first open epoch's batch, once its outcome is agreed or can be guessed.
     pub fn advance(&mut self, cx: &mut Context, peers: &Peers, ledger: &Ledger, open: &OpenEpoch) {
         if ledger.next_epoch() < open.epoch {
-            if self.drafts.is_empty() {
+            // The open epoch may lie ahead of the clock, and no batch is final before its cutoff.
+            if self.drafts.is_empty() && cx.due_by_clock(cx.genesis.start_ms(open.epoch)) {
                 cx.mark(Mark::Gap);
                 self.sign(cx, gaps(ledger));
             }

@@ -13,7 +13,7 @@ use crate::record::Record;
 /// What a validator that is taking votes knows of its peers.
 #[derive(Clone, Copy)]
 pub(crate) struct Company {
-    /// The time of day at which it had last heard from a quorum. Only the time until then counts,
+    /// The time of day at which a quorum is last known to have heard it. Only the time until then counts,
     /// since it takes a while to notice that a quorum is gone.
     pub heard_ms: u64,
     /// The longest silence that is no outage.
@@ -72,7 +72,7 @@ impl Attendance {
     }
 
     /// Whether our digest should say that we missed the epoch. That is `None` while it depends on
-    /// whether the quorum is still there, which the next packets or a silence will show.
+    /// whether the quorum is still there, which the next heartbeats or a silence will show.
     pub fn has_missed(&self, cx: &Context, epoch: Epoch) -> Option<bool> {
         if self.has_attended || self.written.is_none() {
             return Some(false);

@@ -39,14 +39,15 @@ impl Foresight {
         self.usual_ms = sorted.into_iter().nth_back(window).unwrap_or(0);
     }
 
-    /// The earliest epoch that is worth opening with a digest that we seal now.
-    pub fn worth_opening(&self, cx: &Context) -> Epoch {
+    /// The earliest epoch that is worth opening with a digest that we seal now, if our lane closed
+    /// `closed_ms` ago. That much of the lag is over.
+    pub fn worth_opening(&self, cx: &Context, closed_ms: u64) -> Epoch {
         // After this long, half of the epoch that follows the open ones is over.
         let bearable_ms = u64::from(cx.limits().window) * cx.epoch_ms() - cx.epoch_ms() / 2;
         if self.usual_ms <= bearable_ms {
             return cx.genesis.epoch_at(cx.unix_ms);
         }
-        let ahead_ms = LONGEST_FORESIGHT_MS.min(self.usual_ms * 3 / 2);
+        let ahead_ms = LONGEST_FORESIGHT_MS.min(self.usual_ms.saturating_sub(closed_ms) * 3 / 2);
         cx.genesis.epoch_at(cx.unix_ms + ahead_ms).next()
     }
 }

@@ -12,7 +12,6 @@ const REPEAT: Cost = Cost::Micros(5000);
 
 impl Validator {
     pub(super) fn on_packet(&mut self, from: ValidatorId, packet: Packet) {
-        self.heard_at.insert(from, self.cx.now);
         if let Some(position) = packet.position {
             self.witness.see(from, position);
         }

@@ -264,6 +264,7 @@ impl Mesh {
         }
         let archives = self.hosts.iter().map(|it| &it.data.archive);
         for (epoch, batch) in archives.filter_map(|it| it.last_key_value()) {
+            assert!(self.genesis.cutoff_ms(*epoch) <= self.now_ms, "it is early");
             let first = self.hosts[0].data.archive.get(epoch);
             assert!(first.is_none_or(|it| it.header() == batch.header()));
         }

@@ -76,6 +76,20 @@ fn a_power_cut_makes_nobody_forget_for_how_long_an_epoch_took_votes() {
     assert_eq!(listing_after_a_power_cut_at(20), Some((1, Listing::Late)));
 }
 
+/// Validators 0 and 1 still hear the others, and learn only 1.5 s later that they are not heard.
+#[test]
+fn the_time_after_a_cut_in_one_direction_is_no_attendance() {
+    let mut mesh = Mesh::new(4, 4_000);
+    mesh.run_to(1, 5);
+    let vote = mesh.vote(0, 0, 1);
+    mesh.run_to(1, 15);
+    mesh.network = Box::new(|now, (from, to), _| (from >= 2 || to < 2).then_some(now));
+    mesh.run_to(3, 0);
+    mesh.network = Box::new(|now, _, _| Some(now));
+    mesh.run_to(5, 0);
+    assert_eq!(mesh.listing(vote), Some((1, Listing::Late)));
+}
+
 /// Otherwise a power cut between the two would make the epoch look like an earlier release's.
 #[test]
 fn an_epochs_attendance_is_written_before_its_first_parcel() {
