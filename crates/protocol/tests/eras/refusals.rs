@@ -105,13 +105,14 @@ fn a_validator_that_stays_never_says_handed_over() {
     assert_eq!(refusal.code, RefusalCode::Recovering);
 }
 
-/// One validator is down and two cannot hear each other, so the fourth has a quorum that can make no batch.
+/// One validator is down and two cannot hear each other, so only the fourth has a quorum. They could make
+/// batches through it for as long as it is the favourite, so ballots are lost too.
 #[test]
 fn a_validator_says_that_its_lane_is_shut_once_every_open_epoch_has_ended() {
     let mut world = World::new();
     world.run_for(2);
     world.stop(&[3]);
-    world.tamper = Box::new(|from, to, _| from + to != 3);
+    world.tamper = Box::new(|from, to, it| from + to != 3 && !matches!(it, Message::Ballot(..)));
     assert!(!world.seat(0).is_shut);
     world.run_for(6);
     assert!(world.submit(0).is_err());
