@@ -16,6 +16,7 @@ won, and our wrong guesses.
 | [common-subset.md](common-subset.md) | "vote on each" against "pick one" |
 | [favourite.md](favourite.md) | who proposes the subset, and what liars can do about it |
 | [open-epochs.md](open-epochs.md) | a bounded backlog, gaps, and validators that forget |
+| [void-epochs.md](void-epochs.md) | no result for an epoch in which honest voters could not vote |
 | [liars-costs.md](liars-costs.md) | one allowance, one verdict and one fetcher, and gluts at the cutoff |
 | [timers.md](timers.md) | each crate's timers in one place |
 | [libraries.md](libraries.md) | what we did not write |
@@ -42,7 +43,6 @@ won, and our wrong guesses.
 | [redeeming.md](redeeming.md) | a receipt stays redeemable after a rescue |
 | [what-cannot-be-known.md](what-cannot-be-known.md) | which losses after more than f faults no program can prevent |
 | [copies.md](copies.md) | how a restored folder knows that it is a copy |
-| [unfinished.md](unfinished.md) | a cure that is written, and not in force |
 | [quorum.md](quorum.md) | one rule for whether there is a quorum |
 | [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
 
@@ -143,7 +143,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [After an outage, one late vote can decide a project](unfinished.md) | written | none |
+| [A quorum whose machines were suspended counts overdue votes as it wakes](bugs/stalls/suspended-mesh-takes-overdue-votes.md) | not tried | `a_mesh_that_was_suspended_counts_no_overdue_vote_as_it_wakes` |
 
 ### Lost data and wrong answers, after more than 8 have failed
 
@@ -231,7 +231,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
 | [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | tried | `in_a_lasting_overload_a_new_client_comes_back_no_more_often` |
-| [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | `that_liar_cannot_have_every_lane_pack_its_replays` |
+| [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | `that_liar_cannot_have_every_lane_pack_its_replays`, `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace` |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
 | [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
 | [A new client's first `fate` or `wait` waits for founders who have left](bugs/clients/new-fleet-waits-out-the-founders.md) | partial | `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly` |

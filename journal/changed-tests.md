@@ -156,7 +156,7 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `a_switch_in_the_environment_takes_the_usual_words` | The log's deleted switch gave way to another. | As strict. |
 | `but_never_in_a_sound_mesh_even_at_a_handover`, `a_server_is_reached_through_the_proxy…`, `a_vote_whose_batch_most_have_deleted…` | One more assertion or case each. | Stricter. |
 | The label and the fingerprint of `validator 6`, in `stored` and `releases` | The format changed. | As exact. |
-| `tests/outside/relay.js` | It dropped packets from unknown ports, where it threw. | **Weaker:** no call from a new port was exercised. |
+| `tests/outside/relay.js` | It dropped packets from unknown ports, where it threw. | **Weaker:** no call from a new port was exercised. Restored: it now carries such calls, under the same cuts. |
 | The relay's `it refuses other code…` and `…a constructor that has stored a second key` | `--bytecode` replaces the deleted `--code-hash`. | As strict. The second has three more cases. |
 | `the_log_keeps_only_the_true_entries…`, `quorum.rs`'s fixture, the audit's figures, the planner's tests, `submitters_that_send_often_are_given_sockets…` | New signatures, or another file. | Mechanical. |
 | `and_also_if_that_disk_returns_after_its_window` | No longer expected to fail, since [receipts stay redeemable](redeeming.md). | Stricter. |
@@ -174,3 +174,10 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `a_share_is_erased_only_once…`, `nor_does_one_that_has_caught_up…` | Wrong URLs no longer keep a validator from attestations, so they reach the same state another way. | As strict: each now asserts that state. |
 | `a_hash_in_the_latest_batch_needs_nobodys_word` | None in the end. | A draft was **weaker,** with one validator alive. Restored. |
 | The unit tests of the history and its attestations | They [moved](crates.md), and open their folder without the node's help. Two tests of the driver and `a_share_is_erased_only_once_it_is_finished` stayed in the node. That one's share is now arbitrary bytes, which the key folder only hashes. | No verdict. |
+| `tests/known/tidying-deletes-evidence.py` | Its premise is the verdict `redeemable`, where it was `broken`. Its check of the store is unchanged. | No verdict. |
+| `a_client_leaves_a_validator_that_is_silent_…` | Its batch is settled, or no client would believe it. | No verdict. |
+| Late marks and recounts, in the audit and both checkers | A batch may list all its own claims as late, with no results. A new check then demands [a cause](void-epochs.md). | No verdict. |
+| The audit's `outages.rs` | Its made-up outage has a void epoch, and one test expects one more violation. | No verdict. |
+| `needless_busy`, in `tests/checker/doctor.py` | It doctors a receipt from a moment at which the check applies, where it took the first. | No verdict. |
+| `a_validator_says_that_its_lane_is_shut…` | Ballots are lost too, since its cut mesh could make batches through one validator. The assertions are the same. | No verdict. |
+| `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace` | It failed at 815 ms, against a limit of 800. Without the change, four seeds gave 783, 828, 864 and 803, so it had passed by its seed. It now tries all four with the same limit, and is an expected failure of [its open bug](bugs/load/replays-at-the-cutoff.md). | No verdict. |
