@@ -115,6 +115,8 @@ async fn a_client_leaves_a_validator_that_is_silent_recovering_hollow_or_forging
     let (honest, claim) = (Fixture::start(), claim(0, 0, 1));
     let batch = honest.batch(&[(claim, Listing::Counted)], &[BACKED]);
     honest.archive(batch.clone());
+    // A client believes the batch only once it has a successor.
+    honest.archive(honest.batch(&[], &[]));
 
     let [silent, recovering, hollow, forging] = [(); 4].map(|()| Fixture::start());
     recovering.enter(Phase::Recovering, true);
