@@ -31,15 +31,16 @@ Each validator then gives the whole signature to the anchor log, which passes it
 This is how long a reader waits for the settlement, once it has the batch. `tests/settling.py` took the figures over 8 epochs, from `tidemark bench --workload quarry --scale 0.05` with 25 validators.
 The 32 cores were shared with other work, and the new programs were not release builds, so the figures are upper bounds.
 
-| links | program | median | worst | lag of the batch itself |
-|---|---|---|---|---|
-| `data/world-rtt.csv` | the last release, polled for its attestation | 965 ms | 1,675 ms | 495 ms |
-| the same | shares on the peers' links | 439 ms | 469 ms | 482 ms |
-| the same, with 8 crashed | the same | 547 ms | 682 ms | 700 ms |
-| loopback | the same | 38 ms | 120 ms | 130 ms |
+| program | `data/world-rtt.csv`: median, worst | the same with 8 crashed | loopback |
+|---|---|---|---|
+| the last release, polled for its attestation | 965 ms, 1,675 ms | not run | not run |
+| shares on the peers' links | 439 ms, 469 ms | 547 ms, 682 ms | 38 ms, 120 ms |
+| **and the log's status and header asked for at once** | **278 ms, 299 ms** | **330 ms, 406 ms** | not run |
 
-At the log the medians were 439, 621 and 40 ms. All of the wait is round trips: a validator asked for the log's status, and then for its header, before its share could travel.
-It now asks for both at once.
+Each is one run. At the log, the last row's medians were 277 and 396 ms. The batch itself came about 490 ms after its cutoff, with both releases, so a reader now has its result after about 770 ms.
+A first run of the last row met a load average of 130, which doubled the batch's own lag too. Its medians were 462 and 556 ms.
+
+What remains is a round trip to the log, to learn that it has the batch, and the shares' way to the others. A signed statement of outcomes would not need the first.
 
 ## Gaps
 
@@ -69,7 +70,7 @@ So a client still asks before it believes anything that is over 20 s old, at mos
 - We first meant to ask the log before sending a read. A liar can hold its reply for 40 s, so the client asks once the reply has come.
 - We took each era's validators to follow on from the era before it in the list. After a rescue during a handover, the list has the old
   council, the new, and then both again, and the founders who were leaving lost their URLs.
-- We first let any later header settle a batch. That is wrong for gaps. It is also wrong if the reply with the successor tells of a rescue, since that successor follows the batch which replaced this one.
+- We first let any later header settle a batch. That is wrong for gaps. Nor may a rescued mesh's header settle a batch that the rescue replaced, so the decision checks that too.
 - A server first held every request for a settlement for as long as it was asked to, even for an epoch far ahead. It now waits only for a batch that it has, or its next.
 - While it waited for a successor, the TypeScript client first polled every validator. It now holds one request.
 - A follower first waited for its next batch to settle, and only then said that a rescue had replaced the earlier ones. It must say so at once.
