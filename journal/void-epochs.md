@@ -48,10 +48,10 @@ These are scripted runs (`protocol/tests/counting`), with one vote in the middle
 | every agreement ends 15 s after its cutoff | 17 of 17 | 17 of 17 |
 | one agreement stalls for a minute | 12 of 15 | 12 of 15 |
 | every agreement ends 45 s after its cutoff | 0 of 30 | 14 of 30 |
-| epochs of 200 ms, 2 of 7 validators down, links of 100 ms | 0 of 200 | 89 of 200 |
+| epochs of 200 ms, 2 of 7 validators down, links of 100 ms | 0 of 200 | 90 of 200 |
 | agreements of 14 s or more, forced to run one after another | none after the ninth | about half, with up to 8 lost in a row |
 
-The last row could be four fifths at best. The rule reacts only after `window` + 1 slow agreements, so that one stall leaves no gaps.
+The last row could be four fifths at best. The rule reacts only after more than 3 × `window` slow agreements, so that a stall or a passing storm leaves no gaps.
 
 ## What it costs
 
@@ -60,7 +60,7 @@ The last row could be four fifths at best. The rule reacts only after `window` +
 - A validator that has lost its disk says that it missed the epochs that a rescue reopens. So those are void unless f + 1 agreed digests come from disks that survived.
 - Echoes confirm attendance up to two heartbeats and a round trip late. So with epochs of well under a second, a digest can wait for them.
   That took the 200 ms run from 100 epochs to 67, until we stopped counting the wait twice when looking ahead. Heartbeats twice an epoch gave 101, which was not worth another rule.
-- If slow agreements suddenly become quick, the mesh may take no votes for up to 60 s.
+- If agreements that have long been slow suddenly become quick, the mesh may take no votes for up to 60 s.
 
 ## What it does not cure
 
@@ -68,13 +68,13 @@ The last row could be four fifths at best. The rule reacts only after `window` +
 - A liar can still put a vote that came late into its own lane, in an epoch that has results. It is then one vote among the timely ones.
 - Until a quorum has completed its upgrade, only the rule for overdue votes holds, and an absent validator keeps an upgrade waiting. A new committee asks its members afresh,
   so liars can put off its switch for as long as one honest member has never been heard.
-- [A mesh that was suspended takes overdue votes for two seconds](bugs/stalls/suspended-mesh-takes-overdue-votes.md).
 
 ## Wrong guesses
 
 - *Votes on a disk with no record of attendance were taken by the earlier release, and should count.* After a rescue, an empty disk is given the surviving parcels before it starts.
   Three such validators said that they had attended an epoch through which every machine was off. The simulator found it in one of 500 seeds.
 - *That record is written before any parcel, since each step begins with it.* An epoch can open in the middle of a step, and get a parcel in the same one. It is now written as the epoch opens.
-- *The time of day is right whenever a quorum is heard.* It is not for two seconds after the whole mesh has slept.
+- *The time of day is right whenever a quorum is heard.* It is not for two seconds after [the whole mesh has slept](bugs/stalls/suspended-mesh-takes-overdue-votes.md).
+- *`window` + 1 slow agreements show a slow mesh.* A passing storm gave that many in one seed, and the mesh then took no votes for four epochs of the calm.
 - *Any packet from a quorum shows that votes can be taken.* The outside checker cut the links in one direction. Those that still heard the rest attended for 1.5 s more, and an epoch of 4 s had results after 0.57 s with a quorum.
 - *A gap has always ended when it is signed.* Not once epochs open ahead of the clock: 2 of 3,000 seeds anchored one early. A run of gaps now waits for its last cutoff.

@@ -107,27 +107,31 @@ fn an_epochs_attendance_is_written_before_its_first_parcel() {
     }
 }
 
-/// Suspends every machine for ten epochs, so far into epoch 1. Returns how a vote for that epoch is
-/// listed that comes as they wake.
-fn listing_after_a_suspension_at(percent: u64) -> Option<Listing> {
-    let mut mesh = Mesh::new(4, EPOCH_MS);
-    mesh.run_to(1, percent);
+fn suspend_for_ten_epochs(mesh: &mut Mesh) {
     mesh.suspended_ms = 10 * u64::from(EPOCH_MS);
     mesh.now_ms += mesh.suspended_ms;
-    let vote = mesh.vote(0, 0, 1);
-    mesh.run_to(13, 0);
-    mesh.listing(vote).map(|it| it.1)
 }
 
 #[test]
 fn the_time_that_a_suspended_mesh_takes_to_set_its_clock_is_no_attendance() {
-    assert_eq!(listing_after_a_suspension_at(15), Some(Listing::Late));
+    let mut mesh = Mesh::new(4, EPOCH_MS);
+    mesh.run_to(1, 5);
+    let vote = mesh.vote(0, 0, 1);
+    mesh.run_to(1, 15);
+    suspend_for_ten_epochs(&mut mesh);
+    mesh.run_to(13, 0);
+    assert_eq!(mesh.listing(vote), Some((1, Listing::Late)));
 }
 
-// Open bug: journal/bugs/stalls/suspended-mesh-takes-overdue-votes.md
 #[test]
-#[should_panic(expected = "an overdue vote counted")]
 fn a_mesh_that_was_suspended_counts_no_overdue_vote_as_it_wakes() {
-    let listing = listing_after_a_suspension_at(50);
-    assert_ne!(listing, Some(Listing::Counted), "an overdue vote counted");
+    let mut mesh = Mesh::new(4, EPOCH_MS);
+    mesh.run_to(1, 5);
+    let timely = mesh.vote(0, 0, 1);
+    mesh.run_to(1, 50);
+    suspend_for_ten_epochs(&mut mesh);
+    let overdue = mesh.vote(0, 1, 1);
+    mesh.run_to(13, 0);
+    assert_eq!(mesh.listing(timely), Some((1, Listing::Counted)));
+    assert_eq!(mesh.listing(overdue), None);
 }
