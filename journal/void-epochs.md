@@ -49,7 +49,7 @@ These are scripted runs (`protocol/tests/counting`), with one vote in the middle
 | one agreement stalls for a minute | 12 of 15 | 12 of 15 |
 | every agreement ends 45 s after its cutoff | 0 of 30 | 14 of 30 |
 | epochs of 200 ms, 2 of 7 validators down, links of 100 ms | 0 of 200 | 90 of 200 |
-| agreements of 14 s or more, forced to run one after another | none after the ninth | about half, with up to 8 lost in a row |
+| agreements of 14 s or more, forced to run one after another | none after the ninth | about two fifths, with up to 17 lost in a row |
 
 The last row could be four fifths at best. The rule reacts only after more than 3 × `window` slow agreements, so that a stall or a passing storm leaves no gaps.
 
