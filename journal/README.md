@@ -141,9 +141,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 
 ### Lost data and wrong answers, with at most 8 faulty validators
 
-| bug | a fix | expected failure |
-|---|---|---|
-| [A quorum whose machines were suspended counts overdue votes as it wakes](bugs/stalls/suspended-mesh-takes-overdue-votes.md) | not tried | `a_mesh_that_was_suspended_counts_no_overdue_vote_as_it_wakes` |
+We know of none.
 
 ### Lost data and wrong answers, after more than 8 have failed
 
