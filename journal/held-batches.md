@@ -69,6 +69,7 @@ We have not measured the lag on real disks before and after.
 | `crates/protocol/tests/eras/holding.rs` | a disk out of reach, revocations, the refusals, and the handover rule |
 | `crates/protocol/tests/eras/salvage.rs` | a recipe among many stray parcels |
 | `crates/sim/src/world/holding.rs` | in every run, each signature leaves after its recipe and the batch before it are synced |
+| `crates/sim/tests/sim/syncs.rs` | the same where a slow disk splits a step, and that no more syncs lie in a row |
 | `crates/sim/src/world/rescue.rs` | in half of the drawn rescues the signers have their copies, and then none may be refused or replace a batch that has a successor |
 | `crates/node/src/holding/tests.rs`, `fuzz/src/bin/held.rs` | the file: its bound, sweeps, damage and backups |
 | `crates/tidemark/tests/disks/held.rs`, `last_entries.rs` | real processes |

@@ -9,6 +9,8 @@ as the released manual allows, and three of our own tests. It kept no amendment 
 
 **Fix.** The commands wait until the batch is anchored or has a successor, whose signers [all hold it](../../held-batches.md). If a rescue happens meanwhile, they fail, and ask to be repeated.
 
+Clients now follow only settled batches, so that wait has usually passed by the time that they see the change.
+
 **Cost.** One more epoch, only while the log is down.
 
 **Test.** `without_the_anchor_log_no_command_claims_what_only_it_could_show`, in `crates/tidemark/tests/operators/verdicts.rs`.

@@ -1,7 +1,9 @@
 //! The lag on slow disks, counted in syncs.
 
-use tidemark_sim::Scenario;
-use tidemark_sim::scenario::Scale;
+use tidemark_protocol::Mark;
+use tidemark_sim::scenario::{Aftermath, Blow, Harm, Scale};
+use tidemark_sim::{EPOCH_MS, Scenario};
+use tidemark_types::ValidatorSet;
 
 /// The worst lag of four validators under a steady load, in syncs. The disks turn slow at the first
 /// cutoff, which is left out.
@@ -38,4 +40,22 @@ fn slow_disks_do_not_pass_for_a_missing_quorum() {
         .run();
         assert_eq!(outcome.pace.refused, 0, "with syncs of {sync_ms} ms");
     }
+}
+
+/// After an outage, gaps are signed in the very step in which the batch before them becomes final. A slow
+/// disk splits that step in two, and the world checks that the signatures go with the second part.
+#[test]
+fn a_slow_disk_holds_each_batch_before_it_lets_out_the_next_signature() {
+    let outage = Blow {
+        span: EPOCH_MS..9 * EPOCH_MS,
+        harm: Harm::Crash(ValidatorSet(0b1111), Aftermath::Intact),
+    };
+    let outcome = Scenario {
+        sync_ms: Some(60),
+        blows: vec![outage],
+        ..Scenario::quiet(4, 0, 9 * EPOCH_MS + 1)
+    }
+    .run();
+    assert_eq!(outcome.failures, []);
+    assert!(outcome.marks.contains_key(&Mark::Gap));
 }
