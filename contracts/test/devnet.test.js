@@ -54,7 +54,7 @@ async function loseFinalBatches() {
   return lost;
 }
 
-/** The validators come back without `directory`, so that the relay alone combines their shares. */
+/** The validators come back without `directory`, so the relay must combine the shares of batches that were never the newest. */
 async function rescue() {
   await everyOperator(`rescue sign ../NAME.json --accept-the-risk --give-up-before ${devnet.now()}`);
   await devnet.run(`rescue submit ${OPERATORS.map((name) => `${name}.json`).join(" ")}`);
@@ -82,7 +82,10 @@ test("every agreed batch reaches the contract and reads as in the mesh, through 
   const epochs = await allPosted();
   assert.notEqual((await devnet.get(`batches/${lost.epoch}`)).hash, lost.hash);
   assert.equal((await eventually("the handovers", () => devnet.get("handovers"))).length, 2);
-  assert.equal(await devnet.get(`batches/${epochs.at(-1)}/attestation`, validators[0]), undefined);
+  const since = epochs.filter((epoch) => epoch >= lost.epoch);
+  const held = await Promise.all(since.map((epoch) => devnet.get(`batches/${epoch}/attestation`, validators[0])));
+  t.diagnostic(`the relay alone attested ${held.filter((it) => !it).length} of ${held.length} batches`);
+  assert.ok(held.includes(undefined));
 
   const [posted, handovers] = await Promise.all(["Posted", "HandedOver"].map(contract.events));
   assert.equal(handovers.length, 1);

@@ -30,7 +30,7 @@ use crate::state::{Footing, State};
 use crate::survivors::Survivors;
 
 /// The format that the data folder's label names.
-pub const FORMAT: &str = "anchor log 4";
+pub const FORMAT: &str = "anchor log 5";
 
 /// Why an offer was not accepted in full. Valid batches before the named epoch may still have been
 /// stored.

@@ -37,7 +37,7 @@ impl Log {
         };
         let unopened = Unopened::look_at(path);
         let was_empty = unopened.is_empty();
-        let folder = Folder::upgrade(path, label, &["anchor log 3"])?;
+        let folder = Folder::upgrade(path, label, &["anchor log 3", "anchor log 4"])?;
         let found = std::fs::metadata(path.join("batches.records")).map_or(0, |it| it.len());
         let batches = Batches::open(&folder)?;
         let (last, spares) = (batches.last_sound()?, Spares::open(&genesis, config)?);

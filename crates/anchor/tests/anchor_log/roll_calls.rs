@@ -106,11 +106,17 @@ async fn a_folder_with_no_stamp_opens_whole_and_is_not_taken_for_the_logs_own() 
 }
 
 #[tokio::test]
-async fn a_folder_of_the_last_format_opens_whole_and_is_still_its_own_once_its_label_is_raised() {
+async fn a_folder_of_an_earlier_format_opens_whole_and_is_still_its_own_once_its_label_is_raised() {
+    for format in ["anchor log 3", "anchor log 4"] {
+        opens_whole_and_is_still_its_own(format).await;
+    }
+}
+
+async fn opens_whole_and_is_still_its_own(format: &'static str) {
     let network = Network::new(4);
     let (chain, data) = (network.chain(7, 3), &network.config.data_dir);
     let label = Label {
-        format: "anchor log 3",
+        format,
         genesis: network.genesis.hash().0,
         key: None,
     };

@@ -171,7 +171,7 @@ async fn an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it(r
         (
             "anchor",
             "anchor/anchor-data",
-            "anchor log 4",
+            "anchor log 5",
             "amendments batches handovers landmarks patches rivals stamps tally",
         ),
     ] {
