@@ -31,7 +31,8 @@ pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
         key: key.public(),
     };
     let charter = Charter {
-        start_ms: 0,
+        // The mesh must serve by then, or its first epoch is void and the seeds have no results.
+        start_ms: EPOCH_MS.into(),
         epoch_ms: EPOCH_MS,
         limits: Limits {
             late_window: 2,
