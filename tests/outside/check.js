@@ -12,7 +12,7 @@ const {
 /** Each kind of violation, and the promises in README.md that it breaks. */
 const KINDS = {
   rival_batches: 'B13', replaced_served: 'B14', unsigned_batch: 'B5', wrong_contents: 'B14',
-  invalid_receipt: 'B15', void_receipt: 'B15', receipt_not_honoured: 'B16', receipt_thrown_away: 'B16 B27', wrong_late_mark: 'B16', too_few_digests: 'B6',
+  invalid_receipt: 'B15', void_receipt: 'B15', receipt_not_honoured: 'B16', receipt_thrown_away: 'B16 B27', never_redeemed: 'D66', wrong_late_mark: 'B16', too_few_digests: 'B6',
   listed_twice: 'B17', never_signed: 'B4', wrong_conflict_mark: 'B17', wrong_result: 'B4 B18', wrong_totals: 'B4',
   overdue_counted: 'D104', result_without_quorum: 'D105', void_without_cause: 'D106',
   out_of_order: 'B19', broken_link: 'B19', gap_not_empty: 'B19', early_batch: 'D15', batch_lost: 'B20', history_missing: 'D36', log_rewritten: 'B5 B20', entries_lost: 'B28',
@@ -408,7 +408,10 @@ class Audit {
       if (astray || (!problem && hashes.some((hash) => this.#rivals.has(hash))) || claim.epoch + proofs.length > this.batches.length) continue;
       const said = event.fate === 'unknown' ? 'pending' : event.fate ?? proven;
       const evidence = `${claimId(claim)}: ${source} says ${said} and proves ${problem ?? proven}, but it is ${truth}`;
-      if (!problem && ![truth, 'pending'].includes(proven)) this.flag('wrong_fate', evidence);
+      // api.md: a claim is `redeemable` until a batch after its window lists it, and `/v1/outcomes` goes on saying so.
+      const listedIn = this.listing(claim)?.epoch;
+      const wasRedeemable = listedIn > claim.epoch + this.genesis.limits.late_window && (!event.fate || event.sent < this.anchoredAt(listedIn) + STALE_MS);
+      if (!problem && ![truth, 'pending', wasRedeemable && 'redeemable'].includes(proven)) this.flag('wrong_fate', evidence);
       else if (problem || said !== proven) this.blame(source, 'wrong_fate', evidence);
       this.count(`fates ${event.fate ?? proven}`);
     }

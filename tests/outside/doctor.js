@@ -167,9 +167,9 @@ const FOLLOWER_LIES = [
   ['follower_shut_out', ({ event }) => (event((e) => e.what === 'stream' && !e.code).code = 'busy')],
 ];
 
-/** Lies for the records of the scenes `release`, `tls`, `proposal`, `chain` and `typescript`. Each gets those of the kinds that it has noted. */
+/** Lies for the records of the scenes `rescue-redeems`, `release`, `tls`, `proposal`, `chain` and `typescript`. Each gets those of the kinds that it has noted. */
 const NOTED_LIES = [
-  ...['format_misread', 'tls_failed', 'ceremony_failed', 'not_posted', 'wrong_on_chain'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'observed' && e.kind === kind).got = WRONG)]),
+  ...['never_redeemed', 'format_misread', 'tls_failed', 'ceremony_failed', 'not_posted', 'wrong_on_chain'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'observed' && e.kind === kind).got = WRONG)]),
   ...['wrong_on_chain', 'library_fooled'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'told' && e.result).result.backers += 1)]),
   ['library_fooled', ({ event }) => (event((e) => e.type === 'told' && e.fate).fate = 'pending')],
 ];

@@ -877,7 +877,7 @@ scene('verify-forgeries', '`tidemark verify` is given true answers, and copies i
   }
 });
 
-for (const file of ['./outages', './waves', './fleet', './upgrades', './registrars', './readers', './followers', './tls', './proposals']) require(file)(scene);
+for (const file of ['./rescues', './outages', './waves', './fleet', './upgrades', './registrars', './readers', './followers', './tls', './proposals']) require(file)(scene);
 // These need something more than the program, which a variable names.
 for (const [variable, file] of Object.entries({ DISKS: './disks', RELEASED: './releases', ANVIL: './chain', TYPESCRIPT: './typescript' })) {
   if (process.env[variable]) require(file)(scene);
