@@ -93,6 +93,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client signed a second hash for a vote that its fleet had resumed](resumed-vote-gets-a-second-hash.md) | a tester on real processes |
 | [After a rescue, a Rust submitter kept a number that was no longer its own](rust-keeps-a-replaced-number.md) | a review |
 | [A fleet could delete a receipt that it had saved for a later run to report](settled-receipt-is-tidied-unreported.md) | a tester on real processes |
+| [A fleet that voted no more after a rescue never handed in its receipts](stopped-fleet-never-redeems.md) | a tester on real processes |
 | [`submit --keys`, run once for each block, never tidied its store](short-runs-never-tidy.md) | a tester, by reading, and then another on real processes |
 | [Silent name servers stopped a fleet from saving votes](silent-dns-stops-saving.md) | a tester on real processes |
 | [A silent validator made a vote late that was sent 5 s early](silent-validators-make-a-vote-late.md) | the model of failover |

@@ -16,11 +16,16 @@ use crate::Error;
 type Posting = (RedeemRequest, BTreeSet<String>);
 
 impl Shared {
-    /// Looks once an epoch for a rescue that the client has learned of. Without one it asks no server.
+    /// Looks once an epoch for a rescue that the client has learned of. A fleet that is voting learns of it
+    /// from its receipts. One that has stopped asks the log, until that has the batches of its last votes.
     pub(super) async fn keep_redeeming(self: Arc<Self>) {
         let genesis = self.client.genesis();
         let (mut searched, mut postings) = (BTreeSet::new(), VecDeque::<Posting>::new());
+        let mut unsettled = Epoch(0);
         for round in 0.. {
+            if self.has_stopped_voting_since(unsettled).await {
+                unsettled = unsettled.max(Box::pin(self.oldest_unsettled()).await);
+            }
             let eras = self.client.eras();
             for restart in Vec::from_iter(eras.redeemable_restarts()) {
                 let reopened = restart.schedule.open.iter().map(|it| it.epoch);
@@ -40,6 +45,12 @@ impl Shared {
             Box::pin(self.post(round, &mut postings)).await;
             sleep(Duration::from_millis(genesis.charter().epoch_ms.into())).await;
         }
+    }
+
+    /// Whether the store has votes from this epoch on, and the late windows of all of them have passed.
+    async fn has_stopped_voting_since(&self, epoch: Epoch) -> bool {
+        matches!(self.store.excess(epoch, 0).await, Ok(Some(_)))
+            && matches!(self.store.excess(self.oldest_open(), 0).await, Ok(None))
     }
 
     /// The receipts for an epoch's votes whose deadline a rescue reopened, unless they are known to be kept.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use tidemark_client::{Error, Fleet, Verdict, Vote};
+use tidemark_client::{Client, Directory, Error, Fleet, Verdict, Vote};
 use tidemark_lab::workload::submitter_key;
 use tidemark_types::api::RedeemRequest;
 use tidemark_types::{Epoch, Fate, Hash, Receipt, RefusalCode};
@@ -29,6 +29,8 @@ async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
         let voting = fleet.vote_in(epoch, &[vote]).await.unwrap();
         receipts.push(voting.all().await.remove(0).receipt.unwrap());
     }
+    let directory = Directory::load(&rig.mesh.network.directory_file()).unwrap();
+    let unaware = Client::open(&directory).unwrap();
     rig.wipe(&VALIDATORS);
     rig.rescue(&VALIDATORS);
     rig.launch_without_entries(&VALIDATORS);
@@ -66,7 +68,8 @@ async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
         );
     }
 
-    let _fleet = Fleet::open(&rig.client, &folder.join("kept"), keys)
+    // Its client has not heard of the rescue, and it has no new vote whose receipt would tell.
+    let _fleet = Fleet::open(&unaware, &folder.join("kept"), keys)
         .await
         .unwrap();
     fs::write(
