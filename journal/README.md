@@ -154,7 +154,6 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [After the last resort, a receipted vote is lost if its bundle names a project that was undone](bugs/rescues/orphan-is-lost-with-its-bundle.md) | the rest is fixed | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
 | [A committee that the last resort has replaced gives void receipts until it hears of that](bugs/rescues/replaced-committee-gives-void-receipts.md) | the rest is fixed | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
 | [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | tried | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |
-| [Without a recipe, stray parcels keep a batch's entries from being computed again](bugs/rescues/entries-need-a-recipe.md) | not tried | `and_from_those_and_a_few_although_every_recipe_is_lost` |
 | [A liar can pass off a settled batch that the last resort replaced](bugs/rescues/liar-passes-off-a-replaced-batch.md) | the rest is fixed | `nor_one_that_the_last_resort_replaced_although_it_was_settled` |
 | [The contract keeps a batch that the last resort gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | only block snapshots remain | `block_snapshots_make_no_rival_…` |

@@ -163,7 +163,7 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | The vectors `rescues` and `rescue_records` | They keep the old kind of rescue, and `redemptions` has the new. | The same bytes. |
 | Late marks, fates and rights, in both checkers and the simulator | A claim that a reopened epoch could carry may be listed after its window, as late and once. | As strict, but for that rule. `receipt_not_honoured` still demands the deadline. |
 | `a_rescue_keeps_the_final_batches_of_a_disk…`, `…_that_a_signer_holds_without_its_batch`, the salvage of 20 stray parcels, `orphan-is-lost-with-its-bundle` | No longer expected to fail, since [key folders hold batches](held-batches.md). The first two had tested the override. | Stricter. The cases with no copy left stay as expected failures. |
-| The other tests of salvage with stray parcels, and of a batch that redeemed a vote | They pass a key folder's recipes. With one to three strays and no recipe, the old search succeeded, and now nothing does. | No verdict. |
+| The other tests of salvage with stray parcels, and of a batch that redeemed a vote | They pass a key folder's recipes. With one to three strays and no recipe, the old search succeeded, and for a while nothing did. | **Weaker,** so [the old set-up is back](bugs/rescues/entries-need-a-recipe.md) as a test of its own, which must pass. |
 | Tests and scenes that want batches to be lost | They delete `.batches` with the data folder. | The same assertions. They would otherwise reach no replaced batch. |
 | `still_files`, `an_old_share_is_erased…`, `assert_signed_entries_survive` | They pass over, delete or keep the `.batches` file. | The same lost state and assertions. |
 | `signers_pool_the_parcels…` | It is split into helpers, and has two new twins. | A draft was **weaker,** since it needed a recipe and an order of signing. It has its old set-up again. |

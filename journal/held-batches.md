@@ -20,7 +20,7 @@ A validator that can record "batch 40 was final" can as well record batch 40.
 - **A new committee gives no receipt** until its handover is anchored or has a successor. The old committee makes that successor, so no log is needed.
 - **Amending commands wait** for the same.
 - **A recipe replaces the guesses.** It names the last parcel that a batch took from each lane, and any claims that it redeemed. It is synced before that batch is signed. So whoever signed a batch has its recipe, even if it never saw it final.
-  If every recipe is lost, one candidate remains: all the parcels that survive. The old search could also drop a few strays, so that case is a little worse than before.
+  If every recipe is lost, it tries all the parcels that survive, and then drops a few strays. We had deleted that too, [which was a mistake](bugs/rescues/entries-need-a-recipe.md).
 
 A run of gaps is signed in one message, so a signature on one gap does not show that its signer holds the gap before. A last run of gaps can thus be replaced as a whole. It has no results or amendments.
 

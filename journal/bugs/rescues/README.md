@@ -88,3 +88,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A copy that survived a rescue in a parcel was listed a second time](survivor-listed-twice.md) | a review |
 | [After a quick rescue, a submission was called too late an epoch early](too-late-too-early.md) | the outside check |
 | [After a rescue, every check passed while one disk had the only entries](voting-hides-the-last-copy.md) | a review, and then a tester on real processes |
+| [Without a recipe, stray parcels kept a batch from being computed again](entries-need-a-recipe.md) | the second reading of a changed test |

@@ -15,6 +15,9 @@ use super::sorted::SortedClaims;
 use crate::Record;
 use crate::check::Authentic;
 
+/// How many sets of parcels are tried if no recipe fits. Each costs as much as computing a batch.
+const MOST_GUESSES: usize = 128;
+
 /// Says what a batch's entries were computed from. A validator syncs it before it signs that batch.
 #[derive(
     Clone,
@@ -75,7 +78,7 @@ impl Remains {
     }
 
     /// The whole batch that has this header, if these remains are enough, and either one of the recipes is
-    /// its own or it took every parcel here, as most batches do. `archive` gives the batches before it.
+    /// its own or it left out few of the parcels here. `archive` gives the batches before it.
     /// The header commits to the contents, so a wrong recipe gives nothing.
     pub fn salvage(
         &self,
@@ -88,27 +91,53 @@ impl Remains {
         let earlier = Vec::from_iter(earlier.map(Epoch).filter_map(archive));
         // Just after an earlier rescue, the batches below the floor may have been ignored.
         let ignored = earlier.partition_point(|it| it.epoch() < header.schedule.floor);
-        let everything = Recipe {
-            epoch: header.epoch,
-            tips: self.parcels.keys().copied().collect(),
-            redeemed: Vec::new(),
-        };
-        // A lying signer's recipe may have its claims in any order.
-        let is_apt = |it: &&Recipe| it.epoch == header.epoch && it.redeemed.is_sorted();
-        for recipe in recipes.iter().filter(is_apt).chain([&everything]) {
-            let parcels = self.under(&recipe.tips);
-            let claims = SortedClaims::default().with(&parcels).and(&recipe.redeemed);
+        // The batch, or else whether these gave too many entries.
+        let compute = |parcels: &[Authentic], redeemed: &[Claim]| {
+            let claims = SortedClaims::default().with(parcels).and(redeemed);
+            let mut has_too_many = false;
             for first in BTreeSet::from([0, ignored]) {
                 let is_listed = |claim: &Claim| earlier[first..].iter().any(|it| it.lists(claim));
                 let contents = count(&claims, header.epoch, header.results.count > 0, is_listed);
                 let (results, entries) = (Paged::new(contents.results), contents.entries);
                 if (results.commitment(), entries.commitment()) == (header.results, header.entries)
                 {
-                    return Some(FinalBatch {
+                    return Ok(FinalBatch {
                         signed: Arc::new(signed.clone()),
                         results,
                         entries,
                     });
+                }
+                has_too_many |= entries.commitment().count > header.entries.count;
+            }
+            Err(has_too_many)
+        };
+        // A lying signer's recipe may have its claims in any order.
+        let is_apt = |it: &&Recipe| it.epoch == header.epoch && it.redeemed.is_sorted();
+        (recipes.iter().filter(is_apt))
+            .find_map(|it| compute(&self.under(&it.tips), &it.redeemed).ok())
+            .or_else(|| self.guess(|parcels| compute(parcels, &[])))
+    }
+
+    /// A batch lists the start of each lane. So we begin with all the parcels, and drop last ones from
+    /// any guess that gives too many entries.
+    fn guess(
+        &self,
+        compute: impl Fn(&[Authentic]) -> Result<FinalBatch, bool>,
+    ) -> Option<FinalBatch> {
+        let mut guesses = vec![BTreeSet::from_iter(self.parcels.keys().copied())];
+        for next in 0..MOST_GUESSES {
+            let guess = guesses.get(next)?.clone();
+            let parcels = Vec::from_iter(guess.iter().map(|it| self.parcels[it].clone()));
+            match compute(&parcels) {
+                Ok(batch) => return Some(batch),
+                Err(false) => continue,
+                Err(true) => {}
+            }
+            let followed = BTreeSet::from_iter(parcels.iter().map(|it| it.header().previous));
+            for last in guess.difference(&followed) {
+                let shorter = &guess - &BTreeSet::from([*last]);
+                if guesses.len() < MOST_GUESSES && !guesses.contains(&shorter) {
+                    guesses.push(shorter);
                 }
             }
         }

@@ -49,9 +49,7 @@ fn a_batch_is_computed_again_from_its_parcels_and_many_that_it_left_out() {
     assert_is_computed_again(20, true);
 }
 
-// Open bug: journal/bugs/rescues/entries-need-a-recipe.md
 #[test]
-#[should_panic(expected = "its entries are lost")]
 fn and_from_those_and_a_few_although_every_recipe_is_lost() {
     (1..=3).for_each(|it| assert_is_computed_again(it, false));
 }
