@@ -62,6 +62,7 @@ mod upgrade;
 mod upgrade_missed;
 mod upgrade_request;
 mod upkeep;
+mod wal;
 
 pub use config::{Config, ObserverConfig};
 pub use copies::anchor_copies;

@@ -4,7 +4,8 @@
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Acquire, Ordering::Release};
 
 use crate::error::{Error, Result, failed};
 use crate::file::{self, File};
@@ -28,9 +29,19 @@ pub struct Label {
 pub struct Folder {
     path: PathBuf,
     label: Label,
-    /// Whether the label on disk is still that of an earlier format.
-    is_earlier: AtomicBool,
+    on_disk: LabelWatch,
     _lock: fs::File,
+}
+
+/// Lets a writer on another thread see when its folder's label has been raised.
+#[derive(Clone, Debug)]
+pub struct LabelWatch(Arc<AtomicBool>);
+
+impl LabelWatch {
+    /// Whether the label on disk is still that of an earlier format.
+    pub fn is_earlier(&self) -> bool {
+        self.0.load(Acquire)
+    }
 }
 
 impl Folder {
@@ -69,7 +80,7 @@ impl Folder {
         let folder = Self {
             path: path.to_owned(),
             label,
-            is_earlier: (is_earlier.transpose()? == Some(true)).into(),
+            on_disk: LabelWatch(Arc::new((is_earlier.transpose()? == Some(true)).into())),
             _lock: lock,
         };
         if found.is_none() {
@@ -91,11 +102,16 @@ impl Folder {
 
     /// Replaces the label of an earlier format, if the folder still has one.
     pub fn raise_label(&self) -> Result<()> {
-        if self.is_earlier.load(Relaxed) {
+        if self.on_disk.is_earlier() {
             self.write_label(self.label)?;
-            self.is_earlier.store(false, Relaxed);
+            self.on_disk.0.store(false, Release);
         }
         Ok(())
+    }
+
+    /// A view of the label, which follows [`Self::raise_label`].
+    pub fn watch_label(&self) -> LabelWatch {
+        self.on_disk.clone()
     }
 
     /// Takes the key out of its label, and unlocks it. That key can never open it again.

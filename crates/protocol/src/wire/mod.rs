@@ -19,9 +19,12 @@
 //! each after its length, alternate with short lists. Numbers are LEB128. Unpacking gives back the
 //! usual encoding exactly, and checks nothing that the message's own decoder will check.
 //! journal/parcel-encoding.md has the alternatives.
+//!
+//! The write-ahead log has short lists too: see `log.rs`.
 
 mod fields;
 mod lanes;
+mod log;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -32,6 +35,7 @@ pub use self::fields::{MAX_PACKET, Malformed};
 use self::fields::{put, put_number, take, take_number};
 use self::lanes::{LANE_TABLES, Place};
 pub use self::lanes::{SharedList, ShortLanes};
+pub use self::log::{LogEncoder, read_log};
 pub use self::table::MOST_EXPANSION;
 use self::table::Table;
 pub use crate::message::SUBMISSION;

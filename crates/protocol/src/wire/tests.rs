@@ -11,7 +11,7 @@ use tidemark_types::{
 
 use super::table::PROJECTS;
 use super::*;
-use crate::{Cover, Position, Pull, Push};
+use crate::{Cover, Position, Pull, Push, Record};
 
 fn submission(project: u32, epoch: u64, submitter: u32, hash: Hash) -> Submission {
     let claim = Claim {
@@ -275,4 +275,66 @@ fn a_signature_covers_no_more_than_a_bundle_and_what_was_never_sent_cannot_be_le
         [2, 3].map(|table| unpacked(&[table, 0], &[])),
         [Ok(0), Err(Malformed)]
     );
+}
+
+/// A few records, whose parcels repeat some hashes, signatures and epochs, and change others.
+fn random_records(random: &mut StdRng) -> Vec<Record> {
+    let record = |height| {
+        let count = random.random_range(0..40);
+        let mut few = || random.random_range(0..3u8);
+        let list = Vec::from_iter((0..count).map(|_| {
+            let project = u32::from(few()) * PROJECTS as u32 / 2;
+            submission(project, few().into(), few().into(), Hash([few(); 32]))
+        }));
+        let record = match few() {
+            0 => Record::Attendance(Epoch(7), true),
+            _ => Record::Parcel(parcel(7, height, &list)),
+        };
+        record.in_era(few().into())
+    };
+    (0..4).map(record).collect()
+}
+
+#[test]
+fn a_log_gives_back_its_records_whatever_forms_and_encoders_wrote_them() {
+    for seed in 0..100 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut encoder, mut groups, mut written) = (LogEncoder::default(), vec![], vec![]);
+        for _ in 0..10 {
+            let records = random_records(&mut random);
+            if random.random_ratio(1, 4) {
+                encoder = LogEncoder::default();
+            }
+            groups.push(match random.random_ratio(1, 4) {
+                true => encode(&records),
+                false => encoder.group(&records),
+            });
+            written.extend(records);
+        }
+        assert_eq!(read_log(groups), Ok(written), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_group_that_is_cut_or_changed_is_refused_or_read_but_never_panics() {
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..500 {
+        let records = random_records(&mut random);
+        let mut group = LogEncoder::default().group(&records);
+        let at = random.random_range(0..group.len());
+        if let Ok(read) = read_log([&group[..at]]) {
+            assert!(read.len() < records.len() && records.starts_with(&read));
+        }
+        group[at] = random.random();
+        if let Ok(read) = read_log([group]) {
+            assert_eq!(read_log([LogEncoder::default().group(&read)]), Ok(read));
+        }
+    }
+}
+
+#[test]
+fn a_log_keeps_a_parcel_that_is_too_long_for_a_short_list() {
+    let list = vec![submission(0, 0, 0, Hash::ZERO); MAX_PACKET / SUBMISSION + 1];
+    let records = vec![Record::Parcel(parcel(0, 0, &list))];
+    assert!(read_log([LogEncoder::default().group(&records)]) == Ok(records));
 }

@@ -10,8 +10,9 @@ use rustix::io::Errno;
 use tidemark_client::Server;
 use tidemark_lab::mesh::Node;
 use tidemark_protocol::Record;
+use tidemark_protocol::wire::read_log;
 use tidemark_store::Wal;
-use tidemark_types::{Epoch, decode, encode};
+use tidemark_types::{Epoch, encode};
 
 use crate::platter::{Fate, Fault, Platter, Point};
 use crate::rig::{PATIENCE, Rig, VALIDATORS, until};
@@ -280,9 +281,7 @@ async fn a_validator_that_cannot_begin_or_retire_a_segment_stops_and_loses_nothi
 /// once.
 fn fill_segment(rig: &Rig) {
     let (mut wal, groups) = Wal::open(&rig.data(0), u64::MAX).unwrap();
-    let mut records = groups
-        .iter()
-        .flat_map(|group| decode::<Vec<Record>>(group).unwrap());
+    let mut records = read_log(groups).unwrap().into_iter();
     let restart_state = records
         .rfind(|record| matches!(record, Record::RestartState(_)))
         .unwrap();

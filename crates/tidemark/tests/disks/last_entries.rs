@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use tidemark_lab::workload::submitter_key;
 use tidemark_protocol::Record;
+use tidemark_protocol::wire::read_log;
 use tidemark_store::{Volumes, Wal};
 use tidemark_types::api::Deposit;
 use tidemark_types::{
     Claim, Epoch, FinalBatch, Hash, Height, Parcel, ParcelHeader, ProjectId, Receipt, SubmitterId,
-    ValidatorId, decode, encode, merkle,
+    ValidatorId, encode, merkle,
 };
 
 use crate::rescue::key_of;
@@ -98,9 +99,7 @@ fn keep_only_lanes(rig: &Rig, index: u8, epoch: Epoch, is_kept: impl Fn(Validato
     let record = format!("network-{network}.final-before-{epoch}");
     fs::write(rig.mesh.network.config(node).with_file_name(record), "").unwrap();
     let (_, groups) = Wal::open(&folder, segment_bytes).unwrap();
-    let records = groups
-        .iter()
-        .flat_map(|it| decode::<Vec<Record>>(it).unwrap());
+    let records = read_log(groups).unwrap().into_iter();
     let stays =
         |it: &Record| it.epoch() != Some(epoch) || it.lane().is_some_and(|it| is_kept(it.1));
     let group = encode(&Vec::from_iter(records.filter(stays)));
@@ -207,9 +206,7 @@ async fn the_log_keeps_only_the_true_entries_of_a_batch_that_it_has_anchored() {
 /// The parcels in a stopped validator's write-ahead log.
 fn parcels_of(rig: &Rig, index: u8) -> Vec<Hash> {
     let (_, groups) = Wal::open(&rig.data(index), 16 << 20).unwrap();
-    let records = groups
-        .iter()
-        .flat_map(|it| decode::<Vec<Record>>(it).unwrap());
+    let records = read_log(groups).unwrap().into_iter();
     let parcels = records.flat_map(|it| it.split_era().1.parcels().to_vec());
     parcels.map(|it| it.header().hash()).collect()
 }
