@@ -84,6 +84,7 @@ won, and our wrong guesses.
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
 | [beat.md](beat.md) | fewer parcels in a quiet lane |
+| [parcel-form.md](parcel-form.md) | the form in which the write-ahead log keeps a parcel |
 | [parcel-encoding.md](parcel-encoding.md) | encoding a parcel once for all peers |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
 | [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |

@@ -188,3 +188,4 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `contracts/test/devnet.test.js` | Validators now attest their newest batch over their links. So the relay must have combined some batch's shares by itself, and no longer the last one's. | Sound, but a little **weaker.** |
 | *wrong_fate* in `tests/outside/check.js`; `relay.js` | `redeemable` is judged by when it was asked, and not by the run's end. A stranger's socket ends a run after 10 s, and not after one call. | No verdict. |
 | The fleet in `disks/redeemed.rs` | Its client has not heard of the rescue. | No verdict. It fails without its fix. |
+| `disks/failing.rs` and `disks/last_entries.rs` | They read the write-ahead log in its short form too. | Mechanical. |

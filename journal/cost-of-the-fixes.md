@@ -162,3 +162,15 @@ The slowest receipt's median rose from 382 to 440 ms, and those ranges overlap t
 In each pair the host was a little busier for the older commit. So the host is unlikely to explain the costs, and we claim no gain from the figures that fell.
 
 These are three short runs of each commit, and they leave out the same cases as the second comparison.
+
+## Void epochs, held batches, settled reads and redeeming
+
+We ran `20459948` and `81dae645` in turn, three times each, on one 32-core machine. Each run was four epochs of `quarry` on seed 412, with world round trips. Every run counted every timely vote, and no audit found a violation.
+
+| run | the validators' cores | receipt p99, ms | worst lag, ms | seconds that the machine waited for its host |
+|---|---|---|---|---|
+| `20459948` | 7.6, 12.4, 11.4 | 315, 415, 368 | 597, 914, 764 | 1, 375, 256 |
+| `81dae645` | 14.6, 12.5, 9.9 | 411, 369, 326 | 833, 808, 623 | 314, 365, 14 |
+
+The median of the cores rose by a tenth. But the host was busy, and the load, which hardly changed, rose and fell with the validators: they took 4.00 to 4.03 times its cores before, and 4.15 to 4.16 times after.
+So we take the cost to be about 3%.
