@@ -5,7 +5,7 @@ import { field } from "./formats.js";
 import { getJson, Problem } from "./http.js";
 import { checkEpoch, checkFirstEpoch, parseHash } from "./input.js";
 import { newestEpoch } from "./latest.js";
-import { checkOptions, DEFAULTS, Mesh, type MeshOptions, type ReadOptions } from "./mesh.js";
+import { checkOptions, DEFAULTS, Mesh, type MeshOptions, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
 import { type ListedProject, Registry } from "./registry.js";
 import { LEAST_BYTES_A_MS, search } from "./search.js";
@@ -123,11 +123,24 @@ export class Client {
       throw new Problem("pending", `No batch that it has lists the submission, but a later one may.${seen}`);
     };
     await mesh.turn();
-    const found = await mesh.read("what became of the submission", ask, {
+    let found = await mesh.read("what became of the submission", ask, {
       ...options,
       needs: () => needed,
       urls: () => mesh.keepers(),
     });
+    if (found.fate === "redeemable") {
+      // That proof stays valid once a batch lists the claim, so one server could hide the listing.
+      const unlisting = new Set<string>();
+      const askForListing = async (url: string, signal: AbortSignal) => {
+        const answer = await ask(url, signal);
+        if (answer.fate !== "redeemable" || mesh.areEnough(unlisting.add(url))) return answer;
+        throw new Problem("unconfirmed", "It shows no later listing, but too few validators have answered.");
+      };
+      const once = { signal: options.signal, wait: false, patienceMs: QUICK_LOOK_MS, urls: () => mesh.keepers() };
+      found = await mesh
+        .read("a later listing", askForListing, once)
+        .catch((error) => (error?.code === "unavailable" ? found : Promise.reject(error)));
+    }
     for (const { batch } of found.proofs.slice(-1)) await settle(mesh, batch, options);
     return found;
   }

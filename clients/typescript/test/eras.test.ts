@@ -2,8 +2,8 @@
 
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Client } from "../src/index.js";
-import { charter, HASH, History, OTHER, SEED } from "./forge.js";
-import { down, refusing, serve, serveAll, telling, urls } from "./servers.js";
+import { charter, HASH, History, OTHER, onePage, SEED } from "./forge.js";
+import { down, type Handler, refusing, serve, serveAll, telling, urls } from "./servers.js";
 
 const genesis = charter({ now: 6 });
 const vote = { project: 1, hash: HASH, time: new Date() };
@@ -141,4 +141,22 @@ test("a client that is given only the present validators, by name, submits and r
   const options = { genesis, validators: Object.fromEntries(contacts.map((it) => [it.name, it.api])) };
   expect(await new Client(options).submitter(SEED).submit(vote)).toMatchObject({ claim: { hash: HASH } });
   expect(await new Client(options).result(1)).toMatchObject({ epoch: 5, hash: HASH });
+});
+
+test.each([
+  [1, "late"],
+  [4, "redeemable"],
+])("if %i validators hide that a redeemable vote was listed, its fate is %s", async (hiding, fate) => {
+  const claim = { project: 1, epoch: 1, submitter: 0, hash: OTHER };
+  const history = new History(genesis).agree(HASH).rescue({ redeemable: true }).agree(HASH, HASH, HASH);
+  history.add([{ project: 1, hash: HASH, backers: 1, submitters: 1 }], null, undefined, [claim]).agree(HASH);
+  const proof = (it) => ({ batch: it.batch, entries: onePage(it.entries), results: onePage(it.results) });
+  const proofs = [1, 2, 4].map((epoch) => proof(history.batches[epoch]));
+  const showing: Handler = (request, response) =>
+    request.path.startsWith("submissions")
+      ? response.setHeader("tidemark-era", history.network.eras.newest.number).end(JSON.stringify({ proofs }))
+      : telling(history)(request, response);
+  const validators = urls(await serveAll(...[0, 1, 2, 3].map((at) => (at < hiding ? telling(history) : showing))));
+  const client = new Client({ genesis, servers: validators.slice(0, 1), validators });
+  expect((await client.fate(claim)).fate).toBe(fate);
 });

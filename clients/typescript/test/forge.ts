@@ -64,12 +64,13 @@ export class History {
     return this;
   }
 
-  add(results: T.ProjectResult[], handover: T.Council | null = null, reopens?: number): this {
+  add(results: T.ProjectResult[], handover: T.Council | null = null, reopens?: number, late: T.Claim[] = []): this {
     const [epoch, { newest }] = [this.batches.length, this.network.eras];
     const entries = results.map(({ project, hash }) => ({
       claim: { project, epoch, submitter: 0, hash },
       listing: "counted",
     }));
+    entries.unshift(...late.map((claim) => ({ claim, listing: "late" })));
     const terms = (ahead: number): T.Terms => {
       const { number, hash } =
         handover && ahead === 3 ? { number: newest.number + 1, hash: OTHER } : this.network.eras.at(epoch + ahead);
@@ -107,10 +108,10 @@ export class History {
     return this.add([], { ...this.network.eras.newest.council, validators, contacts });
   }
 
-  rescue(): this {
+  rescue(more: { redeemable?: true } = {}): this {
     const { hash: previous, council } = this.network.eras.newest;
-    const rescue = { era: 1_000_000, previous, last: this.batches.at(-1).batch.header };
-    const hash = F.tagged("rescue-hash", F.rescue.encode(rescue));
+    const rescue = { era: 1_000_000, previous, last: this.batches.at(-1).batch.header, ...more };
+    const hash = F.rescueHash(rescue);
     const signatures = council.validators.map(({ key }) => ({
       key,
       signature: signature(key, "rescue", this.network.hash, hash),

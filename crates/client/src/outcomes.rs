@@ -96,6 +96,12 @@ impl Client {
             (first, proved) = self.proved_in_time(&claims, wait_for, first).await?;
             for (claim, proved) in claims.into_iter().zip(proved) {
                 match proved {
+                    // Those proofs end with the late window, and stay valid once a batch lists it.
+                    Proved::Settled(Fate::Redeemable)
+                        if self.redemption(&claim).await.is_some() =>
+                    {
+                        settled.lock().insert(claim, Fate::Late);
+                    }
                     Proved::Settled(fate) => _ = settled.lock().insert(claim, fate),
                     Proved::NotBefore(epoch) => {
                         pending.push(claim);
@@ -209,15 +215,16 @@ impl Client {
             Ok((reply, settlement)) => (reply, Some(settlement)),
             Err(_) => (decode(&bytes)?, None),
         };
-        let proved = reply.read(self.genesis(), claims)?;
+        // Verifying them may bring news of a rescue, which decides between absent and redeemable.
+        for batch in reply.batches.iter().rev() {
+            self.verify_real(batch).await?;
+        }
+        let proved = reply.read(&self.eras(), claims)?;
         if proved
             .iter()
             .any(|it| matches!(it, &Proved::NotBefore(epoch) if epoch <= wait_for))
         {
             return Err(Invalid::Coverage.into());
-        }
-        for batch in reply.batches.iter().rev() {
-            self.verify_real(batch).await?;
         }
         let last = reply.batches.iter().rev().max_by_key(|it| it.header.epoch);
         let last = last.ok_or(Invalid::Coverage)?;

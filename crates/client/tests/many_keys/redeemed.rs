@@ -1,7 +1,7 @@
 //! Reading a vote that a batch lists long after its late window, because a rescue had reopened its epoch.
 
 use tidemark_client::Verdict;
-use tidemark_types::api::FateReply;
+use tidemark_types::api::{ClaimProof, FateReply, OutcomesReply};
 use tidemark_types::*;
 
 use crate::history::{batch, entry, network, serve};
@@ -33,10 +33,16 @@ fn mesh(hiding: usize) -> (Mesh, Receipt) {
     };
     let hidden = reply(Fate::Redeemable, &[]);
     let shown = reply(Fate::Late, &batches[LISTED_IN..=LISTED_IN]);
+    let proof = |batch| ClaimProof::new(batch, &vote.claim).unwrap().0;
+    let outcomes = encode(&OutcomesReply {
+        batches: window.iter().map(|it| it.signed.clone()).collect(),
+        proofs: vec![window.iter().map(proof).collect()],
+    });
     let batches = Vec::from_iter(batches.iter().map(FinalBatch::to_bytes));
     let mesh = Mesh::start(network, &[], move |_, asked| {
         match asked.route.split(['/', '?']).next() {
             Some("handovers") => Reply::json(&[&rescue]),
+            Some("outcomes") => Reply::Binary(outcomes.clone()),
             Some("submissions") if asked.server + hiding >= 4 => Reply::json(&hidden),
             Some("submissions") => Reply::json(&shown),
             _ => serve(&batches, asked),
@@ -79,4 +85,23 @@ async fn until_it_is_shown_the_receipt_is_redeemable_and_not_broken() {
     assert!(matches!(verdict, Verdict::Redeemable { .. }), "{verdict:?}");
     let proved = mesh.client.fate(receipt.claim()).await.unwrap();
     assert_eq!(proved.fate, Fate::Redeemable);
+}
+
+/// The reply does not name its era, so the client hears of the rescue only as it verifies the headers.
+#[tokio::test]
+async fn a_client_from_before_the_rescue_does_not_call_its_outcome_absent() {
+    let (mesh, receipt) = mesh(4);
+    let claims = [*receipt.claim()];
+    let fates = mesh.client.outcomes(&claims, ValidatorId(0)).await;
+    assert_eq!(fates.unwrap(), [Fate::Redeemable]);
+}
+
+#[tokio::test]
+async fn its_outcome_is_late_once_it_is_listed_even_if_one_validator_hides_that() {
+    for _ in 0..24 {
+        let (mesh, receipt) = mesh(1);
+        let claims = [*receipt.claim()];
+        let fates = mesh.client.outcomes(&claims, ValidatorId(3)).await;
+        assert_eq!(fates.unwrap(), [Fate::Late]);
+    }
 }

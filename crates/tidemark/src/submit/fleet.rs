@@ -19,7 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 
 use super::intake::{Intake, Saved};
-use crate::output::OutputArgs;
+use crate::output::{OutputArgs, PENDING};
 
 /// How long a run that has ended may go on deleting old votes. The next run needs the store.
 const TIDYING: Duration = Duration::from_secs(4);
@@ -30,7 +30,34 @@ struct FleetRun<'a> {
     fleet: Arc<Fleet>,
     names: HashMap<PublicKey, String>,
     settings: Settings<'a>,
-    has_failed: Cell<bool>,
+    worst: Cell<Ending>,
+}
+
+/// How a vote ended, from best to worst. The worst decides the exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Ending {
+    Well,
+    /// A rescued mesh went on without it. The fleet hands in its receipt, in this run or a later one.
+    Redeemable,
+    Failed,
+}
+
+impl Ending {
+    fn of(fate: Fate) -> Self {
+        match fate {
+            Fate::Absent => Self::Failed,
+            Fate::Redeemable => Self::Redeemable,
+            _ => Self::Well,
+        }
+    }
+
+    fn exit_code(self) -> u8 {
+        match self {
+            Self::Well => 0,
+            Self::Redeemable => PENDING,
+            Self::Failed => 1,
+        }
+    }
 }
 
 pub struct Settings<'a> {
@@ -62,7 +89,7 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
         fleet: fleet.clone(),
         names,
         settings,
-        has_failed: Cell::new(false),
+        worst: Cell::new(Ending::Well),
     };
     let (to_report, mut arriving) = mpsc::unbounded_channel();
     let intake = tokio::spawn(
@@ -97,7 +124,7 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
     );
     // It is closed before the reports are dropped, so that the next run makes those that we have not.
     run.fleet.close();
-    outcome.map(|()| u8::from(run.has_failed.get()).into())
+    outcome.map(|()| run.worst.get().exit_code().into())
 }
 
 impl FleetRun<'_> {
@@ -146,13 +173,14 @@ impl FleetRun<'_> {
             for ((vote, epoch), fate) in votes.into_iter().zip(fates) {
                 let subject = self.subject(&vote, epoch);
                 match fate {
-                    Ok(Fate::Absent | Fate::Redeemable) => {
+                    Ok(fate) if Ending::of(fate) == Ending::Failed => {
                         self.fail(
                             subject,
                             "no batch lists it: give its receipt to `tidemark verify`",
                         )?;
                     }
                     Ok(fate) => {
+                        self.worst.update(|it| it.max(Ending::of(fate)));
                         let fate = json!(fate);
                         self.say(
                             subject,
@@ -181,7 +209,7 @@ impl FleetRun<'_> {
     }
 
     fn fail(&self, subject: (Value, String), why: impl Display) -> Result<()> {
-        self.has_failed.set(true);
+        self.worst.set(Ending::Failed);
         let why = printable(&without_secrets(&format!("{why:#}")));
         self.say(subject, "error", json!(why), &format!("FAILED: {why}"))
     }
@@ -195,5 +223,18 @@ impl FleetRun<'_> {
     /// If nothing can be printed, the fleet stops at once, so that the next run reports its votes.
     fn show(&self, object: &Value, words: String) -> Result<()> {
         (self.settings.output.show(object, words)).inspect_err(|_| self.fleet.close())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_redeemable_vote_is_pending_and_hides_no_failure() {
+        let code = |fates: [Fate; 2]| Ending::of(fates[0]).max(Ending::of(fates[1])).exit_code();
+        assert_eq!(code([Fate::Backed, Fate::Late]), 0);
+        assert_eq!(code([Fate::Redeemable, Fate::Backed]), PENDING);
+        assert_eq!(code([Fate::Absent, Fate::Redeemable]), 1);
     }
 }
