@@ -3,36 +3,30 @@
 //! Only the request is shared. Each caller verifies its own answers and fails over by itself, so one
 //! whose submission is forged or refused keeps no other waiting.
 //!
-//! A caller's submissions are a *part*, which is never cut, so bundles stay whole. Parts that may
-//! share a request join one *queue*. A quiet queue sends at once. It then gathers parts until that
-//! request is answered, or [`GATHER`] has passed, and sends at once any request that fills up. So
-//! a queue holds back less than one request, and the connection limits how many are unanswered.
+//! A caller's submissions are one part for the [`Gatherer`], so bundles stay whole.
 //!
 //! A request costs a validator far more than a submission in it does. So while one leaves our requests
 //! overdue, its queues gather for longer.
 
 use std::collections::{HashMap, VecDeque};
-use std::mem::take;
-use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
     Epoch, Receipt, Refusal, Submission, SubmitterId, ValidatorId, ValidatorSet, decode, encode,
 };
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use crate::failover::Ask;
-use crate::timers::{GATHER, PROMPT};
+use crate::gather::{Carrier, Gatherer};
+use crate::timers::PROMPT;
 use crate::{Client, EraRoster, Server, unix_ms};
 
 /// A busy validator packs this many of a submitter's submissions in an epoch ahead of the rest.
-const FIRST_FEW: u32 = 5;
+pub const FIRST_FEW: u32 = 5;
 /// How many counts towards [`FIRST_FEW`] are kept, in about 7 MB. They then begin again.
 const MOST_COUNTS: usize = 1 << 18;
 
@@ -42,7 +36,7 @@ pub(crate) type Said = Vec<Result<Receipt, Refusal>>;
 /// The queues of one client and its clones.
 #[derive(Default)]
 pub(crate) struct Merger {
-    queues: HashMap<Kind, UnboundedSender<Part>>,
+    queues: Gatherer<Kind, SubmissionCarrier>,
     /// How many submissions each validator has had of each submitter, during the epoch `counted_in`.
     counts: HashMap<(ValidatorId, SubmitterId), u32>,
     counted_in: Epoch,
@@ -85,12 +79,6 @@ struct Kind {
     is_past_first_few: bool,
 }
 
-struct Part {
-    submissions: Vec<Submission>,
-    wait: Duration,
-    caller: oneshot::Sender<Said>,
-}
-
 impl Client {
     /// A clone that does, or does not, join concurrent calls' submissions into shared requests. A
     /// new client does. Turn it off only to play many separate clients with one.
@@ -126,35 +114,22 @@ impl Client {
             is_copy: ask.is_copy,
             is_past_first_few: merger.count(validator, &submissions, now) > FIRST_FEW,
         };
-        let (caller, said) = oneshot::channel();
-        let part = Part {
-            submissions,
-            wait,
-            caller,
-        };
-        // A queue is closed if its task has gone with an earlier runtime.
-        let unqueued = match merger.queues.get(&kind) {
-            Some(queue) => queue.send(part).err().map(|it| it.0),
-            None => Some(part),
-        };
-        if let Some(first) = unqueued {
-            let (queue, parts) = unbounded_channel();
-            merger.queues.insert(kind, queue);
-            // A validator may hold these back without being short of time.
-            let unanswered = match kind.is_past_first_few {
-                true => Arc::default(),
-                false => merger.unanswered.entry(validator).or_default().clone(),
-            };
-            let mut next = NextRequest::to(server.clone(), unanswered);
-            next.add(first);
+        let Merger {
+            queues, unanswered, ..
+        } = &mut *merger;
+        queues.send(kind, (submissions, wait), || {
             let cutoff_ms = self
                 .genesis()
                 .cutoff_ms(kind.epochs.0.unwrap_or(now).clamp(now, now.next()));
             let cutoff_at =
                 Instant::now() + Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()));
-            tokio::spawn(serve_queue(shared.clone(), kind, cutoff_at, parts, next));
-        }
-        Box::pin(async { said.await.ok() })
+            SubmissionCarrier {
+                // A validator may hold these back without being short of time.
+                pacing: (!kind.is_past_first_few)
+                    .then(|| (unanswered.entry(validator).or_default().clone(), cutoff_at)),
+                ..SubmissionCarrier::new(server.clone(), true, ValidatorSet::EMPTY)
+            }
+        })
     }
 }
 
@@ -173,104 +148,64 @@ impl Merger {
     }
 }
 
-/// Sends a queue's parts, and removes the queue once it is quiet.
-async fn serve_queue(
-    merger: Arc<Mutex<Merger>>,
-    kind: Kind,
-    cutoff_at: Instant,
-    mut parts: UnboundedReceiver<Part>,
-    mut next: NextRequest,
-) {
-    loop {
-        while let Ok(part) = parts.try_recv() {
-            next.add(part);
-        }
-        let (delay, answered) = (
-            next.unanswered.delay(cutoff_at),
-            timeout(GATHER, next.send()),
-        );
-        let mut gathering = pin!(async {
-            _ = answered.await;
-            OptionFuture::from(delay.map(sleep)).await
-        });
-        loop {
-            tokio::select! {
-                Some(part) = parts.recv() => next.add(part),
-                _ = &mut gathering => break,
-            }
-        }
-        // Parts are queued under this lock, so none can be left behind.
-        let mut merger = merger.lock();
-        if next.callers.is_empty() && parts.is_empty() {
-            merger.queues.remove(&kind);
-            return;
-        }
-    }
-}
-
-/// A request that is being filled.
-struct NextRequest {
+/// Carries several callers' submissions to one validator in one request.
+pub struct SubmissionCarrier {
     server: Server,
-    unanswered: Arc<Unanswered>,
-    submissions: Vec<Submission>,
-    /// The longest that any of its parts may queue.
-    wait: Duration,
-    /// Each part's length, and who awaits its answers.
-    callers: Vec<(usize, oneshot::Sender<Said>)>,
+    sole: bool,
+    crowd: ValidatorSet,
+    /// The validator's requests that we await, and the votes' cutoff.
+    pacing: Option<(Arc<Unanswered>, Instant)>,
 }
 
-impl NextRequest {
-    fn to(server: Server, unanswered: Arc<Unanswered>) -> Self {
+impl SubmissionCarrier {
+    /// One for callers that all say this of whom else they ask.
+    pub fn new(server: Server, sole: bool, crowd: ValidatorSet) -> Self {
         Self {
             server,
-            unanswered,
-            submissions: Vec::new(),
-            wait: Duration::ZERO,
-            callers: Vec::new(),
+            sole,
+            crowd,
+            pacing: None,
         }
     }
+}
 
-    /// Adds a part, after sending what there is if the part cannot follow it.
-    fn add(&mut self, part: Part) {
-        // Neighbours with one signature are read as one bundle, so a forger could spoil the other's.
-        let seam = self.submissions.last().zip(part.submissions.first());
-        if seam.is_some_and(|(last, first)| last.signature == first.signature)
-            || self.submissions.len() + part.submissions.len() > MAX_SUBMISSIONS
-        {
-            self.send();
-        }
-        self.callers.push((part.submissions.len(), part.caller));
-        self.wait = self.wait.max(part.wait);
-        self.submissions.extend(part.submissions);
+impl Carrier for SubmissionCarrier {
+    /// Whole bundles, and how long they may queue.
+    type Part = (Vec<Submission>, Duration);
+    type Answer = Said;
+
+    const ROOM: usize = MAX_SUBMISSIONS;
+
+    fn size((submissions, _): &Self::Part) -> usize {
+        submissions.len()
     }
 
-    /// Sends the request in a task of its own, and begins another.
-    fn send(&mut self) -> tokio::task::JoinHandle<()> {
-        let (submissions, sole) = (take(&mut self.submissions), true);
-        let request = SubmitRequest { submissions, sole };
-        let (mut callers, wait) = (take(&mut self.callers), take(&mut self.wait));
-        let reply = post(self.server.clone(), request, ValidatorSet::EMPTY, wait);
-        let under_way = self.unanswered.add();
-        tokio::spawn(async move {
-            let all_have_left = async {
-                for (_, caller) in &mut callers {
-                    caller.closed().await;
-                }
-            };
-            let said = tokio::select! {
-                said = reply => said,
-                () = all_have_left => None,
-            };
+    /// Neighbours with one signature are read as one bundle, so a forger could spoil the other's.
+    fn may_follow((last, _): &Self::Part, (next, _): &Self::Part) -> bool {
+        let seam = last.last().zip(next.first());
+        seam.is_none_or(|(last, first)| last.signature != first.signature)
+    }
+
+    fn send(&self, parts: Vec<Self::Part>) -> BoxFuture<'static, Option<Vec<Said>>> {
+        let lengths = Vec::from_iter(parts.iter().map(Self::size));
+        let wait = parts.iter().map(|it| it.1).max().unwrap_or_default();
+        let request = SubmitRequest {
+            submissions: parts.into_iter().flat_map(|it| it.0).collect(),
+            sole: self.sole,
+        };
+        let reply = post(self.server.clone(), request, self.crowd, wait);
+        let under_way = self.pacing.as_ref().map(|(unanswered, _)| unanswered.add());
+        Box::pin(async move {
+            let mut answers = reply.await?.into_iter();
             drop(under_way);
-            let Some(answers) = said else {
-                return;
-            };
-            let mut answers = answers.into_iter();
-            for (length, caller) in callers {
-                // A caller leaves once another validator has served it.
-                _ = caller.send(answers.by_ref().take(length).collect());
-            }
+            let cut = |length| answers.by_ref().take(length).collect();
+            Some(lengths.into_iter().map(cut).collect())
         })
+    }
+
+    fn delay(&self) -> Option<Duration> {
+        let (unanswered, cutoff_at) = self.pacing.as_ref()?;
+        unanswered.delay(*cutoff_at)
     }
 }
 
@@ -292,6 +227,8 @@ async fn post(
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Sends one request, reads its reply within a size and a time, and turns any failure into an [`Error`].
 
 use std::fmt::Display;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -161,11 +162,7 @@ impl Server {
     /// The body of a successful response, or else its problem as an error. If the response names an
     /// unknown era, the handovers are fetched first.
     pub(super) async fn body_of(&self, mut response: Response<Body>) -> Result<Body, Error> {
-        let named = response
-            .headers()
-            .get(ERA_HEADER)
-            .and_then(|era| era.to_str().ok()?.parse().ok());
-        if let Some((era, known)) = named.zip(self.0.known.as_ref())
+        if let Some((era, known)) = era_named_by(&response).zip(self.0.known.as_ref())
             && known.newest() < era
         {
             response = response.map(Body::unattended);
@@ -206,7 +203,10 @@ impl Server {
             request.headers_mut().insert(AUTHORIZATION, header.clone());
         }
         let response = connection.request(&request).await;
-        response.map_err(|error| self.failed(&*error))
+        let response = response.map_err(|error| self.failed(&*error))?;
+        // A reply that was made earlier may come later.
+        (self.0.named_era).fetch_max(era_named_by(&response).unwrap_or(0), Relaxed);
+        Ok(response)
     }
 
     /// Sends a request on a new connection, which ends with the reply.
@@ -289,6 +289,11 @@ impl Server {
             reason: reason.to_string(),
         }
     }
+}
+
+fn era_named_by(response: &Response<Body>) -> Option<u64> {
+    let era = response.headers().get(ERA_HEADER)?;
+    era.to_str().ok()?.parse().ok()
 }
 
 /// Explains an error reply that is not one of ours, such as a proxy's page of HTML.

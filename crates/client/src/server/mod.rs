@@ -8,6 +8,7 @@
 
 mod batches;
 mod exchange;
+mod forward;
 mod lines;
 mod news;
 mod pace;
@@ -18,6 +19,7 @@ mod unfinished;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use hyper::Uri;
 use hyper::header::HeaderValue;
@@ -50,6 +52,7 @@ struct ServerInner {
     lines: lines::Lines,
     unfinished: unfinished::Unfinished,
     unconfirmed: bool,
+    named_era: AtomicU64,
     /// The eras that the owning client knows. `None` for a server that is used without a client.
     known: Option<Arc<KnownEras>>,
     /// A lock that is held while this server's handovers are fetched, so that a thousand replies
@@ -82,6 +85,11 @@ impl Server {
         Self::at("http://unknown..invalid").expect("this is a URL")
     }
 
+    /// The same as [`at`](Self::at), over so many connections, which are used in rotation.
+    pub fn over(url: &Url, connections: NonZeroUsize) -> Result<Self, Error> {
+        Self::new(url, connections, None)
+    }
+
     pub(crate) fn new(
         url: impl Into<Url>,
         connections: NonZeroUsize,
@@ -111,6 +119,7 @@ impl Server {
             lines: lines::Lines::new(connections, known.is_some()),
             unfinished: Default::default(),
             unconfirmed: false,
+            named_era: AtomicU64::new(0),
             known,
             learning,
         })))

@@ -13,7 +13,16 @@ impl Server {
     /// Opens a stream of this server's batches from an epoch on, each as soon as it is final there.
     /// It has a connection of its own, so it may be left unread.
     pub async fn stream(&self, from: Epoch) -> Result<BatchStream, Error> {
-        let route = format!("stream?from={from}");
+        self.stream_with(from, "").await
+    }
+
+    /// The same without the batches' results.
+    pub async fn stream_headers(&self, from: Epoch) -> Result<BatchStream, Error> {
+        self.stream_with(from, "&results=false").await
+    }
+
+    async fn stream_with(&self, from: Epoch, options: &str) -> Result<BatchStream, Error> {
+        let route = format!("stream?from={from}{options}");
         let open = async { self.body_of(self.get_apart(&route).await?).await };
         let body = self.in_time(open).await.flatten();
         let body = body
