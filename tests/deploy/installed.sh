@@ -69,6 +69,15 @@ tidemark submit --key my.key --project 0 --block-time "$(date +%s.%3N)" --file r
 read -r _ version < <(tidemark --version)
 [[ $version == *+* && $(tidemark status | grep -cF "$version") == 5 ]]
 
+# Two gateways share a port in front of it, as docs/gateways.md has them.
+for port in 7411 7412; do
+    command=$(setting gateway@ ExecStart | sed "s/%i/$port/")
+    as "$(setting gateway@ User)" env $(setting gateway@ Environment) sh -c "$command" &
+    timeout 90 sh -c "until curl --noproxy '*' -s 127.0.0.1:$port/metrics | grep 'following 1$'; do sleep 1; done"
+done
+becomes_ready http://127.0.0.1:7405
+fails as tidemark-gateway test -r /etc/tidemark/validator.key
+
 for user in tidemark tidemark-observer tidemark-anchor; do
     [[ $(find "/var/lib/$user" -type f -user $user) ]]
     [[ $user == tidemark ]] || fails as $user test -r /etc/tidemark/validator.key

@@ -37,6 +37,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::backend::{Backend, Intake};
+pub use self::outcomes::read_outcomes_request;
 pub use self::read::unreadable;
 use self::shelf::BatchLender;
 use self::state::Api;

@@ -35,22 +35,11 @@ pub(super) async fn outcomes(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response> {
-    let OutcomesRequest { claims, wait_for } = format.parse(&body)?;
-    let wants_settlement = matches!(format, Format::Binary)
-        && headers
-            .get(PREFER_SETTLED.0)
-            .is_some_and(|it| it == PREFER_SETTLED.1);
-    drop((headers, body));
-    if claims.len() > MAX_CLAIMS {
-        let advice = format!("Ask about at most {MAX_CLAIMS} submissions in one request.");
-        return Err(Problem::new(RefusalCode::TooLarge, advice).into());
-    }
+    let (OutcomesRequest { claims, wait_for }, wants_settlement) =
+        read_outcomes_request(format, headers, body)?;
     let Some(first) = claims.first().copied() else {
         return Ok(format.reply(&OutcomesReply::default()));
     };
-    if claims.iter().any(|claim| claim.epoch != first.epoch) {
-        return Err(malformed("the claims name different epochs").into());
-    }
 
     let mut next = api.validator.next();
     let give_up = Instant::now() + OUTCOME_WAIT;
@@ -87,6 +76,30 @@ pub(super) async fn outcomes(
             None => format.reply(&reply),
         },
     )
+}
+
+/// Reads a request for outcomes, and whether it asks for a settlement. The headers and the body are
+/// dropped, since a long wait may follow.
+pub fn read_outcomes_request(
+    format: Format,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<(OutcomesRequest, bool)> {
+    let request: OutcomesRequest = format.parse(&body)?;
+    if request.claims.len() > MAX_CLAIMS {
+        let advice = format!("Ask about at most {MAX_CLAIMS} submissions in one request.");
+        return Err(Problem::new(RefusalCode::TooLarge, advice).into());
+    }
+    if request
+        .claims
+        .windows(2)
+        .any(|it| it[0].epoch != it[1].epoch)
+    {
+        return Err(malformed("the claims name different epochs").into());
+    }
+    let preference = headers.get(PREFER_SETTLED.0);
+    let wants_settlement = preference.is_some_and(|it| it == PREFER_SETTLED.1);
+    Ok((request, wants_settlement && format == Format::Binary))
 }
 
 /// The proofs from the batches before the epoch `next`, and whether they say that a later one, which

@@ -30,7 +30,7 @@ const TURNS_A_SECOND: usize = 20;
 
 /// The places of one server's open streams.
 #[derive(Default)]
-pub(crate) struct Audience(Mutex<Places>);
+pub struct Audience(Mutex<Places>);
 
 #[derive(Default)]
 struct Places {
@@ -48,7 +48,7 @@ struct Places {
 impl Audience {
     /// A place for a stream on this connection, if there is one. It has room for `own_bytes` of lines
     /// that no other stream shares.
-    pub fn admit(
+    pub(crate) fn admit(
         self: &Arc<Self>,
         client: &Arc<OpenConnection>,
         own_bytes: usize,
@@ -121,10 +121,11 @@ impl Places {
 }
 
 /// One stream's place. Dropping it frees the place.
-pub(crate) struct Place {
+pub struct Place {
     audience: Arc<Audience>,
     client: Arc<OpenConnection>,
     key: (IpAddr, u64),
+    /// The room that it has for lines which no other stream shares.
     pub own_bytes: usize,
 }
 

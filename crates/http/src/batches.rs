@@ -308,9 +308,10 @@ impl Provable {
     }
 }
 
+/// How much of a batch a reader asks for.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct BatchQuery {
+pub struct BatchQuery {
     /// Whether to give the results as well as the signed header. By default, yes.
     results: Option<bool>,
 }
@@ -328,6 +329,7 @@ pub struct Doubt {
 }
 
 impl BatchQuery {
+    /// Whether the results are wanted.
     pub fn results(&self) -> bool {
         self.results.unwrap_or(true)
     }

@@ -20,12 +20,22 @@ use crate::TlsSettings;
 /// Listens with a backlog that is deep enough for every client to connect at once, as they do after
 /// a restart.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    listen_on(address, false)
+}
+
+/// The same on a port that other processes of this user may share. The kernel spreads connections among them.
+fn listen_with_others(address: SocketAddr) -> io::Result<TcpListener> {
+    listen_on(address, true)
+}
+
+fn listen_on(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
+    socket.set_reuseport(is_shared)?;
     take_both_families(&SockRef::from(&socket), address);
     socket.bind(address)?;
     socket.listen(16_384)
@@ -100,6 +110,24 @@ impl Ports {
     /// From then on, SIGHUP has the certificate read again, and does not end the process. Call this
     /// within a runtime.
     pub fn open(plain: SocketAddr, setting: &str, tls: Option<&TlsSettings>) -> Result<Self> {
+        Self::open_with(listen, plain, setting, tls)
+    }
+
+    /// The same, but other processes that do likewise may share both ports.
+    pub fn open_shared(
+        plain: SocketAddr,
+        setting: &str,
+        tls: Option<&TlsSettings>,
+    ) -> Result<Self> {
+        Self::open_with(listen_with_others, plain, setting, tls)
+    }
+
+    fn open_with(
+        listen: fn(SocketAddr) -> io::Result<TcpListener>,
+        plain: SocketAddr,
+        setting: &str,
+        tls: Option<&TlsSettings>,
+    ) -> Result<Self> {
         let hangups = signal(SignalKind::hangup())?;
         let mut ports = Self::from(open_port(listen, plain, setting)?);
         if let Some(tls) = tls {

@@ -17,7 +17,8 @@ pub struct Site {
     pub(crate) router: Router,
     /// The same routes without the [`conventions`], for requests that those would not affect.
     pub(crate) bare: Router,
-    pub(crate) reader: Option<Arc<BatchReader>>,
+    /// Gives the number of the newest era that is known.
+    pub(crate) era: Option<Arc<dyn Fn() -> u64 + Send + Sync>>,
 }
 
 impl From<Router> for Site {
@@ -25,7 +26,7 @@ impl From<Router> for Site {
         Self {
             bare: router.clone(),
             router,
-            reader: None,
+            era: None,
         }
     }
 }
@@ -34,8 +35,14 @@ impl Site {
     /// Adds a header with the newest known era to every reply, unless that is era 0.
     #[must_use]
     pub fn naming_the_era(self, reader: Arc<BatchReader>) -> Self {
-        let reader = Some(reader);
-        Self { reader, ..self }
+        self.naming_the_era_by(move || reader.eras().newest().number())
+    }
+
+    /// The same for a server that has no batches of its own.
+    #[must_use]
+    pub fn naming_the_era_by(self, newest: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
+        let era = Some(Arc::new(newest) as _);
+        Self { era, ..self }
     }
 
     /// Answers a request whose body has been read, within the server's own limit.
@@ -49,8 +56,7 @@ impl Site {
         let handling = Box::pin(router.clone().call(request));
         async move {
             let Ok(mut response) = handling.await;
-            let era = self.reader.as_ref().map(|it| it.eras().newest().number());
-            if let Some(era @ 1..) = era {
+            if let Some(era @ 1..) = self.era.as_ref().map(|newest| newest()) {
                 response.headers_mut().insert(ERA_HEADER, era.into());
             }
             response

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::chain::Chain;
 use crate::interrupt;
 use crate::load::{self};
-use crate::mesh::{Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
+use crate::mesh::{Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS, gateway_count};
 use crate::workload::{self, Spec, Trace, Workload};
 
 /// The `quarry` workload's rate in submissions a second. A devnet scales that workload to the rate
@@ -51,6 +51,11 @@ pub struct Args {
     /// Stop after this many epochs.
     #[arg(long, value_name = "N")]
     epochs: Option<u64>,
+    // Off by default, because one process can hold a smaller crowd's connections by itself. Turn it on
+    // for more lone clients than that. See journal/gateways.md.
+    /// Give each validator K gateways, which share its public port.
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = gateway_count())]
+    gateways: usize,
     // Off by default, because it needs `anvil`. Turn it on to try a contract that reads results. See
     // journal/relay.md.
     /// Also run an Ethereum chain with Foundry's `anvil`, and a relay that posts each batch to a
@@ -108,7 +113,10 @@ impl Args {
             let key = workload::submitter_key(seed, spec.submitters + spare);
             write_key(&self.dir.join(format!("submitter-{spare}.key")), &key)?;
         }
-        let setup = MeshSetup::plain(std::env::current_exe()?, self.dir.join("logs"));
+        let setup = MeshSetup {
+            gateways: self.gateways,
+            ..MeshSetup::plain(std::env::current_exe()?, self.dir.join("logs"))
+        };
         let mesh = Mesh::start(network, setup).await?;
         let _chain = if self.chain {
             Some(self.start_chain(&mesh).await?)

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use tidemark_client::unix_ms;
 use tidemark_types::LimitSetting;
 
-use crate::mesh::{Addresses, Network, Node, TlsPort};
+use crate::mesh::{Addresses, Network, Node, TlsPort, gateway_count};
 use crate::workload::{DEFAULT_SEED, Trace, Workload, scale};
 
 /// Write the folders of a test network that runs on several machines, and start nothing.
@@ -66,6 +66,12 @@ pub struct Args {
     /// port after the last validator's. The certificates are signed by DIR/authority.pem.
     #[arg(long)]
     tls: bool,
+    // Off by default, because one process can hold a smaller crowd's connections by itself. Turn it on
+    // for more lone clients than that. See journal/gateways.md.
+    /// Give each validator K gateways, which take its ports for clients. It and their metrics then use
+    /// the next ports after all those, on 127.0.0.1.
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = gateway_count())]
+    gateways: usize,
 }
 
 impl Args {
@@ -121,14 +127,24 @@ impl Args {
             };
             network.serve_tls(port_of, [])?;
         }
+        let mut private =
+            (api_port(self.hosts.len())..=u16::MAX).map(|it| ([127, 0, 0, 1], it).into());
+        for index in (0..self.hosts.len()).filter(|_| self.gateways > 0) {
+            let ports: Vec<SocketAddr> = private.by_ref().take(1 + self.gateways).collect();
+            ensure!(ports.len() > self.gateways, "--port is too high");
+            network.add_gateways(Node::Validator(index), ports[0], ports.into_iter().skip(1))?;
+        }
 
+        let gateway =
+            |it| format!("\n  tidemark gateway --config {dir}/validator-I/gateways/{it}.toml");
+        let gateways = String::from_iter((0..self.gateways).map(gateway));
         writeln!(
             stdout(),
             "Copy {dir} to every machine. Then, on the anchor log's:
   tidemark anchor --config {dir}/anchor/anchor.toml
 on the host of validator I:
   tidemark init --config {dir}/validator-I/validator.toml
-  tidemark validator --config {dir}/validator-I/validator.toml
+  tidemark validator --config {dir}/validator-I/validator.toml{gateways}
 and give {dir}/mesh.json to `tidemark load` and `tidemark audit`."
         )?;
         if self.listen.is_unspecified() {

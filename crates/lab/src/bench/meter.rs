@@ -1,6 +1,9 @@
 //! Measures the validators' CPU, memory, disk and traffic, once a second, from the operating system
 //! and from their metrics.
 //!
+//! What a validator's gateways use counts as its own. What it sends them stays within the machine, and
+//! is no egress.
+//!
 //! A killed process's usage since its last reading is lost. Without Linux's `/proc`, CPU and memory
 //! read as zero.
 
@@ -53,9 +56,11 @@ pub struct ResourceUsage {
     pub egress_mb: f64,
     /// CPU seconds a second, summed over validators.
     pub validator_cores: f64,
+    /// The part of that which their gateways used.
+    pub gateway_cores: f64,
     /// The same for the clients and the links.
     pub bench_cores: f64,
-    /// The largest peak of any validator, as the operating system counts it.
+    /// The largest peak of any validator, as the operating system counts it, plus those of its gateways.
     pub validator_rss_mb: f64,
     /// Every refusal that validators counted, by code, including those after which the client got a
     /// receipt elsewhere.
@@ -103,6 +108,7 @@ pub struct Meter {
 #[derive(Clone, Default)]
 struct Gauge {
     cpu_s: Counter,
+    gateway_cpu_s: Counter,
     sent_bytes: Counter,
     egress_bytes: Counter,
     checks: Counter,
@@ -112,21 +118,25 @@ struct Gauge {
     peak_rss_bytes: f64,
 }
 
-/// Sums the growth of a count that starts from zero in each new process.
+/// Sums the growth of counts that start from zero in each new process.
 #[derive(Clone, Default)]
 struct Counter {
-    last: Option<(u32, f64)>,
+    /// The last reading of each process.
+    last: BTreeMap<u32, f64>,
     total: f64,
+    /// Whether the first readings have been taken, which only say where the counts began.
+    has_begun: bool,
 }
 
 impl Counter {
-    fn read(&mut self, process: u32, count: Option<f64>) {
-        let Some(count) = count else { return };
-        self.total += match self.last.replace((process, count)) {
-            Some((same, before)) if same == process => count - before,
-            Some(_) => count,
-            None => 0.0,
-        };
+    fn read(&mut self, readings: impl IntoIterator<Item = (u32, Option<f64>)>) {
+        let has_begun = self.has_begun;
+        for (process, count) in readings {
+            let Some(count) = count else { continue };
+            let before = self.last.insert(process, count);
+            self.total += count - before.unwrap_or(if has_begun { 0.0 } else { count });
+            self.has_begun = true;
+        }
     }
 }
 
@@ -189,44 +199,57 @@ impl Meter {
             let Some(process) = mesh.process_id(node) else {
                 return;
             };
-            gauge.cpu_s.read(process, cpu_seconds(process));
-            let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
-            let bytes = |name| field(&status, name).unwrap_or(0.0) * 1024.0;
+            let gateways = mesh.gateways(node);
+            let gateways = gateways.filter_map(|it| Some((mesh.gateway_process_id(it)?, it)));
+            let (fronts, gateways): (Vec<_>, Vec<_>) = gateways.unzip();
+            let all = [&[process], &fronts[..]].concat();
+            let cpu_s = |&process: &u32| (process, cpu_seconds(process));
+            gauge.cpu_s.read(all.iter().map(cpu_s));
+            gauge.gateway_cpu_s.read(fronts.iter().map(cpu_s));
+            let status = |it| fs::read_to_string(format!("/proc/{it}/status")).unwrap_or_default();
+            let statuses = String::from_iter(all.iter().map(status));
+            let bytes = |name| field(&statuses, name).unwrap_or(0.0) * 1024.0;
             gauge.rss_bytes = bytes("VmRSS:");
             gauge.peak_rss_bytes = gauge.peak_rss_bytes.max(bytes("VmHWM:"));
-            let metrics = mesh.get(node, "/metrics").await.unwrap_or_default();
-            gauge
-                .sent_bytes
-                .read(process, field(&metrics, "tidemark_peer_sent_bytes_total"));
-            let egress = [
-                "tidemark_peer_egress_bytes_total",
-                "tidemark_api_egress_bytes_total",
-            ];
-            (gauge.egress_bytes).read(process, egress.iter().map(|it| field(&metrics, it)).sum());
-            (gauge.checks).read(
-                process,
-                field(&metrics, "tidemark_checked_submissions_total"),
-            );
-            gauge.deliveries.read(
-                process,
-                field(&metrics, "tidemark_submission_deliveries_total"),
-            );
-            for (code, count) in by_first_label(&metrics, "tidemark_refusals_total") {
-                // A code is not listed until it has been used.
-                let from_zero = Counter {
-                    last: Some((process, 0.0)),
-                    total: 0.0,
-                };
-                gauge
-                    .refusals
-                    .entry(code.to_owned())
-                    .or_insert(from_zero)
-                    .read(process, Some(count));
+
+            let pages = join_all(gateways.iter().map(|&it| mesh.gateway_metrics(it)));
+            let (metrics, pages) = tokio::join!(mesh.get(node, "/metrics"), pages);
+            let metrics = metrics.unwrap_or_default();
+            let pages = Vec::from_iter(pages.into_iter().map(Result::unwrap_or_default));
+            let own = |name| [(process, field(&metrics, name))];
+            (gauge.sent_bytes).read(own("tidemark_peer_sent_bytes_total"));
+            (gauge.checks).read(own("tidemark_checked_submissions_total"));
+            (gauge.deliveries).read(own("tidemark_submission_deliveries_total"));
+            let to_clients = match mesh.gateways(node).count() {
+                0 => field(&metrics, "tidemark_api_egress_bytes_total"),
+                _ => Some(0.0),
+            };
+            let to_peers = field(&metrics, "tidemark_peer_egress_bytes_total");
+            let from_gateways =
+                (pages.iter()).map(|it| field(it, "tidemark_gateway_egress_bytes_total"));
+            let egress = [[to_clients, to_peers].into_iter().sum()].into_iter();
+            (gauge.egress_bytes).read(all.iter().copied().zip(egress.chain(from_gateways)));
+
+            // Gateways count the validator's refusals with their own.
+            let (name, refusers) = match mesh.gateways(node).count() {
+                0 => ("tidemark_refusals_total", vec![(process, metrics)]),
+                _ => (
+                    "tidemark_gateway_refusals_total",
+                    fronts.into_iter().zip(pages).collect(),
+                ),
+            };
+            for (process, metrics) in refusers {
+                for (code, count) in by_first_label(&metrics, name) {
+                    // A code is not listed until it has been used.
+                    let counter = gauge.refusals.entry(code.to_owned()).or_default();
+                    counter.has_begun = true;
+                    counter.read([(process, Some(count))]);
+                }
             }
         };
         join_all(self.gauges.iter_mut().enumerate().map(read)).await;
         for (process, cpu_s) in &mut self.load_cpu_s {
-            cpu_s.read(*process, cpu_seconds(*process));
+            cpu_s.read([(*process, cpu_seconds(*process))]);
         }
     }
 
@@ -253,6 +276,7 @@ impl Meter {
                 demand.client_epochs,
             ),
             validator_cores: sum(|gauge| gauge.cpu_s.total) / seconds,
+            gateway_cores: sum(|gauge| gauge.gateway_cpu_s.total) / seconds,
             bench_cores: self
                 .load_cpu_s
                 .iter()
@@ -317,7 +341,7 @@ mod tests {
             (1, Some(130.0)),
             (2, Some(5.0)),
         ] {
-            counter.read(process, count);
+            counter.read([(process, count)]);
         }
         assert_eq!(counter.total, 35.0);
     }

@@ -162,6 +162,7 @@ async fn run(args: &Args, uplinks: Option<Uplinks>) -> Result<BenchReport> {
         seed: args.seed,
         manners: args.manners,
         tls: args.tls,
+        gateways: args.gateways,
         uplink_mbit: args.uplink_mbit,
         limits: record.genesis.charter().limits,
         faulty,
@@ -233,6 +234,7 @@ async fn start(
         own_clocks,
         newcomers,
         tls: args.tls,
+        gateways: args.gateways,
         uplinks,
     };
     Mesh::start(network, setup).await

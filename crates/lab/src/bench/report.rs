@@ -17,6 +17,7 @@ pub struct BenchReport {
     #[serde(flatten)]
     pub manners: Manners,
     pub tls: bool,
+    pub gateways: usize,
     pub uplink_mbit: Option<u32>,
     pub limits: Limits,
     pub faulty: ValidatorSet,
@@ -66,6 +67,12 @@ impl fmt::Display for BenchReport {
             "validators' cores",
             format_args!("{:.2}", usage.validator_cores),
         )?;
+        if self.gateways > 0 {
+            line(
+                "of which gateways'",
+                format_args!("{:.2}", usage.gateway_cores),
+            )?;
+        }
         line(
             "clients' and links'",
             format_args!("{:.2}", usage.bench_cores),

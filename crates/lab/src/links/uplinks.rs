@@ -25,6 +25,10 @@ pub struct Uplinks {
 }
 
 impl Uplinks {
+    /// The first of 256 loopback addresses whose packets pass no uplink, such as those from a validator
+    /// to its gateways.
+    pub(crate) const WITHIN_A_MACHINE: Ipv4Addr = Ipv4Addr::new(127, 0, 4, 0);
+
     /// Starts this program again, with the same arguments, in a new network namespace. It returns
     /// in that second start, so call it before doing anything else.
     pub(crate) fn enter(mbit: u32) -> Result<Self> {
@@ -57,7 +61,9 @@ impl Uplinks {
         // What no validator sent goes by the direct queue, which must drop nothing.
         writeln!(
             script,
-            "qdisc add dev lo root handle 1: htb direct_qlen 1000000"
+            "qdisc add dev lo root handle 1: htb direct_qlen 1000000
+             filter add dev lo parent 1: protocol ip prio 1 u32 match ip src {}/24 flowid 1:0",
+            Self::WITHIN_A_MACHINE
         )?;
         for (validator, ports) in ports.enumerate() {
             let (class, outbound) = (validator + 1, Self::outbound_address(validator));
@@ -65,12 +71,12 @@ impl Uplinks {
                 script,
                 "class add dev lo parent 1: classid 1:{class} htb rate {mbit}mbit burst {burst} cburst {burst} quantum 65536
                  qdisc add dev lo parent 1:{class} bfifo limit {queue}
-                 filter add dev lo parent 1: protocol ip prio 2 u32 match ip dst {outbound} flowid 1:{class}"
+                 filter add dev lo parent 1: protocol ip prio 3 u32 match ip dst {outbound} flowid 1:{class}"
             )?;
             for port in ports {
                 writeln!(
                     script,
-                    "filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport {port} 0xffff flowid 1:{class}"
+                    "filter add dev lo parent 1: protocol ip prio 2 u32 match ip sport {port} 0xffff flowid 1:{class}"
                 )?;
             }
         }

@@ -3,6 +3,7 @@
 mod clock;
 mod committee;
 mod disk;
+mod gateways;
 mod liar;
 mod network;
 mod ports;
@@ -15,7 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs;
-use std::path::PathBuf;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -28,6 +30,8 @@ use tokio::time::{Instant, sleep};
 
 pub use self::clock::Clocks;
 pub use self::disk::DataFolder;
+pub use self::gateways::Gateway;
+pub(crate) use self::gateways::count as gateway_count;
 pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
 pub use self::ports::Ports;
@@ -61,6 +65,7 @@ pub struct Mesh {
     clocks: Option<Clocks>,
     http: reqwest::Client,
     running: Mutex<BTreeMap<Node, Process>>,
+    running_gateways: Mutex<BTreeMap<Gateway, Process>>,
     /// The process that has each founder's place, where that is no longer the founder.
     holders: Mutex<BTreeMap<usize, Node>>,
     started_newcomers: Mutex<BTreeSet<usize>>,
@@ -106,6 +111,7 @@ impl Mesh {
                 .timeout(Duration::from_secs(1))
                 .build()?,
             running: Mutex::default(),
+            running_gateways: Mutex::default(),
             holders: Mutex::default(),
             started_newcomers: Mutex::default(),
             deaths: Mutex::default(),
@@ -127,7 +133,10 @@ impl Mesh {
         let mut inits = Vec::new();
         for node in nodes {
             fs::write(self.log(node), "")?;
-            inits.push((node, self.spawn(node, self.tidemark("init"))?));
+            inits.push((
+                node,
+                self.spawn(node, &self.network.config(node), self.tidemark("init"))?,
+            ));
         }
         for (node, mut init) in inits {
             while init.ended().is_none() {
@@ -180,7 +189,7 @@ impl Mesh {
         )
     }
 
-    /// Starts a process on whatever its disk holds. It must not be running.
+    /// Starts a process on whatever its disk holds, and any of its gateways that are down. It must not be running.
     pub fn launch(&self, node: Node) -> Result<()> {
         self.launch_with(node, &[])
     }
@@ -198,9 +207,48 @@ impl Mesh {
             clocks.attach(node, &mut command);
         }
         command.envs(variables.iter().copied());
-        let process = self.spawn(node, command)?;
+        let process = self.spawn(node, &self.network.config(node), command)?;
         self.running.lock().insert(node, process);
+        let mut missing = self
+            .gateways(node)
+            .filter(|&it| self.gateway_process_id(it).is_none());
+        missing.try_for_each(|it| self.launch_gateway(it))
+    }
+
+    /// The gateways that a validator is to have, whether or not they are running.
+    pub fn gateways(&self, node: Node) -> impl Iterator<Item = Gateway> + use<> {
+        Gateway::all(self.holder(node), self.setup.gateways)
+    }
+
+    /// Starts one gateway. It must not be running.
+    pub fn launch_gateway(&self, gateway: Gateway) -> Result<()> {
+        let mut command = self.tidemark("gateway");
+        if let Some(clocks) = &self.clocks {
+            clocks.attach(gateway.of, &mut command);
+        }
+        let process = self.spawn(gateway, &self.network.gateway_config(gateway), command)?;
+        self.running_gateways.lock().insert(gateway, process);
         Ok(())
+    }
+
+    /// Ends one gateway without warning, if it is running.
+    pub fn kill_gateway(&self, gateway: Gateway) {
+        self.notice_deaths();
+        self.running_gateways.lock().remove(&gateway);
+    }
+
+    /// The operating system's number for a gateway, if it is running.
+    pub fn gateway_process_id(&self, gateway: Gateway) -> Option<u32> {
+        self.running_gateways.lock().get(&gateway).map(Process::id)
+    }
+
+    /// A gateway's metrics.
+    pub async fn gateway_metrics(&self, gateway: Gateway) -> reqwest::Result<String> {
+        let Node::Validator(index) = gateway.of else {
+            unreachable!("only validators have gateways")
+        };
+        let address = self.ports.gateway_metrics(index, gateway.number);
+        self.get_from(address, "/metrics").await
     }
 
     /// The process that a node stands for: itself, unless it has been [replaced](Self::replace).
@@ -217,15 +265,15 @@ impl Mesh {
         command
     }
 
-    fn spawn(&self, node: Node, mut command: Command) -> Result<Process> {
-        command.arg("--config").arg(self.network.config(node));
+    fn spawn(&self, node: impl Display, config: &Path, mut command: Command) -> Result<Process> {
+        command.arg("--config").arg(config);
         // Settings meant for some other validator would override the file.
         for (name, _) in std::env::vars_os() {
             if name.as_encoded_bytes().starts_with(b"TIDEMARK_") {
                 command.env_remove(name);
             }
         }
-        let process = self.tether.spawn(&mut command, &self.log(node));
+        let process = self.tether.spawn(&mut command, &self.log(&node));
         process.with_context(|| format!("can't start {node}"))
     }
 
@@ -237,7 +285,7 @@ impl Mesh {
             .with_context(|| format!("can't start {name}"))
     }
 
-    /// Ends these processes together and without warning, if they are running.
+    /// Ends these processes and their gateways together and without warning, if they are running.
     pub fn kill(&self, nodes: &[Node]) {
         self.notice_deaths();
         let mut running = self.running.lock();
@@ -245,11 +293,24 @@ impl Mesh {
             .iter()
             .filter_map(|node| running.remove(&self.holder(*node)))
             .collect();
+        let gateways = nodes.iter().flat_map(|&node| self.gateways(node));
+        doomed.extend(gateways.filter_map(|it| self.running_gateways.lock().remove(&it)));
         doomed.iter_mut().for_each(Process::kill);
     }
 
-    /// Freezes a process or wakes it, if it is running.
+    /// Ends a validator without warning, and leaves its gateways running.
+    pub fn kill_but_not_gateways(&self, node: Node) {
+        self.notice_deaths();
+        self.running.lock().remove(&self.holder(node));
+    }
+
+    /// Freezes a process and its gateways or wakes them, if they are running.
     pub fn set_paused(&self, node: Node, paused: bool) -> Result<()> {
+        for gateway in self.gateways(node) {
+            if let Some(process) = self.running_gateways.lock().get_mut(&gateway) {
+                process.set_paused(paused)?;
+            }
+        }
         Ok(self
             .running
             .lock()
@@ -283,7 +344,12 @@ impl Mesh {
     }
 
     fn notice_deaths(&self) {
-        self.running.lock().retain(|&node, process| {
+        self.notice_deaths_among(&self.running);
+        self.notice_deaths_among(&self.running_gateways);
+    }
+
+    fn notice_deaths_among<N: Copy + Display + Ord>(&self, running: &Mutex<BTreeMap<N, Process>>) {
+        running.lock().retain(|&node, process| {
             let Some(status) = process.ended() else {
                 return true;
             };
@@ -302,6 +368,11 @@ impl Mesh {
             if self.process_id(node).is_none() {
                 bail!("{node} is not running: {}", self.last_words(node));
             }
+            if let Some(it) =
+                (self.gateways(node)).find(|&it| self.gateway_process_id(it).is_none())
+            {
+                bail!("{it} is not running: {}", self.last_words(it));
+            }
             ensure!(
                 Instant::now() < deadline,
                 "{node} is not ready after {patience:?}"
@@ -316,15 +387,26 @@ impl Mesh {
             let status = self.get(node, "/v1/status").await.unwrap_or_default();
             serde_json::from_str(&status).is_ok_and(|status: Status| status.state == State::Ready)
         };
+        for gateway in self.gateways(node) {
+            let metrics = self.gateway_metrics(gateway).await.unwrap_or_default();
+            if !metrics.contains("tidemark_gateway_following 1") {
+                return false;
+            }
+        }
         self.get(node, "/readyz").await.is_ok() && (node == Node::Anchor || has_all_history().await)
     }
 
-    /// Reads a page from a process directly, past any link.
+    /// Reads a page from a process directly, past any link or gateway.
     pub async fn get(&self, node: Node, path: &str) -> reqwest::Result<String> {
         let address = match self.holder(node) {
             Node::Anchor => self.ports.anchor(),
+            Node::Validator(index) if self.setup.gateways > 0 => self.ports.behind_gateways(index),
             Node::Validator(index) => self.ports.api(index),
         };
+        self.get_from(address, path).await
+    }
+
+    async fn get_from(&self, address: SocketAddr, path: &str) -> reqwest::Result<String> {
         let response = self.http.get(network::url(address) + path).send().await?;
         response.error_for_status()?.text().await
     }

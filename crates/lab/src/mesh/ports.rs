@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use anyhow::{Context, Result};
 
 use super::Node;
+use crate::links::Uplinks;
 
 /// Below the ephemeral ports of any common system, so that no outgoing connection takes one of
 /// ours.
@@ -65,6 +66,21 @@ impl Ports {
     /// Where a validator serves clients.
     pub fn api(&self, validator: usize) -> SocketAddr {
         self.at(10 + validator)
+    }
+
+    /// Where a validator listens once its gateways have taken that address.
+    pub fn behind_gateways(&self, validator: usize) -> SocketAddr {
+        self.within_machine(validator, 1)
+    }
+
+    /// Where one of its gateways serves its metrics.
+    pub fn gateway_metrics(&self, validator: usize, gateway: usize) -> SocketAddr {
+        self.within_machine(validator, 2 + gateway as u8)
+    }
+
+    fn within_machine(&self, validator: usize, host: u8) -> SocketAddr {
+        let [a, b, c, _] = Uplinks::WITHIN_A_MACHINE.octets();
+        ([a, b, c, host], self.api(validator).port()).into()
     }
 
     /// Where a validator listens for its peers.

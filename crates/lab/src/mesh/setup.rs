@@ -22,6 +22,8 @@ pub struct MeshSetup {
     pub newcomers: Vec<usize>,
     /// Whether clients reach the founders and the anchor log by TLS.
     pub tls: bool,
+    /// How many gateways each validator has. With any, clients reach it only through them.
+    pub gateways: usize,
     /// The limit on what each validator sends, if any.
     pub uplinks: Option<Uplinks>,
 }
@@ -37,6 +39,7 @@ impl MeshSetup {
             own_clocks: false,
             newcomers: Vec::new(),
             tls: false,
+            gateways: 0,
             uplinks: None,
         }
     }

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result};
 use tidemark_client::Directory;
 
-use super::network::{Addresses, Network};
+use super::network::{Addresses, Network, Node};
 use super::ports::Ports;
 use super::{MeshSetup, TlsPort};
 use crate::links::{LinkEnd, Links, NO_LINK, Uplinks, client_link_addresses, seen_from_regions};
@@ -82,6 +82,14 @@ pub(super) fn wire(network: &Network, ports: &Ports, setup: &MeshSetup) -> Resul
             host: Ipv4Addr::LOCALHOST.to_string(),
         };
         directory = network.serve_tls(port_of, client_link_addresses().map(|it| it.to_string()))?;
+    }
+    for index in (0..places.len()).filter(|_| setup.gateways > 0) {
+        let metrics = (0..setup.gateways).map(|it| ports.gateway_metrics(index, it));
+        network.add_gateways(
+            Node::Validator(index),
+            ports.behind_gateways(index),
+            metrics,
+        )?;
     }
     if let Some(uplinks) = uplinks {
         let listens_on = |index| [ports.peer(index).port(), ports.api(index).port()];

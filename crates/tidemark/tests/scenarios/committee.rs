@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use crate::harness::{EPOCH_MS, PROGRAM, Run, Scenario, WORLD, clear_away, fresh_folder};
 
 #[track_caller]
-fn assert_handed_over_under_load(run: &Run) {
+pub fn assert_handed_over_under_load(run: &Run) {
     let era = run.record.genesis.newest();
     assert!(era.number() > 0 && era.first_epoch.plus(2) < run.record.measured.end);
     assert_eq!(

@@ -173,6 +173,20 @@ impl Run {
         }
     }
 
+    /// What the validators say that they sent is about what the kernel counted.
+    #[track_caller]
+    pub fn assert_egress_is_what_passed_the_uplinks(&self) {
+        let queues = self.read("logs/uplinks.log");
+        let bytes = |text: &str| text.split(' ').next().unwrap().parse::<f64>().unwrap();
+        let passed_mb = queues.split("Sent ").skip(1).map(bytes).sum::<f64>() / 1e6;
+        let said_mb = self.figure("/egress_mb");
+        // The kernel also counts Ethernet's headers, packets sent again, and the mesh's start.
+        assert!(
+            (0.75..1.05).contains(&(said_mb / passed_mb)),
+            "{said_mb} MB of {passed_mb}"
+        );
+    }
+
     pub fn gaps(&self) -> usize {
         self.record
             .batches

@@ -13,6 +13,7 @@ mod devnet;
 mod disks;
 mod faulty;
 mod fleet;
+mod gateways;
 mod harness;
 mod hostile;
 mod network;

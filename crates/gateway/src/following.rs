@@ -1,0 +1,190 @@
+//! Follows the validator's batches, to know the newest one and the registry that it brings.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use axum::body::Bytes;
+use axum::http::Request;
+use axum::http::header::ACCEPT;
+use tidemark_client::Server;
+use tidemark_types::api::BINARY;
+use tidemark_types::{
+    AmendmentKind, AmendmentLog, Edition, Epoch, Genesis, Membership, Schedule, decode,
+};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use crate::metrics::Metrics;
+use crate::timers::RECONNECT;
+use crate::upstream::Validator;
+
+/// What the gateway knows of the network.
+#[derive(Clone)]
+pub struct View {
+    /// It has the newest registry that is known. Its council is the founders', which does not matter here.
+    pub membership: Arc<Membership>,
+    /// `None` while the validator is not telling us of new batches.
+    pub tip: Option<Tip>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Tip {
+    /// The first epoch that is not final.
+    pub next: Epoch,
+    /// The last epoch whose registry has been fixed. A later one may have keys that we don't know.
+    pub last_open: Epoch,
+}
+
+/// A handle to the [`Follower`]'s news.
+#[derive(Clone)]
+pub struct Following {
+    pub genesis: Arc<Genesis>,
+    view: watch::Receiver<View>,
+}
+
+impl Following {
+    pub fn view(&self) -> View {
+        self.view.borrow().clone()
+    }
+
+    /// Waits until an epoch's batch is final. Returns false as soon as we could no longer tell.
+    pub async fn until_final(&self, epoch: Epoch) -> bool {
+        let mut view = self.view.clone();
+        let view = view.wait_for(|it| it.tip.is_none_or(|tip| tip.next > epoch));
+        view.await.is_ok_and(|it| it.tip.is_some())
+    }
+}
+
+pub struct Follower {
+    validator: Arc<Validator>,
+    genesis: Arc<Genesis>,
+    view: watch::Sender<View>,
+    metrics: Arc<Metrics>,
+}
+
+/// Why following has ended.
+#[derive(Debug)]
+struct OtherNetwork;
+
+impl std::fmt::Display for OtherNetwork {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the validator now belongs to another network: start the gateway again")
+    }
+}
+
+impl Follower {
+    /// Fetches the genesis, for which it waits as long as the validator is down.
+    pub async fn start(validator: Arc<Validator>, metrics: Arc<Metrics>) -> Result<Self> {
+        let mut has_warned = false;
+        let bytes = loop {
+            match fetch_genesis(&validator.own).await {
+                Ok(bytes) => break bytes,
+                Err(error) if !has_warned => warn!("waiting for the validator: {error:#}"),
+                Err(_) => {}
+            }
+            has_warned = true;
+            sleep(RECONNECT).await;
+        };
+        let charter = decode(&bytes).map_err(|_| {
+            let url = validator.own.url();
+            anyhow!("{url} did not give a genesis, so check the setting `validator`")
+        })?;
+        let genesis = Arc::new(Genesis::trusted(charter)?);
+        let view = View {
+            membership: Arc::new(Membership::clone(&genesis)),
+            tip: None,
+        };
+        Ok(Self {
+            validator,
+            genesis,
+            view: watch::Sender::new(view),
+            metrics,
+        })
+    }
+
+    pub fn following(&self) -> Following {
+        Following {
+            genesis: self.genesis.clone(),
+            view: self.view.subscribe(),
+        }
+    }
+
+    /// Follows through any outage, and ends only if it never can again.
+    pub async fn run(self) -> anyhow::Error {
+        loop {
+            let Err(error) = self.follow().await;
+            if error.is::<OtherNetwork>() {
+                return error;
+            }
+            if self.view.send_if_modified(|it| it.tip.take().is_some()) {
+                warn!("no longer following the validator: {error:#}");
+                self.metrics.gateway_following.set(0);
+            }
+            sleep(RECONNECT).await;
+        }
+    }
+
+    async fn follow(&self) -> Result<Infallible> {
+        let server = &self.validator.own;
+        if server.brief_status().await?.genesis != self.genesis.hash() {
+            return Err(anyhow!(OtherNetwork));
+        }
+        let (next, schedule) = match server.latest_header().await? {
+            Some(latest) => (latest.epoch.next(), latest.batch.header.schedule),
+            None => (Epoch(0), Schedule::at_genesis(&self.genesis)),
+        };
+        let mut batches = server.stream_headers(next).await?;
+        self.advance(next, &schedule).await?;
+        info!(%next, "following the validator");
+        self.metrics.gateway_following.set(1);
+        loop {
+            let header = batches.next().await?.batch.header;
+            self.advance(header.epoch.next(), &header.schedule).await?;
+        }
+    }
+
+    async fn advance(&self, next: Epoch, schedule: &Schedule) -> Result<()> {
+        let (newest, mut membership) = (schedule.newest(), self.view.borrow().membership.clone());
+        let edition = newest.editions.registry;
+        if membership.editions().registry != edition {
+            // A rescue can give up amendments that we have applied, and we then begin at the genesis.
+            let amended = match self.amend(&membership, edition).await? {
+                None => self.amend(&self.genesis, edition).await?,
+                amended => amended,
+            };
+            membership = Arc::new(amended.context("its amendments cannot be applied")?);
+        }
+        let last_open = newest.epoch;
+        let tip = Some(Tip { next, last_open });
+        self.view.send_replace(View { membership, tip });
+        self.metrics.gateway_next_epoch.set(next.0 as i64);
+        (self.metrics.gateway_registry_edition).set(edition.number as i64);
+        Ok(())
+    }
+
+    /// Brings a registry up to this edition, unless it does not lead there.
+    async fn amend(&self, from: &Membership, edition: Edition) -> Result<Option<Membership>> {
+        let to = from.editions().with(AmendmentKind::Registry, edition);
+        let mut log = AmendmentLog::default();
+        let path = loop {
+            match log.path(from.editions(), to) {
+                Ok(path) => break path,
+                Err(missing) => {
+                    let fetched = self.validator.own.amendments(missing).await?;
+                    fetched.into_iter().for_each(|it| _ = log.insert(it));
+                }
+            }
+        };
+        let after = (path.iter()).try_fold(from.clone(), |it, by| it.apply(&by.amendment));
+        Ok(after.ok().filter(|it| it.editions() == to))
+    }
+}
+
+async fn fetch_genesis(server: &Server) -> Result<Bytes> {
+    let request = Request::get("/v1/genesis").header(ACCEPT, BINARY);
+    let reply = server.forward(request.body(Bytes::new())?).await?;
+    anyhow::ensure!(reply.status().is_success(), "it says {}", reply.status());
+    Ok(reply.into_body())
+}

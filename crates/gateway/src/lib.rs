@@ -1,0 +1,103 @@
+//! A *gateway* faces clients on one validator's behalf. It has no key and no disk, and serves the
+//! validator's API. `docs/gateways.md` is the operator's guide.
+//!
+//! It holds the clients' connections, and turns their many small requests into few large ones. The
+//! validator takes it for an ordinary client, and clients verify whatever it gives them, so neither
+//! trusts it. It does trust its validator, which could deny service without its help.
+//!
+//! To the validator, all of a gateway's clients have one address and share a few connections. So the
+//! gateway must keep the greedy from spending what belongs to all. `votes` does that for submissions,
+//! and `upstream` for reads.
+
+mod config;
+mod following;
+mod metrics;
+mod outcomes;
+mod reads;
+mod screening;
+mod stream;
+mod timers;
+mod upstream;
+mod votes;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures_util::FutureExt;
+use tidemark_http::{Ports, ServerLimits, Site, listen, open_port};
+use tokio::runtime::Builder;
+use tracing::info;
+
+pub use self::config::Config;
+use self::following::{Follower, Following};
+use self::metrics::Metrics;
+use self::outcomes::Outcomes;
+use self::reads::Reads;
+use self::upstream::Validator;
+use self::votes::Votes;
+
+/// Runs a gateway until `stop` resolves.
+pub fn run(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(config.threads.get())
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve(config, stop));
+    // A name lookup cannot be interrupted, and is not worth waiting for.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
+    let (stop, metrics) = (stop.shared(), Arc::<Metrics>::default());
+    let validator = Arc::new(Validator::at(&config.validator)?);
+    config.tls.as_ref().map(|it| it.read()).transpose()?;
+    if let Some(address) = config.metrics_listen {
+        let port = open_port(listen, address, "metrics_listen")?;
+        let (routes, forever) = (metrics::routes(metrics.clone()), std::future::pending());
+        let limits = ServerLimits::default();
+        tokio::spawn(tidemark_http::serve(port, routes, limits, drop, forever));
+    }
+
+    // An open port would take its share of the clients from the gateways that can serve them.
+    let follower = tokio::select! {
+        follower = Follower::start(validator.clone(), metrics.clone()) => follower?,
+        () = stop.clone() => return Ok(()),
+    };
+    let ports = Ports::open_shared(config.listen, "listen", config.tls.as_ref())?;
+    info!(address = %config.listen, validator = %config.validator, "serving");
+
+    let site = site(validator, follower.following(), &metrics, config);
+    let count_busy = move |reason| metrics.count_busy(reason);
+    let (serving, stop_serving) = tokio::sync::oneshot::channel::<()>();
+    let server = tokio::spawn(tidemark_http::serve(
+        ports,
+        site,
+        ServerLimits::default(),
+        count_busy,
+        stop_serving.map(drop),
+    ));
+    let outcome = tokio::select! {
+        error = follower.run() => Err(error),
+        () = stop => Ok(()),
+    };
+    drop(serving);
+    server.await?;
+    outcome
+}
+
+fn site(
+    validator: Arc<Validator>,
+    following: Following,
+    metrics: &Arc<Metrics>,
+    config: &Config,
+) -> Site {
+    let votes = Votes::new(validator.clone(), following.clone(), metrics.clone());
+    let reads = Arc::new(Reads::new(validator.clone(), metrics.clone()));
+    let outcomes = Outcomes::new(validator.clone(), following.clone(), metrics.clone());
+    let routes = tidemark_api::submit_routes(Arc::new(votes), config.threads.get())
+        .merge(outcomes.routes())
+        .merge(stream::routes(reads.clone(), following));
+    tidemark_http::finish_in_front_of(reads.routes(), routes)
+        .naming_the_era_by(move || validator.named_era())
+}

@@ -1,0 +1,153 @@
+//! The route `/v1/outcomes`. Clients wait here for their batch, and then share requests for the proofs.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, Request};
+use axum::response::Response;
+use futures_util::future::BoxFuture;
+use tidemark_api::timers::OUTCOME_WAIT;
+use tidemark_client::{Carrier, Gatherer};
+use tidemark_http::{Account, Format, Result};
+use tidemark_types::api::{
+    BINARY, MAX_CLAIMS, OutcomesReply, OutcomesRequest, PREFER_SETTLED, Problem, Settlement,
+};
+use tidemark_types::{Claim, Epoch, decode, encode};
+use tokio::time::timeout;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::following::Following;
+use crate::metrics::{Metrics, Traffic};
+use crate::upstream::{Validator, successful, unreachable};
+
+pub struct Outcomes {
+    validator: Arc<Validator>,
+    following: Following,
+    queues: Gatherer<Kind, Proving>,
+    traffic: Traffic,
+}
+
+/// What the clients that share a request have in common.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Kind {
+    epoch: Epoch,
+    wait_for: Option<Epoch>,
+    wants_settlement: bool,
+}
+
+impl Outcomes {
+    pub fn new(validator: Arc<Validator>, following: Following, metrics: Arc<Metrics>) -> Self {
+        Self {
+            validator,
+            following,
+            queues: Gatherer::default(),
+            traffic: metrics.traffic("outcomes"),
+        }
+    }
+
+    pub fn routes(self) -> OpenApiRouter {
+        let routes = OpenApiRouter::new().routes(routes!(outcomes));
+        routes.with_state(Arc::new(self))
+    }
+}
+
+#[utoipa::path(post, path = "/v1/outcomes", request_body = OutcomesRequest)]
+async fn outcomes(
+    State(gateway): State<Arc<Outcomes>>,
+    Extension(account): Extension<Account>,
+    format: Format,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Response> {
+    let (request, wants_settlement) = tidemark_api::read_outcomes_request(format, headers, body)?;
+    let OutcomesRequest {
+        claims,
+        mut wait_for,
+    } = request;
+    let Some(epoch) = claims.first().map(|it| it.epoch) else {
+        return Ok(format.reply(&OutcomesReply::default()));
+    };
+    if let Some(awaited) = wait_for
+        && (timeout(OUTCOME_WAIT, gateway.following.until_final(awaited)).await).is_err()
+    {
+        wait_for = None;
+    }
+    let kind = Kind {
+        epoch,
+        wait_for,
+        wants_settlement,
+    };
+    gateway.traffic.from_clients.inc();
+    let proved = gateway.queues.send(kind, (claims, account), || Proving {
+        gateway: gateway.clone(),
+        kind,
+    });
+    Ok(match proved.await.ok_or_else(unreachable)?? {
+        (reply, Some(settlement)) => Format::binary(&(reply, settlement)),
+        (reply, None) => format.reply(&reply),
+    })
+}
+
+struct Proving {
+    gateway: Arc<Outcomes>,
+    kind: Kind,
+}
+
+type Proofs = (OutcomesReply, Option<Settlement>);
+
+impl Carrier for Proving {
+    type Part = (Vec<Claim>, Account);
+    type Answer = std::result::Result<Proofs, Problem>;
+
+    const ROOM: usize = MAX_CLAIMS;
+
+    fn size((claims, _): &Self::Part) -> usize {
+        claims.len()
+    }
+
+    fn send(&self, parts: Vec<Self::Part>) -> BoxFuture<'static, Option<Vec<Self::Answer>>> {
+        let (gateway, kind) = (self.gateway.clone(), self.kind);
+        gateway.traffic.to_validator.inc();
+        let (claims, accounts): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        Box::pin(async move {
+            let (all, settlement) = match ask(&gateway, kind, claims.concat(), &accounts).await {
+                Ok(proofs) => proofs,
+                Err(error) => return Some(vec![Err(error.0); claims.len()]),
+            };
+            // A settlement is for the last header, so each client gets all the headers.
+            let mut proofs = all.proofs.into_iter();
+            let cut = |claims: &Vec<Claim>| {
+                let reply = OutcomesReply {
+                    batches: all.batches.clone(),
+                    proofs: proofs.by_ref().take(claims.len()).collect(),
+                };
+                Ok((reply, settlement.clone()))
+            };
+            Some(claims.iter().map(cut).collect())
+        })
+    }
+}
+
+async fn ask(
+    gateway: &Outcomes,
+    kind: Kind,
+    claims: Vec<Claim>,
+    accounts: &[Account],
+) -> Result<Proofs> {
+    let mut request = Request::post("/v1/outcomes").header(CONTENT_TYPE, BINARY);
+    if kind.wants_settlement {
+        request = request.header(PREFER_SETTLED.0, PREFER_SETTLED.1);
+    }
+    let wait_for = kind.wait_for;
+    let request = request.body(encode(&OutcomesRequest { claims, wait_for }).into());
+    let request = request.expect("its parts are constants");
+    let reply = gateway.validator.outcomes.ask(accounts, request).await?;
+    let body = successful(&reply)?;
+    let settled = decode(body).map(|(reply, settlement)| (reply, Some(settlement)));
+    let proofs = settled.or_else(|_| decode(body).map(|reply| (reply, None)));
+    proofs.map_err(|_| unreachable().into())
+}

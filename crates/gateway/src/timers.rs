@@ -1,0 +1,9 @@
+//! A gateway's timers.
+
+use std::time::Duration;
+
+/// The pause before a validator that did not answer is asked again for its batches, or its genesis.
+pub const RECONNECT: Duration = Duration::from_millis(250);
+/// The longest that a read keeps others from their turns. One that takes longer is usually waiting for
+/// something, and costs the validator nothing meanwhile.
+pub const LONGEST_TURN: Duration = Duration::from_millis(250);

@@ -1,0 +1,156 @@
+//! Gateways that die or lie, and validators that do so behind them.
+
+use std::collections::HashMap;
+use std::future::pending;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, Bytes};
+use axum::http::request::Parts;
+use axum::http::{Request, Response};
+use axum::response::IntoResponse;
+use tidemark_client::Server;
+use tidemark_http::{ServerLimits, listen};
+use tidemark_lab::mesh::{Mesh, Node};
+use tidemark_lab::record::{self, OutcomeWait, RunRecord, SendOutcome};
+use tidemark_lab::workload::{DEFAULT_SEED, Trace};
+use tidemark_lab::{audit, load};
+use tidemark_types::RefusalCode;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::{FIRST, start};
+use crate::harness::{Scenario, clear_away};
+
+/// Plays the trace beside `trouble`, and checks that no promise was broken and no client went without.
+async fn assert_all_are_served(mesh: &Mesh, trace: Trace, trouble: impl Future) {
+    let kept = mesh.network.folder.join("record");
+    let plan = load::Plan {
+        record: Some(kept.clone()),
+        ..mesh.plan(trace, DEFAULT_SEED, mesh.next_whole_epoch())
+    };
+    let (loaded, _) = tokio::join!(load::run(plan, mpsc::channel(1).0), trouble);
+    loaded.unwrap();
+    record::collect(&mesh.client().unwrap(), &kept)
+        .await
+        .unwrap();
+    let record = RunRecord::open(&[kept]).unwrap();
+    assert_eq!(audit::violations(&record), []);
+    assert_eq!(mesh.deaths(), [""; 0]);
+    let mut genuine = record.sends.iter().filter(|it| !it.forged);
+    let unserved = genuine.find(|it| !matches!(it.outcome, SendOutcome::Receipt { .. }));
+    assert_eq!(unserved, None);
+    let is_held = |it: &OutcomeWait| matches!(it, OutcomeWait::Held { .. });
+    assert!(!record.outcome_waits.is_empty() && record.outcome_waits.iter().all(is_held));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killing_one_gateway_after_another_under_load_costs_no_receipt_and_no_outcome() {
+    let (mesh, trace) = start("gateways-killed", 5, 2).await;
+    let all = Vec::from_iter(mesh.network.nodes().flat_map(|it| mesh.gateways(it)));
+    let killing = async {
+        for &gateway in all.iter().cycle().take(5 * all.len()) {
+            mesh.kill_gateway(gateway);
+            sleep(Duration::from_millis(300)).await;
+            mesh.launch_gateway(gateway).unwrap();
+            sleep(Duration::from_millis(300)).await;
+        }
+    };
+    assert_all_are_served(&mesh, trace, killing).await;
+    clear_away(mesh);
+}
+
+/// Stands where a validator's gateways did, and tells one of four lies in answer to each request.
+struct Liar {
+    validator: Server,
+    lies: AtomicUsize,
+    /// The validator's last reply at each path.
+    last: Mutex<HashMap<String, Response<Bytes>>>,
+}
+
+impl Liar {
+    fn replace_the_gateways_of(mesh: &Mesh, index: usize) -> Arc<Self> {
+        let gateways = Vec::from_iter(mesh.gateways(Node::Validator(index)));
+        let file = std::fs::read_to_string(mesh.network.gateway_config(gateways[0]));
+        let config: tidemark_gateway::Config = toml::from_str(&file.unwrap()).unwrap();
+        gateways.into_iter().for_each(|it| mesh.kill_gateway(it));
+        let liar = Arc::new(Self {
+            validator: Server::at(&config.validator).unwrap(),
+            lies: AtomicUsize::new(0),
+            last: Mutex::default(),
+        });
+        let server = liar.clone();
+        let routes = Router::new().fallback(async move |head, body| server.lie(head, body).await);
+        let (port, limits) = (listen(config.listen).unwrap(), ServerLimits::default());
+        tokio::spawn(tidemark_http::serve(port, routes, limits, drop, pending()));
+        liar
+    }
+
+    async fn lie(&self, head: Parts, body: Bytes) -> Response<Body> {
+        let mut request = Request::new(body);
+        (*request.method_mut(), *request.uri_mut()) = (head.method, head.uri.clone());
+        *request.headers_mut() = head.headers;
+        request.headers_mut().remove("content-length");
+        let (turn, refusal) = (self.lies.fetch_add(1, Relaxed), RefusalCode::BadSignature);
+        let refusal = tidemark_http::Error::from(refusal).into_response();
+        if turn % 4 == 0 {
+            return refusal;
+        }
+        let Ok(truth) = self.validator.forward(request).await else {
+            return refusal;
+        };
+        let path = head.uri.path().to_owned();
+        let last = self.last.lock().unwrap().insert(path, truth.clone());
+        match (turn % 4, last) {
+            (1, _) => pending().await,
+            (2, Some(another_clients)) => another_clients.map(Body::from),
+            _ => truth.map(|bytes| {
+                let mut bytes = bytes.to_vec();
+                let place = (turn * 7919) % bytes.len().max(1);
+                bytes.iter_mut().skip(place).take(1).for_each(|it| *it ^= 1);
+                bytes.into()
+            }),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_refuses_stalls_swaps_and_garbles_only_sends_its_clients_elsewhere() {
+    let (mesh, trace) = start("gateway-lies", 4, 1).await;
+    let liar = Liar::replace_the_gateways_of(&mesh, 0);
+    let many_lies = async {
+        super::until("it is asked", async || liar.lies.load(Relaxed) >= 100).await;
+    };
+    assert_all_are_served(&mesh, trace, many_lies).await;
+    let packed = mesh.get(FIRST, "/metrics").await.unwrap();
+    assert!(super::sum(&packed, "tidemark_receipts_total") > 0);
+    clear_away(mesh);
+}
+
+#[test]
+fn a_crowd_with_tls_is_served_while_two_validators_freeze_with_their_gateways() {
+    let mut scenario = Scenario::calm("gateways-frozen", 4);
+    scenario.spec.await_outcomes = true;
+    let run = scenario.run_bundled(&[
+        "--tls",
+        "--spread",
+        "--gateways=2",
+        "--uplink-mbit=200",
+        "--faulty=2:frozen",
+    ]);
+    run.assert_all_but_a_thousandth_receipted();
+    assert_eq!(run.figure("/outcomes_missed"), 0.0);
+    assert!(run.figure("/gateway_cores") > 0.0);
+    assert!(run.figure("/validator_cores") > run.figure("/gateway_cores"));
+    run.assert_egress_is_what_passed_the_uplinks();
+}
+
+/// The clients know only the genesis, and must hear of the new committee through the gateways.
+#[test]
+fn gateways_follow_a_handover() {
+    let mut scenario = Scenario::scripted("replaced", 12);
+    scenario.spec.name = "gateways-replaced".into();
+    crate::committee::assert_handed_over_under_load(&scenario.run(&["--gateways=1"]));
+}
