@@ -18,6 +18,8 @@ use super::pipe::{self, READY, Slice, WorkerSetup};
 use super::recorder::Finished;
 
 const ENDED: &str = "one of the load's worker processes has ended";
+/// The program's allocator gives freed pages back at once. A worker needs them again at the next crest.
+const KEEP_FREED_PAGES: (&str, &str) = ("_RJEM_MALLOC_CONF", "dirty_decay_ms:60000");
 
 /// A load's workers, of which there may be none. Dropping it kills them.
 #[derive(Default)]
@@ -36,6 +38,7 @@ impl Crew {
         let start = |_| {
             let mut process = Command::new(std::env::current_exe()?)
                 .args(["load", "--worker", &serde_json::to_string(setup)?])
+                .envs([KEEP_FREED_PAGES])
                 .stdin(Stdio::piped())
                 .stdout(Stdio::piped())
                 .spawn()

@@ -46,14 +46,9 @@ impl ClientPool {
         added
     }
 
-    /// A client for one submitter, which shares no connection and must learn everything for itself.
-    pub(super) fn private_client(&self) -> Arc<Client> {
-        let client = self.clients[0].independent();
-        Arc::new(
-            client
-                .expect("this directory has served before")
-                .merging(false),
-        )
+    /// The client with which it began.
+    pub(super) fn first(&self) -> Client {
+        Client::clone(&self.clients[0])
     }
 }
 

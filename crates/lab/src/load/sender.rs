@@ -28,7 +28,25 @@ use crate::workload::Manners;
 type Collectors = Arc<[(Arc<Client>, Arc<Suspects>)]>;
 
 /// The clients of the lone submitters that have connections of their own.
-type OwnClients = Mutex<HashMap<SubmitterId, Arc<Client>>>;
+struct OwnClients {
+    /// A client of each region, from which they take only its URLs and its verified signatures.
+    regions: Vec<Client>,
+    made: Mutex<HashMap<SubmitterId, Arc<Client>>>,
+}
+
+impl OwnClients {
+    /// The client of a request's submitter, which shares no connection and must learn everything for
+    /// itself. It connects only when it first sends.
+    fn of(&self, request: &PlannedRequest) -> Arc<Client> {
+        let make = || {
+            let client = self.regions[request.first.index() % self.regions.len()].independent();
+            let client = client.expect("this directory has served before");
+            Arc::new(client.merging(false))
+        };
+        let mut made = self.made.lock();
+        made.entry(request.submitter).or_insert_with(make).clone()
+    }
+}
 
 pub(super) struct Sender {
     pub signer: Arc<Signer>,
@@ -50,6 +68,8 @@ struct Prepared {
     signer: Arc<Signer>,
     /// What its submitter or its collector, and nobody else, has learned of the validators.
     suspects: Arc<Suspects>,
+    /// Its collector's client or its submitter's own, unless it goes through a pool.
+    client: Option<Arc<Client>>,
 }
 
 /// Signs each slice as soon as it comes, which is seconds before it is due.
@@ -57,6 +77,7 @@ async fn prepare(
     signer: Arc<Signer>,
     singles: bool,
     collectors: Collectors,
+    own_clients: Option<Arc<OwnClients>>,
     mut slices: mpsc::Receiver<Vec<PlannedRequest>>,
     prepared: mpsc::Sender<Vec<Prepared>>,
 ) {
@@ -78,6 +99,10 @@ async fn prepare(
             suspects: match request.collector {
                 Some(collector) => collectors[collector.index()].1.clone(),
                 None => suspects.entry(request.submitter).or_default().clone(),
+            },
+            client: match request.collector {
+                Some(collector) => Some(collectors[collector.index()].0.clone()),
+                None => own_clients.as_ref().map(|it| it.of(&request)),
             },
             request,
         };
@@ -109,32 +134,41 @@ impl Sender {
     /// Sends each request when it is due, until the planner has no more.
     async fn run(mut self, slices: mpsc::Receiver<Vec<PlannedRequest>>) {
         let (queue, mut prepared) = mpsc::channel(slices.max_capacity());
+        let own_clients = Arc::new(OwnClients {
+            regions: self.pools.iter().map(ClientPool::first).collect(),
+            made: Mutex::default(),
+        });
         tokio::spawn(prepare(
             self.signer.clone(),
             self.manners.singles,
             self.collectors.clone(),
+            self.await_outcomes.then(|| own_clients.clone()),
             slices,
             queue,
         ));
-        let own_clients = OwnClients::default();
         let (end, recorder) = (instant_of(self.end_ms), self.recorder.clone());
         let count_connections = async {
             sleep_until(end).await;
-            let held =
-                HeldConnections::of(own_clients.lock().values().map(|it| it.open_connections()));
+            let held = HeldConnections::of(
+                own_clients
+                    .made
+                    .lock()
+                    .values()
+                    .map(|it| it.open_connections()),
+            );
             recorder.send(Finished::Held(held)).await.ok()
         };
         let send_all = async {
             while let Some(slice) = prepared.recv().await {
                 for request in slice {
-                    self.send_when_due(request, &own_clients).await;
+                    self.send_when_due(request).await;
                 }
             }
         };
         tokio::join!(send_all, count_connections);
     }
 
-    async fn send_when_due(&mut self, prepared: Prepared, own_clients: &OwnClients) {
+    async fn send_when_due(&mut self, prepared: Prepared) {
         let request = &prepared.request;
         let due = instant_of(request.at_ms);
         if due > Instant::now() {
@@ -144,15 +178,7 @@ impl Sender {
         let (pool, await_outcomes) = (&mut self.pools[region], self.await_outcomes);
         let is_collected = request.collector.is_some();
         let first = self.manners.first(request.validators, is_collected);
-        let client = if let Some(collector) = request.collector {
-            self.collectors[collector.index()].0.clone()
-        } else if await_outcomes {
-            let mut own_clients = own_clients.lock();
-            let own = own_clients.entry(request.submitter);
-            own.or_insert_with(|| pool.private_client()).clone()
-        } else {
-            pool.client()
-        };
+        let client = prepared.client.clone().unwrap_or_else(|| pool.client());
         let recorder = self.recorder.clone();
         tokio::spawn(async move {
             let (sends, asks) = send(&client, &prepared, first, due).await;
@@ -185,6 +211,7 @@ async fn send(
         submissions,
         signer,
         suspects,
+        ..
     } = prepared;
     let micros = |at: Instant| (at - due).as_micros().try_into().unwrap_or(u32::MAX);
     let lateness_us = micros(Instant::now());
