@@ -185,7 +185,9 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `a_receipt_that_cannot_be_redeemed_keeps_no_other_waiting` | The stuck receipt is posted once the validators run. | Stricter: it is now really there. |
 | The two tests of a suspended mesh | The bug is fixed, so its expected failure must pass. | Stricter. |
 | The labels in `stored`, `releases` and `roll_calls.rs`; `tests/installed`; the fuzzed mesh's start | The log's label rose, the client needs one more crate, and the sample batch had become void. | As exact. Two earlier formats are now opened. |
-| `contracts/test/devnet.test.js` | Validators now attest their newest batch over their links. So the relay must have combined some batch's shares by itself, and no longer the last one's. | Sound, but a little **weaker.** |
-| *wrong_fate* in `tests/outside/check.js`; `relay.js` | `redeemable` is judged by when it was asked, and not by the run's end. A stranger's socket ends a run after 10 s, and not after one call. | No verdict. |
-| The fleet in `disks/redeemed.rs` | Its client has not heard of the rescue. | No verdict. It fails without its fix. |
+| `contracts/test/devnet.test.js` | Validators now attest their newest batch over their links. So the relay must have combined some batch's shares by itself, and no longer the last one's. | **Weaker:** it asked one validator, and in two runs of seven the others had attested every batch themselves. Restored: one more batch is anchored when the validators' links are gone. It must reach the contract, while all four say `not_attested`. |
+| *wrong_fate* in `tests/outside/check.js` | `redeemable` is judged by when it was asked, and not by the run's end. | Sound. The old check went against the API's manual. The new one allows that fate only with its proof, for a vote that was listed after its window, and for 3 s after that listing was anchored. `/v1/outcomes` may always say it, as the manual allows. |
+| `tests/outside/relay.js`, again | A stranger's socket ended a run only if it called for 10 s. | **Weaker,** since a few calls went unnoticed. That search has since been replaced. |
+| The fleet in `disks/redeemed.rs` | Its client has not heard of the rescue. | Stricter. It must learn of the rescue, and then do all that it did before. |
+| `a_folder_of_the_last_format…`, now `a_folder_of_an_earlier_format…` | It opens `anchor log 4` as well as 3. | Stricter, with the same assertions for each. |
 | `disks/failing.rs` and `disks/last_entries.rs` | They read the write-ahead log in its short form too. | Mechanical. |

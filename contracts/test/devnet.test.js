@@ -37,7 +37,7 @@ async function kill(command, urls) {
   }
 }
 
-/** Loses every copy of the batches that are made while the anchor log is down, and returns one of those. */
+/** Loses every copy of the batches that are made while the anchor log is down, and returns one, and the restarted log. */
 async function loseFinalBatches() {
   await kill("anchor", [anchor]);
   const final = (epoch) => eventually("a batch", () => devnet.get(`batches/${epoch}`, validators[0]));
@@ -48,21 +48,33 @@ async function loseFinalBatches() {
     const copies = readdirSync(devnet.inFolder(name)).filter((file) => file.endsWith(".batches"));
     for (const file of ["data", ...copies]) rmSync(devnet.inFolder(name, file), { recursive: true });
   }
-  devnet.start("anchor --config anchor.toml", { cwd: "anchor" });
+  const log = devnet.start("anchor --config anchor.toml", { cwd: "anchor" });
   const { roll_call } = await eventually("the anchor log", () => devnet.get("status"));
   await devnet.run(`vouch ${roll_call}`, { cwd: "anchor" });
-  return lost;
+  return { lost, log };
 }
 
-/** The validators come back without `directory`, so the relay must combine the shares of batches that were never the newest. */
+/** The validators come back without `directory`, so they get each other's shares only over their own links. */
 async function rescue() {
   await everyOperator(`rescue sign ../NAME.json --accept-the-risk --give-up-before ${devnet.now()}`);
   await devnet.run(`rescue submit ${OPERATORS.map((name) => `${name}.json`).join(" ")}`);
-  for (const name of OPERATORS) {
+  return OPERATORS.map((name) => {
     const settings = devnet.inFolder(name, "validator.toml");
     writeFileSync(settings, readFileSync(settings, "utf8").replace(/^directory = .*$/m, ""));
-    devnet.start("validator", { cwd: name });
-  }
+    return devnet.start("validator", { cwd: name });
+  });
+}
+
+/** Has a batch anchored only once the validators' links are gone, so that the relay alone can combine its shares. */
+async function anchorWithoutLinks(log, running) {
+  log.signal("SIGSTOP");
+  const epoch = devnet.now() + 1;
+  // A reader believes a batch that has no attestation only once it has a successor.
+  for (const url of validators) await eventually("a batch", () => devnet.get(`batches/${epoch + 1}`, url));
+  await Promise.all(running.map((it) => it.stop("SIGKILL")));
+  log.signal("SIGCONT");
+  for (const name of OPERATORS) devnet.start("validator --peer-listen 127.0.0.1:0", { cwd: name });
+  return epoch;
 }
 
 test("every agreed batch reaches the contract and reads as in the mesh, through a handover and a rescue", async (t) => {
@@ -77,15 +89,11 @@ test("every agreed batch reaches the contract and reads as in the mesh, through 
   await eventually("an agreed result", hasAgreed);
   await changeTheKey();
   await allPosted();
-  const lost = await loseFinalBatches();
-  await rescue();
+  const { lost, log } = await loseFinalBatches();
+  const running = await rescue();
   const epochs = await allPosted();
   assert.notEqual((await devnet.get(`batches/${lost.epoch}`)).hash, lost.hash);
   assert.equal((await eventually("the handovers", () => devnet.get("handovers"))).length, 2);
-  const since = epochs.filter((epoch) => epoch >= lost.epoch);
-  const held = await Promise.all(since.map((epoch) => devnet.get(`batches/${epoch}/attestation`, validators[0])));
-  t.diagnostic(`the relay alone attested ${held.filter((it) => !it).length} of ${held.length} batches`);
-  assert.ok(held.includes(undefined));
 
   const [posted, handovers] = await Promise.all(["Posted", "HandedOver"].map(contract.events));
   assert.equal(handovers.length, 1);
@@ -105,4 +113,13 @@ test("every agreed batch reaches the contract and reads as in the mesh, through 
   }
   t.diagnostic(`the most gas in ${epochs.length} batches: ${JSON.stringify(most)}`);
   assert.ok(most.batch < most.handover && most.handover <= 220_000 && most.result <= 100_000);
+
+  const unattested = await anchorWithoutLinks(log, running);
+  await untilPosted(contract, [unattested]);
+  for (const url of validators) {
+    const reply = await eventually("a reply", () =>
+      fetch(`${url}/v1/batches/${unattested}/attestation`).catch(() => {}),
+    );
+    assert.equal((await reply.json()).code, "not_attested");
+  }
 });
