@@ -358,6 +358,21 @@ class Mesh {
     }
   }
 
+  /**
+   * Leaves part of a write after the synced end of each stopped validator's write-ahead log, as a power cut may.
+   * The bytes are a piece of the log itself, so that they look as much like a record as they can.
+   */
+  tear(servers, draw) {
+    for (const server of servers) {
+      const end = Number(fs.readFileSync(this.disk(server, 'data/journal.end')).readBigUInt64LE(12));
+      const name = fs.readdirSync(this.disk(server, 'data/journal')).filter((file) => parseInt(file, 10) <= end).sort().at(-1);
+      const file = fs.openSync(this.disk(server, `data/journal/${name}`), 'r+');
+      const piece = Buffer.alloc(1 + draw.below(4096));
+      fs.writeSync(file, piece, 0, fs.readSync(file, piece, 0, piece.length, 0), end - parseInt(name, 10));
+      fs.closeSync(file);
+    }
+  }
+
   cutFromLog(servers) {
     for (const gate of servers.map((server) => this.#gates.get(server))) {
       gate.shut = true;

@@ -217,6 +217,24 @@ scene('roll-back-all', 'all 4 disks are put back to one instant, while the log h
   s.stopped = true;
 });
 
+// The load fills a segment of the write-ahead log every few epochs, so that logs are also read after they were pruned.
+scene('torn-logs', 'under load, some or all of 4 are killed nine times and their last writes torn; one log is also damaged', { scale: 0.4, waves: true, epochMs: 6000 }, async (s) => {
+  s.mesh.load(26);
+  for (const round of range(9)) {
+    await s.wait(0.5);
+    await (round % 2 ? s.moment(s.draw()) : s.nearCutoff());
+    const victims = s.draw.some(round % 3 ? 4 : 2, s.founders);
+    await s.act('kill', victims);
+    await s.act('tear', victims, s.draw);
+    await s.start(victims);
+    await s.resumed();
+  }
+  await s.lose('damage', [1], /segment$/);
+  await s.start([1]);
+  await s.recovery();
+  await s.wait(2);
+});
+
 scene('damaged-disk', 'a byte of every file of one disk is flipped, and the validator is restarted twice', {}, async (s) => {
   await s.wait(12);
   await s.lose('damage', [1]);
