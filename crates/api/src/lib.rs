@@ -22,6 +22,7 @@ mod redeem;
 mod settlement;
 mod shelf;
 mod state;
+mod statement;
 mod submit;
 pub mod timers;
 mod uploads;
@@ -69,6 +70,7 @@ pub fn router(
         ),
     };
     let numbers = numbers::routes(validator.clone(), reader.clone(), key);
+    let statements = statement::routes(validator.clone());
     let api = Api {
         shelf: BatchLender::new(validator.clone(), reader.clone()),
         validator,
@@ -98,6 +100,7 @@ pub fn router(
         .with_state(Arc::new(api))
         .merge(submitting)
         .merge(numbers)
+        .merge(statements)
         .merge(tidemark_http::batch_routes(reader.clone()));
     tidemark_http::finish(title, routes.merge(page::routes().into())).naming_the_era(reader)
 }

@@ -8,6 +8,8 @@ pub const STALE_STATUS: Duration = Duration::from_millis(1500);
 pub const AMENDMENT_PATIENCE: Duration = Duration::from_secs(3);
 /// The longest that a request for outcomes waits for their batch.
 pub const OUTCOME_WAIT: Duration = Duration::from_secs(30);
+/// How long it waits for the batch's statement once the batch is final. Its client then asks for the longer proof.
+pub const STATEMENT_WAIT: Duration = Duration::from_secs(2);
 
 // Offers of the batches that a validator wants.
 

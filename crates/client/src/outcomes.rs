@@ -1,5 +1,5 @@
-//! Waits until batches are final, and gets proof of what became of each submission, through
-//! `/v1/outcomes`.
+//! Waits until batches are final, and gets proof of what became of each submission. A batch's
+//! [statement](tidemark_types::outcome) gives the shortest proof, so a server is asked for that first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,9 @@ use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, Settlement};
+use tidemark_types::api::{
+    MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, Settlement, StatementRequest,
+};
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, Invalid, SignedHeader, ValidatorId, decode, encode,
 };
@@ -18,18 +20,24 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::timers::{EARLIEST, LONGEST_WAIT, OVERDUE, PAUSE};
 use crate::{Client, Error, Server, unix_ms};
 
+/// How many of one request's redeemable claims are asked about at once.
+const LISTINGS_AT_ONCE: usize = 16;
+
 /// The fates that have been proved so far.
 type Settled = Mutex<BTreeMap<Claim, Fate>>;
 
-/// What a reply proves of each claim, once the newest of its headers is settled.
-type Answer = (Vec<Proved>, Arc<SignedHeader>);
+/// What a reply proves of each claim, once this header is settled. A statement needs none.
+type Answer = (Vec<Proved>, Option<Arc<SignedHeader>>);
 
-/// Cuts claims into requests, each for one epoch.
+/// Cuts claims into requests, each for one epoch. Neighbouring submitters share most of their proofs.
 fn requests(claims: &[Claim]) -> Vec<Vec<Claim>> {
     let mut sorted = claims.to_vec();
-    sorted.sort_unstable_by_key(|claim| claim.epoch);
+    sorted.sort_unstable_by_key(|claim| (claim.epoch, claim.submitter));
     let epochs = sorted.chunk_by(|a, b| a.epoch == b.epoch);
-    (epochs.flat_map(|it| it.chunks(MAX_CLAIMS)).map(Vec::from)).collect()
+    (epochs
+        .flat_map(|it| it.chunks(StatementRequest::MOST))
+        .map(Vec::from))
+    .collect()
 }
 
 impl Client {
@@ -90,27 +98,44 @@ impl Client {
     ) -> Result<(), Error> {
         let mut first = preferred.clone();
         let (mut pending, mut wait_for) = (claims.to_vec(), claims[0].epoch);
+        let mut rescue = self.last_rescue();
         while !pending.is_empty() {
-            let claims = std::mem::take(&mut pending);
             let proved;
-            (first, proved) = self.proved_in_time(&claims, wait_for, first).await?;
-            for (claim, proved) in claims.into_iter().zip(proved) {
+            (first, proved) = self.proved_in_time(&pending, wait_for, first).await?;
+            // A last resort may have replaced the batches that were found not to list them.
+            let is_rescued = std::mem::replace(&mut rescue, self.last_rescue()) != rescue;
+            if is_rescued && wait_for > claims[0].epoch {
+                wait_for = claims[0].epoch;
+                continue;
+            }
+            let mut redeemable = Vec::new();
+            wait_for = Epoch(u64::MAX);
+            for (claim, proved) in std::mem::take(&mut pending).into_iter().zip(proved) {
                 match proved {
-                    // Those proofs end with the late window, and stay valid once a batch lists it.
-                    Proved::Settled(Fate::Redeemable)
-                        if self.redemption(&claim).await.is_some() =>
-                    {
-                        settled.lock().insert(claim, Fate::Late);
-                    }
+                    Proved::Settled(Fate::Redeemable) => redeemable.push(claim),
                     Proved::Settled(fate) => _ = settled.lock().insert(claim, fate),
                     Proved::NotBefore(epoch) => {
                         pending.push(claim);
-                        wait_for = epoch;
+                        wait_for = wait_for.min(epoch);
                     }
                 }
             }
+            if !redeemable.is_empty() {
+                Box::pin(self.look_for_listings(redeemable, settled)).await;
+            }
         }
         Ok(())
+    }
+
+    /// The proof that a claim is redeemable ends with the late window, and stays valid once a batch lists it.
+    async fn look_for_listings(&self, redeemable: Vec<Claim>, settled: &Settled) {
+        let look = |claim| async move {
+            let listed = self.redemption(&claim).await;
+            let fate = listed.map_or(Fate::Redeemable, |it| it.fate);
+            settled.lock().insert(claim, fate);
+        };
+        let claims = futures_util::stream::iter(redeemable);
+        claims.for_each_concurrent(LISTINGS_AT_ONCE, look).await;
     }
 
     /// Repeats [`proved_by_any`](Self::proved_by_any) while the validators cannot answer just now.
@@ -125,7 +150,7 @@ impl Client {
             let prove = async {
                 let (server, (proved, last)) =
                     self.proved_by_any(claims, wait_for, first.clone()).await?;
-                if !self.knows_settled(&last.header) {
+                if let Some(last) = last.filter(|it| !self.knows_settled(&it.header)) {
                     // A fleet's many requests end with one header, and share one wait.
                     let key = (
                         Hash::tagged("awaited", &last.header.hash()),
@@ -198,13 +223,54 @@ impl Client {
         }
     }
 
-    /// One validator's answer, if its proofs verify and include the batch of `wait_for`.
+    /// One server's answer: from the statement of the batch of `wait_for` if it has that, and otherwise
+    /// from the batches themselves. No earlier batch may list any of the claims.
     async fn proved_by(
+        &self,
+        server: &Server,
+        claims: &[Claim],
+        wait_for: Epoch,
+    ) -> Result<Answer, Error> {
+        match self.proved_by_statement(server, claims, wait_for).await {
+            Ok(proved) => return Ok((proved, None)),
+            Err(error @ Error::Unreachable { .. }) => return Err(error),
+            Err(error @ Error::Problem(_)) if error.passes() => return Err(error),
+            // An older server lacks the route, and a proxy may refuse it in any way.
+            Err(_) => {}
+        }
+        let ask = |claims| Box::pin(self.proved_by_batches(server, claims, wait_for));
+        let answers = try_join_all(claims.chunks(MAX_CLAIMS).map(ask)).await?;
+        let (proved, headers): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
+        let newest = headers.into_iter().max_by_key(|it| it.header.epoch);
+        Ok((proved.concat(), newest))
+    }
+
+    async fn proved_by_statement(
+        &self,
+        server: &Server,
+        claims: &[Claim],
+        epoch: Epoch,
+    ) -> Result<Vec<Proved>, Error> {
+        let mut submitters = Vec::from_iter(claims.iter().map(|it| it.submitter));
+        submitters.dedup();
+        let request = StatementRequest { epoch, submitters };
+        let excerpt = server.statement(&request, LONGEST_WAIT).await?.unfold()?;
+        if excerpt.statement().statement.epoch != epoch {
+            return Err(Invalid::Coverage.into());
+        }
+        Box::pin(self.verify_statement(excerpt.statement())).await?;
+        let eras = self.eras();
+        let read = |claim| Ok(Proved::by(&eras, claim, epoch, excerpt.read(claim)?));
+        claims.iter().map(read).collect()
+    }
+
+    /// What one reply proves, if it includes the batch of `wait_for`, and the newest of its headers.
+    async fn proved_by_batches(
         &self,
         validator: &Server,
         claims: &[Claim],
         wait_for: Epoch,
-    ) -> Result<Answer, Error> {
+    ) -> Result<(Vec<Proved>, Arc<SignedHeader>), Error> {
         let request = OutcomesRequest {
             claims: claims.to_vec(),
             wait_for: Some(wait_for),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidemark_types::api::Settlement;
+use tidemark_types::outcome::{SignedStatement, Statement};
 use tidemark_types::{BatchHeader, Epoch, Handover, Hash, Invalid, SignedHeader};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -34,6 +35,21 @@ impl Client {
             self.note_proved("real", header.hash());
             self.note_proved("real", header.previous);
         }
+        Ok(())
+    }
+
+    /// Verifies a statement of outcomes, which settles its batch. One from a committee that has retired
+    /// is not believed, since nobody in office can vouch for it.
+    pub async fn verify_statement(&self, signed: &SignedStatement) -> Result<(), Error> {
+        let Statement { epoch, batch, .. } = signed.statement;
+        let era = self.known.to_verify(epoch).await.newest().number();
+        self.verify_once(Hash::tagged("stated", signed), |eras| signed.verify(eras))
+            .await?;
+        if self.has_retired(epoch) {
+            return Err(Error::Unvouched(epoch));
+        }
+        self.note_final(era, epoch);
+        self.note_proved("settled", batch);
         Ok(())
     }
 

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
+use tidemark_types::outcome::Outcomes;
 use tidemark_types::{
     Committee, Domain, Epoch, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
 };
@@ -39,6 +40,7 @@ pub(crate) struct Effects {
     pub replies: Vec<Reply>,
     pub packed: Vec<(Ticket, usize)>,
     pub serves: Vec<Serve>,
+    pub outcomes: Vec<Outcomes>,
     pub jobs: Vec<Job>,
     pub events: Vec<Event>,
     /// The peers that have been blamed for a fault, and have yet to be muted for it.

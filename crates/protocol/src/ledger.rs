@@ -157,6 +157,11 @@ impl Ledger {
         self.recent.iter().cloned().collect()
     }
 
+    /// One of the recent batches.
+    pub fn batch(&self, epoch: Epoch) -> Option<&Arc<FinalBatch>> {
+        self.recent.iter().find(|it| it.epoch() == epoch)
+    }
+
     pub fn first_open(&self) -> Epoch {
         self.schedule.open[0].epoch
     }

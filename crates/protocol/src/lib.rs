@@ -24,6 +24,7 @@
 //! | [`subset`] | agrees with the other validators on a quorum of digests |
 //! | `reduce` | computes the batch from the agreed digests |
 //! | `finality`, `ledger` | gather signatures on the batch, and open the next epoch |
+//! | `statements` | signs a final batch's outcomes by submitter, if clients wait for them |
 //! | `amendments`, `proposal` | spread changes of membership, propose them, and put them in force |
 //! | `peers`, `clock` | time, rate-limit and mute peers, and work out the time of day from them |
 //! | `fetch` | chooses which peers to ask for anything that is missing |
@@ -69,6 +70,7 @@ mod redeem;
 mod reduce;
 mod rescuer;
 mod seats;
+mod statements;
 pub mod subset;
 mod survey;
 mod timers;

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidemark_types::outcome::Outcomes;
 use tidemark_types::{
     Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, Receipt, Refusal, SignedAmendment,
     Submission, Terms, ValidatorId, ValidatorSet,
@@ -117,6 +118,8 @@ pub enum Input {
     Debts(Arc<crate::Debts>),
     /// Replaces the redeemable claims that the validator's digests should name.
     Owed(Arc<crate::Owed>),
+    /// See [`ShellInput::WantStatement`](crate::ShellInput::WantStatement).
+    WantStatement(Epoch),
     /// See [`ShellInput::UpgradeComplete`](crate::ShellInput::UpgradeComplete).
     UpgradeComplete,
 }
@@ -270,6 +273,7 @@ impl Unsynced {
             replies,
             packed,
             serves,
+            outcomes,
             old_batches,
             queries,
             introductions,
@@ -289,6 +293,7 @@ impl Unsynced {
         self.output.replies.extend(replies);
         self.output.packed.extend(packed);
         self.output.serves.extend(serves);
+        self.output.outcomes.extend(outcomes);
         None
     }
 
@@ -402,6 +407,8 @@ pub struct Output {
     pub packed: Vec<(Ticket, usize)>,
     /// Peers' requests for batches, which the shell answers from the archive.
     pub serves: Vec<Serve>,
+    /// The statements that were [wanted](crate::ShellInput::WantStatement) and are now signed, with their trees.
+    pub outcomes: Vec<Outcomes>,
     /// Old batches to store in the archive. Each run is consecutive, and lies in a range that
     /// the shell has reported as [missing](crate::ShellInput::Missing), though it may have been
     /// filled since.

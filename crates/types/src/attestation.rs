@@ -20,13 +20,20 @@ use commonware_utils::Participant;
 use quick_cache::sync::Cache;
 
 use crate::hex::hex_bytes;
+use crate::meter::Operation;
 use crate::{
     BatchHeader, Commitment, Epoch, Genesis, Handover, Hash, Invalid, Membership, ValidatorId,
     data, encode,
 };
 
-/// It differs from the coin's tag, so no signature here is a coin or a share of one.
-const TAG: &[u8] = b"tidemark/v1/attestation";
+/// Something that a committee signs with its coin's key.
+pub trait Signable {
+    /// Each kind has its own tag, and so has the coin. So no signature passes for one of another kind.
+    const TAG: &[u8];
+
+    /// The bytes that are signed, in the network with this genesis.
+    fn message(&self, genesis: Hash) -> Vec<u8>;
+}
 
 /// The coins that have been read. Reading one takes milliseconds, which no stranger's request may cost.
 static COINS: LazyLock<Cache<Hash, Attesters>> = LazyLock::new(|| Cache::new(1024));
@@ -213,14 +220,15 @@ impl Attesters {
     }
 
     /// Checks one validator's share of the signature on a statement, or the whole signature.
-    pub fn check(&self, statement: &Statement, part: &SignaturePart) -> Result<(), Invalid> {
+    pub fn check<S: Signable>(&self, statement: &S, part: &SignaturePart) -> Result<(), Invalid> {
+        Operation::CoinCheck.count(1);
         let key = match part.signer {
             Some(signer) => (self.sharing).partial_public(Participant::new(signer.0.into())),
             None => Ok(*self.sharing.public()),
         };
         let point = part.point().ok_or(Invalid::Encoding)?;
-        let message = message(self.genesis, statement);
-        key.and_then(|key| ops::verify_message::<MinSig>(&key, TAG, &message, &point))
+        let message = statement.message(self.genesis);
+        key.and_then(|key| ops::verify_message::<MinSig>(&key, S::TAG, &message, &point))
             .map_err(|_| Invalid::Signature)
     }
 
@@ -235,7 +243,7 @@ impl Attesters {
     ///
     /// Checking a share costs as much as checking the whole, so shares are checked one by one only
     /// if they fail together.
-    pub fn combine(&self, statement: &Statement, parts: &[SignaturePart]) -> Combined {
+    pub fn combine(&self, statement: &impl Signable, parts: &[SignaturePart]) -> Combined {
         let mut bad = Vec::new();
         let mut is_good = |(place, part): &(usize, &SignaturePart)| {
             let verdict = self.check(statement, part);
@@ -255,7 +263,7 @@ impl Attesters {
 
     fn interpolate(
         &self,
-        statement: &Statement,
+        statement: &impl Signable,
         shares: &[(usize, &SignaturePart)],
     ) -> Option<ShortSignature> {
         let shares = shares.iter().filter_map(|(_, part)| part.share());
@@ -282,11 +290,20 @@ impl Attesters {
 }
 
 impl Attester {
-    /// This validator's share of the signature. Only a batch that the anchor log holds may be signed,
-    /// since a rescue can replace any other, and does not change the key.
-    pub fn sign(&self, statement: &Statement) -> SignaturePart {
-        let message = message(self.genesis, statement);
-        let signed = threshold::sign_message::<MinSig>(&self.share, TAG, &message);
+    /// The signer with a share that is known to be this validator's.
+    pub fn new(membership: &Membership, signer: ValidatorId, share: Share) -> Self {
+        Self {
+            genesis: membership.genesis_hash(),
+            signer,
+            share,
+        }
+    }
+
+    /// This validator's share of the signature.
+    pub fn sign<S: Signable>(&self, statement: &S) -> SignaturePart {
+        Operation::CoinShare.count(1);
+        let message = statement.message(self.genesis);
+        let signed = threshold::sign_message::<MinSig>(&self.share, S::TAG, &message);
         SignaturePart {
             signer: Some(self.signer),
             signature: ShortSignature(signed.value.encode_fixed()),
@@ -294,9 +311,15 @@ impl Attester {
     }
 }
 
-/// It names the network and not the era, so that a contract need not hear of a rescue.
-fn message(genesis: Hash, statement: &Statement) -> Vec<u8> {
-    encode(&(genesis, statement))
+/// Only a batch that the anchor log holds may be attested, since a rescue can replace any other, and does
+/// not change the key.
+impl Signable for Statement {
+    const TAG: &[u8] = b"tidemark/v1/attestation";
+
+    /// It names the network and not the era, so that a contract need not hear of a rescue.
+    fn message(&self, genesis: Hash) -> Vec<u8> {
+        encode(&(genesis, self))
+    }
 }
 
 /// Some 48-byte field elements in this order, each padded to 64 bytes.

@@ -26,6 +26,7 @@ mod limit_setting;
 mod membership;
 pub mod merkle;
 pub mod meter;
+pub mod outcome;
 mod parcel;
 mod quorum;
 mod receipt;

@@ -42,7 +42,14 @@ impl Tree {
         self.path_above(0, index)
     }
 
-    /// The same for a node that is `height` levels above the leaves.
+    /// The hashes that prove several leaves together. See [`siblings`].
+    pub(crate) fn siblings(&self, indexes: Vec<usize>) -> Vec<Hash> {
+        siblings(indexes, self.levels[0].len(), |level, at| {
+            self.levels[level][at]
+        })
+    }
+
+    /// The same as [`path`](Self::path) for a node that is `height` levels above the leaves.
     pub(crate) fn path_above(&self, height: usize, index: usize) -> Vec<Hash> {
         self.levels
             .iter()
@@ -156,6 +163,83 @@ pub(crate) fn root_above(
         nodes = nodes.div_ceil(2);
     }
     siblings.next().is_none().then_some(hash)
+}
+
+/// The hashes that prove the leaves with these ascending indexes, among `count`: each sibling that cannot be
+/// computed from them, level by level and from left to right. `node` gives the hash at a level and an index.
+pub(crate) fn siblings(
+    mut indexes: Vec<usize>,
+    mut count: usize,
+    node: impl Fn(usize, usize) -> Hash,
+) -> Vec<Hash> {
+    let (mut siblings, mut level) = (Vec::with_capacity(u32::BITS as usize), 0);
+    while count > 1 {
+        for family in indexes.chunk_by(|a, b| a / 2 == b / 2) {
+            if let [only] = family
+                && only ^ 1 < count
+            {
+                siblings.push(node(level, only ^ 1));
+            }
+        }
+        indexes.iter_mut().for_each(|it| *it /= 2);
+        indexes.dedup();
+        (count, level) = (count.div_ceil(2), level + 1);
+    }
+    siblings
+}
+
+/// The part of a tree that follows from some leaves and their [`siblings`]: each level's known nodes, in order.
+#[derive(Debug)]
+pub(crate) struct Branches(Vec<Vec<(u32, Hash)>>);
+
+impl Branches {
+    /// Returns `None` unless there are leaves, their indexes ascend and are below `count`, and the number
+    /// of siblings is right.
+    pub fn new(
+        leaves: impl Iterator<Item = (u32, impl BorshSerialize)>,
+        mut count: u32,
+        siblings: &[Hash],
+    ) -> Option<Self> {
+        let hashed = |(index, leaf)| (index, Hash::of(&crate::encode(&(LEAF, leaf))));
+        let mut computed = Vec::from_iter(leaves.map(hashed));
+        if computed.last()?.0 >= count || !computed.is_sorted_by(|a, b| a.0 < b.0) {
+            return None;
+        }
+        let (mut levels, mut siblings) = (Vec::new(), siblings.iter());
+        while count > 1 {
+            let mut level = Vec::with_capacity(2 * computed.len());
+            for family in computed.chunk_by(|a, b| a.0 / 2 == b.0 / 2) {
+                match *family {
+                    [only] if only.0 % 2 == 1 => {
+                        level.extend([(only.0 - 1, *siblings.next()?), only])
+                    }
+                    [only] if only.0 + 1 < count => {
+                        level.extend([only, (only.0 + 1, *siblings.next()?)])
+                    }
+                    _ => level.extend(family),
+                }
+            }
+            let parent = |family: &[(u32, Hash)]| match family {
+                [left, right] => (left.0 / 2, node(&left.1, &right.1)),
+                _ => (family[0].0 / 2, family[0].1),
+            };
+            computed = level.chunks(2).map(parent).collect();
+            levels.push(level);
+            count = count.div_ceil(2);
+        }
+        levels.push(computed);
+        siblings.next().is_none().then_some(Self(levels))
+    }
+
+    pub fn root(&self) -> Hash {
+        self.0[self.0.len() - 1][0].1
+    }
+
+    /// A node that is on the way from one of the leaves to the root, or is the sibling of one that is.
+    pub fn node(&self, level: usize, index: usize) -> Hash {
+        let level = &self.0[level];
+        level[level.partition_point(|it| (it.0 as usize) < index)].1
+    }
 }
 
 fn node(left: &Hash, right: &Hash) -> Hash {

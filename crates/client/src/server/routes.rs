@@ -10,9 +10,11 @@ use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
     Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, PREFER_SETTLED, Piece,
-    RedeemReply, RedeemRequest, RequestCode, RollCallAnswer, Status, WAIT_HEADER, Wanted,
+    RedeemReply, RedeemRequest, RequestCode, RollCallAnswer, StatementRequest, Status, WAIT_HEADER,
+    Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
+use tidemark_types::outcome::OutcomeProof;
 use tidemark_types::{
     BatchHeader, Entries, EntriesBuilder, Epoch, Evidence, Handover, Hash, Invalid,
     MissingAmendments, Parcel, RefusalCode, SignedAmendment, SignedHeader, SignedRescue,
@@ -307,20 +309,43 @@ impl Server {
         parse(&self.fetch_at(pace, request, 4096).await?)
     }
 
+    /// Waits this long for a batch's statement, with the proof for some submitters. Nothing is verified.
+    pub async fn statement(
+        &self,
+        asked: &StatementRequest,
+        patience: Duration,
+    ) -> Result<OutcomeProof, Error> {
+        let most_bytes = 45 * StatementRequest::MOST_ROWS + 1200 * asked.submitters.len();
+        let mut request = self.get_request("statement")?;
+        *request.body_mut() = encode(asked).into();
+        Ok(decode(
+            &self.await_proofs(request, most_bytes, patience).await?,
+        )?)
+    }
+
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
     pub(crate) async fn outcomes(&self, body: Bytes, patience: Duration) -> Result<Bytes, Error> {
         /// This is more than the proofs for 64 claims take, even with the longest late window.
         const MAX_PROOF_BYTES: usize = 4 << 20;
         let mut request = self.get_request("outcomes")?;
-        (*request.method_mut(), *request.body_mut()) = (Method::POST, body);
-        request
-            .headers_mut()
-            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        *request.body_mut() = body;
         (request.headers_mut())
             .insert(PREFER_SETTLED.0, HeaderValue::from_static(PREFER_SETTLED.1));
+        self.await_proofs(request, MAX_PROOF_BYTES, patience).await
+    }
+
+    /// Posts a binary request that waits for a batch.
+    async fn await_proofs(
+        &self,
+        mut request: Request<Bytes>,
+        most_bytes: usize,
+        patience: Duration,
+    ) -> Result<Bytes, Error> {
+        *request.method_mut() = Method::POST;
+        (request.headers_mut()).insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
         let reply = async {
             let _turn = self.0.lines.waits.acquire().await;
-            self.read_all(self.exchange(request).await?, MAX_PROOF_BYTES)
+            self.read_all(self.exchange(request).await?, most_bytes)
                 .await
         };
         timeout(patience, reply)

@@ -10,6 +10,7 @@ mod hollow_files;
 mod listings;
 mod listings_file;
 mod newest;
+mod outcomes;
 mod outline_files;
 mod outlines;
 mod replaced;
@@ -38,6 +39,7 @@ use tracing::error;
 pub use self::gaps::NotHeld;
 use self::hollow_files::Hollows;
 use self::listings_file::StoredListings;
+use self::outcomes::RecentOutcomes;
 use self::outline_files::Outlines;
 use self::replaced::set_replaced_aside;
 pub use self::runs::first_run;
@@ -63,6 +65,8 @@ pub struct History {
     pub handovers: Handovers,
     /// Our share of each batch's attestation, or the whole of it.
     pub attestations: Slots,
+    /// The last statements that clients have asked for.
+    pub outcomes: RecentOutcomes,
     /// The last few batches. The protocol holds the same ones, so they cost no memory.
     recent: RwLock<VecDeque<Arc<FinalBatch>>>,
     window: usize,
@@ -149,6 +153,7 @@ impl History {
             library,
             handovers,
             attestations: Slots::open(folder)?,
+            outcomes: RecentOutcomes::default(),
             recent: RwLock::default(),
             window: genesis.limits().late_window as usize,
             next: watch::Sender::default(),
@@ -307,7 +312,7 @@ impl History {
         self.next.send_replace(Epoch(self.archive.end()));
         // Freeing a large batch takes a while, so it comes after waking the readers that are
         // waiting for the new one.
-        drop(old);
+        drop((old, self.outcomes.take_old(self.next())));
         Ok(())
     }
 

@@ -59,6 +59,9 @@ pub enum ShellInput {
     Listings(Arc<crate::Listings>),
     /// Receipts and parcels that someone has posted. Unlike the rest, the shell has verified them.
     Redeem(RedeemRequest),
+    /// Clients wait for this epoch's [statement](crate::Output::outcomes). This is ignored unless the epoch is
+    /// open, or one of the last few that are final.
+    WantStatement(Epoch),
     /// The process is no longer [on trial](crate::Tuning::is_on_trial), and its disk says so.
     UpgradeComplete,
 }
@@ -163,6 +166,10 @@ impl<M: Machine> Seats<M> {
             }
             ShellInput::Listings(listings) => self.redeemer.on_listings(listings),
             ShellInput::Redeem(request) => self.redeemer.on_posted(request),
+            ShellInput::WantStatement(epoch) => {
+                let era = self.genesis().at(epoch).number();
+                self.give(now, era, Input::WantStatement(epoch));
+            }
             ShellInput::UpgradeComplete => {
                 self.setup.tuning.is_on_trial = false;
                 self.give_all(now, || Input::UpgradeComplete);

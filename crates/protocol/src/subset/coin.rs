@@ -22,6 +22,7 @@ use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharin
 use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
+use tidemark_types::attestation::Attester;
 use tidemark_types::meter::{self, Operation};
 use tidemark_types::{Epoch, Hash, Membership, ValidatorId, ValidatorSet, encode};
 
@@ -106,6 +107,11 @@ impl CoinKey {
         signed.value.encode()[..]
             .try_into()
             .expect("a compressed point has 48 bytes")
+    }
+
+    /// The signer of other things than coins with this share. `membership` is the one that it was made for.
+    pub fn attester(&self, membership: &Membership) -> Attester {
+        Attester::new(membership, self.holder, self.share.clone())
     }
 
     fn name(&self, epoch: Epoch, subject: ValidatorId, round: Round) -> Vec<u8> {

@@ -189,6 +189,13 @@ pub(super) fn mirror(kit: &mut Kit, mail: &mut Mail) {
 
 /// A bad share that parses makes the combination fail, so that each share has to be checked.
 pub(super) fn spoil_shares(kit: &mut Kit, mail: &mut Mail) {
+    for letter in mail.iter_mut() {
+        if let Message::Share(_, share) = &mut letter.message {
+            share.0[0] ^= 0x20;
+            // Each forgery that comes by itself costs a search of its own.
+            letter.delay_ms += kit.dice.magnitude(50);
+        }
+    }
     for (_, _, ballot) in ballots(mail, kit.honest()) {
         recast(ballot, |vote| match vote {
             // The other point with this x coordinate.

@@ -60,7 +60,7 @@ pub(super) fn abstain(_: &mut Kit, mail: &mut Mail) {
     mail.retain(|letter| {
         !matches!(
             letter.message,
-            Message::Ballot(..) | Message::BatchSignatures(_)
+            Message::Ballot(..) | Message::BatchSignatures(_) | Message::Share(..)
         )
     });
 }

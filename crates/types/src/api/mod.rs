@@ -23,7 +23,9 @@ pub use addresses::Addresses;
 pub use compact::CompactReply;
 pub use deposit::Deposit;
 pub use numbers::{NumbersReply, NumbersRequest};
-pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
+pub use outcomes::{
+    ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, StatementRequest,
+};
 pub use problem::{Code, Problem, RequestCode};
 pub use projects::{ListedProject, ProjectsReply};
 pub use read::{

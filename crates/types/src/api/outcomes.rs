@@ -1,19 +1,28 @@
-//! The request and reply of `/v1/outcomes`, which proves what became of several submissions.
+//! The requests that wait for a batch, and prove what became of several submissions.
 //!
-//! Every submitter asks this as soon as a batch is final, so the reply is kept small. It carries
-//! each signed header once, and does not repeat the claims.
+//! `/v1/statement` answers with an [`OutcomeProof`](crate::outcome::OutcomeProof), but only for the latest
+//! batches. `/v1/outcomes` answers for any batch, from the batch's own trees, in about nine times the bytes.
 
 use std::sync::Arc;
 
 use crate::{
     Claim, Entry, Epoch, Fate, FinalBatch, Genesis, Invalid, Listing, ProjectResult, RangeProof,
-    SignedHeader, data,
+    SignedHeader, SubmitterId, data,
 };
 
 /// The most claims in one request for outcomes.
 pub const MAX_CLAIMS: usize = 64;
 
 data! {
+    /// Asks what one batch says of some submitters.
+    pub struct StatementRequest {
+        /// The batch's epoch. The validator waits for that batch, for up to 30 s.
+        pub epoch: Epoch,
+        /// The submitters, in any order.
+        #[schema(min_items = 1, max_items = 1024)]
+        pub submitters: Vec<SubmitterId>,
+    }
+
     /// Asks what became of some submissions of one epoch.
     pub struct OutcomesRequest {
         /// The claims of the submissions. All must name the same epoch.
@@ -46,6 +55,13 @@ data! {
     }
 }
 
+impl StatementRequest {
+    /// The most submitters in one request.
+    pub const MOST: usize = 1024;
+    /// The most entries that the batch may have of those submitters, all together.
+    pub const MOST_ROWS: usize = 8192;
+}
+
 /// What a reply's proofs establish about one claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proved {
@@ -53,6 +69,18 @@ pub enum Proved {
     Settled(Fate),
     /// No batch before this epoch lists the claim. A later one still may.
     NotBefore(Epoch),
+}
+
+impl Proved {
+    /// What follows from the batch of `epoch`, which lists a claim with this fate or does not, if no earlier
+    /// batch lists it.
+    pub fn by(eras: &Genesis, claim: &Claim, epoch: Epoch, listed: Option<Fate>) -> Self {
+        match listed {
+            Some(fate) => Self::Settled(fate),
+            None if epoch < *claim.window(eras).end() => Self::NotBefore(epoch.next()),
+            None => Self::Settled(Fate::of_unlisted(eras, claim)),
+        }
+    }
 }
 
 impl ClaimProof {
@@ -87,12 +115,10 @@ impl OutcomesReply {
                 if batch.header.epoch != epoch {
                     return Err(Invalid::Coverage);
                 }
-                match Fate::in_batch(&batch.header, claim, entries, results)? {
-                    Some(fate) => return Ok(Proved::Settled(fate)),
-                    None if epoch == *claim.window(genesis).end() => {
-                        return Ok(Proved::Settled(Fate::of_unlisted(genesis, claim)));
-                    }
-                    None => epoch = epoch.next(),
+                let listed = Fate::in_batch(&batch.header, claim, entries, results)?;
+                match Proved::by(genesis, claim, epoch, listed) {
+                    Proved::NotBefore(next) => epoch = next,
+                    settled => return Ok(settled),
                 }
             }
             Ok(Proved::NotBefore(epoch))

@@ -51,6 +51,8 @@ json! {
         NotFinal,
         /// This server has no attestation for that batch.
         NotAttested,
+        /// This server has no statement of that batch's outcomes, and expects none.
+        NoStatement,
         /// None of this server's batches has a hash for that project with enough backers.
         NotAgreed,
         /// This server's operator keeps only later epochs. Another server may have that one.
@@ -100,6 +102,7 @@ impl Code {
             Self::Refusal(Refused::Busy | Refused::NoQuorum | Refused::Recovering) => 503,
             Self::Request(RequestCode::NotFound | RequestCode::NotFinal) => 404,
             Self::Request(RequestCode::NotAttested | RequestCode::NotAgreed) => 404,
+            Self::Request(RequestCode::NoStatement) => 404,
             Self::Request(RequestCode::WrongMethod) => 405,
             Self::Request(RequestCode::TooSlow) => 408,
             Self::Request(RequestCode::OutOfOrder | RequestCode::Rival) => 409,

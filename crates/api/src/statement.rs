@@ -1,0 +1,172 @@
+//! The route that waits for a batch's [statement](tidemark_types::outcome), and proves some submitters'
+//! outcomes from it.
+//!
+//! Tens of thousands of requests wait here for each epoch. So one task waits on behalf of them all, and
+//! each is woken once, when its answer is ready.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::response::Response;
+use parking_lot::Mutex;
+use tidemark_http::{Account, Format, Line, Result, malformed};
+use tidemark_protocol::ShellInput;
+use tidemark_types::api::{Problem, RequestCode, StatementRequest};
+use tidemark_types::outcome::{OutcomeProof, Outcomes, Statement};
+use tidemark_types::{Epoch, RefusalCode};
+use tokio::sync::watch;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout, timeout_at};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::backend::Backend;
+use crate::timers::{OUTCOME_WAIT, STALE_STATUS, STATEMENT_WAIT};
+
+/// A proof of up to so many submitters and rows is made at once. A larger one takes its turn.
+const SMALL: usize = 32;
+/// Requests wait for no batch that is further ahead than this, which bounds the waiting tasks.
+const MOST_AHEAD: u32 = 32;
+
+type Answer = std::result::Result<Outcomes, Problem>;
+
+struct Statements {
+    validator: Arc<dyn Backend>,
+    /// Where each awaited epoch's answer will appear.
+    awaited: Mutex<BTreeMap<Epoch, watch::Sender<Option<Answer>>>>,
+    large_proofs: Line,
+}
+
+pub(super) fn routes(validator: Arc<dyn Backend>) -> OpenApiRouter {
+    let statements = Statements {
+        validator,
+        awaited: Mutex::default(),
+        large_proofs: Line::new(1),
+    };
+    (OpenApiRouter::new().routes(routes!(statement))).with_state(Arc::new(statements))
+}
+
+/// Waits for one of the latest batches, and proves all that it says of up to 1,024 submitters.
+///
+/// If the answer is `no_statement` or `too_large`, ask `/v1/outcomes`.
+#[utoipa::path(post, path = "/v1/statement", request_body = StatementRequest, responses(
+    (status = 200, description = "The proof.", body = OutcomeProof),
+    (status = "default", description = "`no_statement`, `not_final`, `malformed`, `too_large`, `recovering` or `busy`.", body = Problem),
+))]
+async fn statement(
+    State(statements): State<Arc<Statements>>,
+    Extension(account): Extension<Account>,
+    format: Format,
+    body: Bytes,
+) -> Result<Response> {
+    let StatementRequest { epoch, submitters } = format.parse(&body)?;
+    drop(body);
+    let too_large = || {
+        let (most, rows) = (StatementRequest::MOST, StatementRequest::MOST_ROWS);
+        let advice = format!("Ask about at most {most} submitters, with {rows} votes in all.");
+        Problem::new(RefusalCode::TooLarge, advice)
+    };
+    if submitters.is_empty() {
+        return Err(malformed("it names no submitter").into());
+    } else if submitters.len() > StatementRequest::MOST {
+        return Err(too_large().into());
+    }
+    let outcomes = statements.outcomes(epoch).await?;
+    if submitters.len() <= SMALL
+        && let Some(proof) = outcomes.prove(&submitters, SMALL)
+    {
+        return Ok(format.reply(&proof));
+    }
+    let _turn = Box::pin(statements.large_proofs.wait(&account, 1)).await?;
+    yield_now().await;
+    let proof = outcomes.prove(&submitters, StatementRequest::MOST_ROWS);
+    Ok(format.reply(&proof.ok_or_else(too_large)?))
+}
+
+impl Statements {
+    async fn outcomes(self: &Arc<Self>, epoch: Epoch) -> Answer {
+        if let Some(answer) = self.answer_now(epoch) {
+            return answer;
+        }
+        let mut answer = (self.awaited.lock().entry(epoch))
+            .or_insert_with(|| {
+                tokio::spawn(self.clone().wait_for_all(epoch));
+                watch::Sender::default()
+            })
+            .subscribe();
+        let given = timeout(OUTCOME_WAIT, answer.wait_for(Option::is_some)).await;
+        let given = given.ok().and_then(|it| it.ok()?.clone());
+        given.unwrap_or_else(|| Err(not_final()))
+    }
+
+    /// The answer, unless it is worth waiting for.
+    fn answer_now(&self, epoch: Epoch) -> Option<Answer> {
+        let history = self.validator.history();
+        let next = history.next();
+        if self.validator.is_observer() || (epoch < next && !self.validator.may_show(epoch)) {
+            return Some(Err(no_statement()));
+        } else if let Some(outcomes) = history.outcomes.of(epoch) {
+            return Some(Ok(outcomes));
+        } else if epoch >= next {
+            return (epoch > next.plus(MOST_AHEAD)).then(|| Err(not_final()));
+        }
+        let batch = (history.recent(epoch)).filter(|_| epoch >= next.minus(Statement::KEPT));
+        let will_come = batch.is_some_and(|it| Statement::is_made_for(&history.genesis(), &it));
+        (!will_come).then(|| Err(no_statement()))
+    }
+
+    /// Waits until there is an answer for an epoch's requests, or none of them is left.
+    async fn wait_for_all(self: Arc<Self>, epoch: Epoch) {
+        let history = self.validator.history();
+        let (mut next, mut signed) = (history.watch(), history.outcomes.watch());
+        let mut give_up_at = None;
+        let answer = loop {
+            let is_final = epoch < *next.borrow_and_update();
+            if let Some(answer) = self.answer_now(epoch) {
+                break answer;
+            }
+            let now = Instant::now();
+            if is_final && now >= *give_up_at.get_or_insert(now + STATEMENT_WAIT) {
+                break Err(no_statement());
+            }
+            // A validator that is behind refuses, or it would keep clients waiting for a batch that
+            // others already have.
+            if !is_final && let Err(error) = self.validator.vouch() {
+                break Err(error.0);
+            }
+            if self.is_abandoned(epoch) {
+                return;
+            }
+            // The protocol ignores this until the epoch is open, so it is repeated.
+            self.validator.tell(ShellInput::WantStatement(epoch));
+            let news = async {
+                tokio::select! {
+                    _ = next.changed() => {}
+                    _ = signed.changed() => {}
+                }
+            };
+            _ = timeout_at(give_up_at.unwrap_or(now + STALE_STATUS), news).await;
+        };
+        let waiting = self.awaited.lock().remove(&epoch);
+        waiting.inspect(|it| _ = it.send_replace(Some(answer)));
+    }
+
+    /// Forgets an epoch if no request waits for it.
+    fn is_abandoned(&self, epoch: Epoch) -> bool {
+        let mut awaited = self.awaited.lock();
+        awaited[&epoch].is_closed() && awaited.remove(&epoch).is_some()
+    }
+}
+
+fn no_statement() -> Problem {
+    let advice = "This server has no statement of that batch; ask /v1/outcomes.";
+    Problem::new(RequestCode::NoStatement, advice)
+}
+
+fn not_final() -> Problem {
+    let advice = "This server has no batch for that epoch yet; ask again later.";
+    Problem::new(RequestCode::NotFinal, advice).retry_after(1000)
+}
