@@ -7,6 +7,7 @@ import { checkEpoch, checkFirstEpoch, parseHash } from "./input.js";
 import { newestEpoch } from "./latest.js";
 import { checkOptions, DEFAULTS, Mesh, type MeshOptions, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
+import { statedFates } from "./outcomes.js";
 import { type ListedProject, Registry } from "./registry.js";
 import { LEAST_BYTES_A_MS, search } from "./search.js";
 import { checkReal, isSettled, newestSettledBy, settle } from "./settled.js";
@@ -103,7 +104,16 @@ export class Client {
     return (await lookUp()) === number ? result : this.result(project, epoch, options);
   }
 
-  /** What became of a submission. This waits for the batches that decide it. */
+  /** What became of each of these submissions. This waits for their batches, and needs far fewer bytes than `fate`. */
+  async outcomes(asked: readonly Claim[], options: ReadOptions = {}): Promise<Fate[]> {
+    ensureInput(Array.isArray(asked), "Give the claims as a list.");
+    const [mesh, claims] = [this.#mesh, asked.map(parseClaim)];
+    const mayWait = mesh.hasValidators && options.wait !== false;
+    const stated = await statedFates(mesh, mayWait ? claims : [], options.signal);
+    return Promise.all(claims.map(async (it) => stated.get(it) ?? (await this.fate(it, options)).fate));
+  }
+
+  /** What became of a submission, with proofs to keep. This waits for the batches that decide it. */
   async fate(asked: Claim, options: ReadOptions = {}): Promise<{ claim: Claim; fate: Fate; proofs: FateProof[] }> {
     const [mesh, claim] = [this.#mesh, parseClaim(asked)];
     const { epoch, project, submitter, hash } = claim;

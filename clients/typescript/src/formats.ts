@@ -206,6 +206,19 @@ export const fateProof: Format<T.FateProof> = struct({
   results: pages(result),
 });
 
+const fate = choice("backed", "outvoted", "no_consensus", "late", "conflict");
+export const leaf: Format<T.Leaf> = struct({
+  first: u32,
+  last: u32,
+  rows: list(struct({ project: u32, epoch: u64, hash, fate })),
+});
+export const outcomeStatement = struct({ epoch: u64, batch: hash, voters: u32, leaves: commitment });
+export const outcomeProof: Format<T.OutcomeProof> = struct({
+  statement: struct({ statement: outcomeStatement, signature: hex(48) }),
+  leaves: list(struct({ index: u32, leaf }), 1024),
+  siblings: list(hash, 32 * 1024),
+});
+
 const groupKey = hex(256);
 const successor = nullable(struct({ first_epoch: u64, key: groupKey }));
 export const statement = struct({ epoch: u64, batch: hash, results: commitment, successor });

@@ -27,16 +27,33 @@ export function pagedRoot<V>(item: Format<V>, items: V[]): string {
 }
 
 /** Whether `path` shows that `value` is leaf `index` of a tree. */
-export function proves(path: string[], value: Uint8Array, index: number, { count, root }: Commitment): boolean {
-  if (index >= count) return false;
-  let [hash, used] = [leaf(value), 0];
-  for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
-    if (index % 2 === 0 && index + 1 === count) continue;
-    const sibling = path[used++];
-    if (!sibling) return false;
-    hash = index % 2 ? node(sibling, hash) : node(hash, sibling);
+export function proves(path: string[], value: Uint8Array, index: number, tree: Commitment): boolean {
+  return provesAll(path, [{ index, value }], tree);
+}
+
+/** The same for several leaves, in order. `siblings` has the hashes that they lack, level by level. */
+export function provesAll(
+  siblings: string[],
+  leaves: { index: number; value: Uint8Array }[],
+  { count, root }: Commitment,
+): boolean {
+  if (!leaves.every(({ index }, at) => index < (leaves[at + 1]?.index ?? count))) return false;
+  let [known, used] = [new Map(leaves.map(({ index, value }) => [index, leaf(value)])), 0];
+  for (; count > 1; count = Math.ceil(count / 2)) {
+    const parents = new Map<number, string>();
+    for (const [index, hash] of known) {
+      const [parent, isOdd] = [Math.floor(index / 2), index % 2 === 1];
+      if (parents.has(parent)) continue;
+      if (!isOdd && index + 1 === count) parents.set(parent, hash);
+      else {
+        const sibling = (!isOdd && known.get(index + 1)) || siblings[used++];
+        if (!sibling) return false;
+        parents.set(parent, isOdd ? node(sibling, hash) : node(hash, sibling));
+      }
+    }
+    known = parents;
   }
-  return used === path.length && hash === root;
+  return used === siblings.length && known.get(0) === root;
 }
 
 /** The item for which `compare` gives 0, or nothing if the proof shows that the list has none. */

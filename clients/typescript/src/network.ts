@@ -1,11 +1,12 @@
 // Verifies what servers say, with no server's help.
 
 import { isBytes } from "@noble/hashes/utils.js";
+import { checkStated } from "./attestation.js";
 import { type Era, Eras, faults, signs, type Teller } from "./eras.js";
 import { ensure, ensureInput, TidemarkError } from "./errors.js";
 import * as F from "./formats.js";
 import { parseHash, textOf } from "./input.js";
-import { lookUp, pagedRoot, proves } from "./merkle.js";
+import { lookUp, pagedRoot, proves, provesAll } from "./merkle.js";
 import type * as T from "./types.js";
 
 /**
@@ -122,6 +123,22 @@ export class Network {
       ensure(offset <= last, "A proof from after the late window must list the claim.");
     }
     return { claim, fate: proofs.length > last ? "redeemable" : "pending", proofs };
+  }
+
+  /** Takes a reply of `/v1/statement`. Gives each claim's fate in that one batch, or null if the batch does not list it. */
+  verifyOutcomes(claims: readonly T.Claim[], json: unknown): { fates: (T.Fate | null)[]; proof: T.OutcomeProof } {
+    const proof = F.parse(F.outcomeProof, json, "proof");
+    const leaves = proof.leaves.map(({ index, leaf }) => ({ index, value: F.leaf.encode(leaf) }));
+    ensure(provesAll(proof.siblings, leaves, proof.statement.statement.leaves), "The leaves are not the statement's.");
+    checkStated(this.#eras, proof.statement);
+    const fateOf = ({ project, epoch, submitter, hash }: T.Claim) => {
+      const shown = proof.leaves.find(({ leaf }) => leaf.first <= submitter && submitter <= leaf.last);
+      ensure(shown, `The proof leaves out submitter ${submitter}.`);
+      return (
+        shown.leaf.rows.find((it) => it.project === project && it.epoch === epoch && it.hash === hash)?.fate ?? null
+      );
+    };
+    return { fates: claims.map(parseClaim).map(fateOf), proof };
   }
 }
 

@@ -6,6 +6,7 @@ import { ensure, type Reason, TidemarkError } from "./errors.js";
 import { batchHash, field } from "./formats.js";
 import { Problem } from "./http.js";
 import { type Mesh, QUICK_LOOK_MS, type Read } from "./mesh.js";
+import type { Network } from "./network.js";
 import type { BatchHeader, SignedHeader } from "./types.js";
 
 /** A healthy mesh attests a batch within this time. */
@@ -13,11 +14,16 @@ const ATTESTED_MS = 400;
 /** How long a server may wait for a later batch. After 15 s of silence, it would pass for dead. */
 const LONGEST_WAIT_MS = 14_000;
 
+/** Whether any of an epoch's validators has left since. */
+export function hasRetired(network: Network, epoch: number): boolean {
+  const inOffice = network.eras.at(Math.max(epoch, network.epochAt() - 1)).council.validators;
+  return network.eras.at(epoch).council.validators.some(({ key }) => inOffice.every((it) => it.key !== key));
+}
+
 /** If a verified header's committee has retired, this throws unless the log or f + 1 validators in office give the same. */
 export async function checkReal(mesh: Mesh, header: BatchHeader, signal?: AbortSignal): Promise<void> {
-  const [{ eras }, { epoch }] = [mesh.network, header];
-  const inOffice = eras.at(Math.max(epoch, mesh.network.epochAt() - 1)).council.validators;
-  if (eras.at(epoch).council.validators.every(({ key }) => inOffice.some((it) => it.key === key))) return;
+  const { epoch } = header;
+  if (!hasRetired(mesh.network, epoch)) return;
   const [hash, agreeing] = [batchHash(header), new Set<string>()];
   // Servers that are neither log nor validator count only if all agree. Together they could hide the handover anyway.
   const areEnough = () => mesh.areEnough(agreeing) || mesh.urls().every((url) => agreeing.has(url));

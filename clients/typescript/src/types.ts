@@ -95,5 +95,16 @@ export type Batch = { epoch: number; hash: string; batch: SignedHeader; results:
 export type ProvedResult = ProjectResult & { epoch: number; batch: SignedHeader; proof: Page<ProjectResult>[] };
 export type Fate = "backed" | "outvoted" | "no_consensus" | "late" | "conflict" | "absent" | "redeemable";
 export type FateProof = { batch: SignedHeader; entries: Page<Entry>[]; results: Page<ProjectResult>[] };
+/** All that a batch lists of the submitters from `first` to `last`. */
+export type Leaf = {
+  first: number;
+  last: number;
+  rows: { project: number; epoch: number; hash: string; fate: Exclude<Fate, "absent" | "redeemable"> }[];
+};
+export type SignedStatement = {
+  statement: { epoch: number; batch: string; voters: number; leaves: Commitment };
+  signature: string;
+};
+export type OutcomeProof = { statement: SignedStatement; leaves: { index: number; leaf: Leaf }[]; siblings: string[] };
 /** A verified receipt, which promises that the batch of `deadline` or an earlier one lists `claim`. */
 export type Receipted = { claim: Claim; deadline: number; receipt: Receipt };

@@ -23,7 +23,7 @@ function verdictOn(check: () => unknown): string {
 const verdict = (isValid: unknown): string => (isValid ? "valid" : "invalid");
 
 test("no section of the file is left out here", () => {
-  const tested = `amendments attestations batch_headers batches certificates eras fates genesis parcel_headers receipts
+  const tested = `amendments attestations batch_headers batches certificates eras fates genesis outcomes parcel_headers receipts
     bundles redemptions registrars rescue_records rescues results signatures submissions trees`;
   // This client signs each claim alone, so it never has to find where a bundle ends.
   expect(Object.keys(vectors).sort()).toEqual([...tested.split(/\s+/), "bundle_splits"].sort());
@@ -53,6 +53,13 @@ test.each(vectors.redemptions)("redeeming: $why", ({ rescue, encoding, hash, cla
   expect(rescued.learn([rescue], "log")).toBe(true);
   if (fate) expect(rescued.verifyFate(claim, proofs).fate).toBe(fate);
   else expect(() => rescued.verifyFate(claim, proofs)).toThrow();
+});
+
+test.each(vectors.outcomes)("outcomes: $why", ({ genesis, handovers, proof, encoding, claims, fates, verdict }) => {
+  const network = new Network(genesis);
+  network.learn(handovers, "log");
+  expect(bytesToHex(F.outcomeProof.encode(proof))).toBe(encoding);
+  expect(verdictOn(() => expect(network.verifyOutcomes(claims, proof).fates).toEqual(fates))).toBe(verdict);
 });
 
 test.each(vectors.registrars)("a genesis whose registrar has several keys", ({ value }) => {

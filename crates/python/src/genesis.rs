@@ -8,6 +8,7 @@ use pyo3::prelude::*;
 use serde_json::json;
 use tidemark_client::{may_be_of_a_later_era, unix_ms};
 use tidemark_types::api::BatchReply;
+use tidemark_types::outcome::OutcomeProof;
 use tidemark_types::{
     self as types, Claim, Epoch, Era, Fate, FateProof, Handover, Invalid, ProjectId, Receipt,
     SignedHeader, Teller, files,
@@ -199,6 +200,16 @@ impl Genesis {
                 .result(ProjectId(project), &proof)
                 .map(result_row)
         })
+    }
+
+    fn verify_outcomes(&self, claims: Vec<Given<Claim>>, proof: &str) -> PyResult<String> {
+        let proof: OutcomeProof = from_json(proof)?;
+        let fates: Vec<_> = self.verify(proof.statement.statement.epoch, |known| {
+            let excerpt = proof.unfold()?;
+            excerpt.statement().verify(known)?;
+            claims.iter().map(|it| excerpt.read(&it.0)).collect()
+        })?;
+        Ok(to_json(&fates))
     }
 
     fn verify_fate(&self, claim: Given<Claim>, proofs: &str) -> PyResult<String> {

@@ -17,6 +17,7 @@ from .shapes import (
     Fate,
     FateProof,
     Handover,
+    OutcomeProof,
     Page,
     ProjectResult,
     Receipt,
@@ -126,6 +127,11 @@ class Genesis:
     def verify_fate(self, claim: Claim, proofs: list[FateProof]) -> Fate:
         """The fate that proofs from consecutive batches establish, from the claim's epoch on."""
         return _rows.fate(self._native.verify_fate(claim, _text(proofs)))
+
+    def verify_outcomes(self, claims: Sequence[Claim], proof: OutcomeProof) -> list[Fate | None]:
+        """Each claim's fate in the batch of a statement, or `None` if that batch does not list it."""
+        fates = json.loads(self._native.verify_outcomes([*claims], _text(proof)))
+        return [Fate(it) if it else None for it in fates]
 
 
 def _text(value: Any) -> str:

@@ -369,3 +369,49 @@ class FateProof:
     batch: SignedHeader
     entries: list[Page[Entry]]
     results: list[Page[ProjectResult]]
+
+
+@dataclass(frozen=True)
+class Row:
+    project: int
+    epoch: int
+    hash: Bytes32
+    fate: Fate
+
+
+@dataclass(frozen=True)
+class Leaf:
+    """All that a batch lists of the submitters from `first` to `last`."""
+
+    first: int
+    last: int
+    rows: list[Row]
+
+
+@dataclass(frozen=True)
+class PlacedLeaf:
+    index: int
+    leaf: Leaf
+
+
+@dataclass(frozen=True)
+class Statement:
+    epoch: int
+    batch: Bytes32
+    voters: int
+    leaves: Commitment
+
+
+@dataclass(frozen=True)
+class SignedStatement:
+    statement: Statement
+    signature: bytes
+
+
+@dataclass(frozen=True)
+class OutcomeProof:
+    """A reply of `/v1/statement`."""
+
+    statement: SignedStatement
+    leaves: list[PlacedLeaf]
+    siblings: list[Bytes32]

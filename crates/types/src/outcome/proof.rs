@@ -59,6 +59,21 @@ pub struct Excerpt {
     branches: Branches,
 }
 
+impl Leaf {
+    /// The claim of each row, with its fate.
+    pub fn claims(&self) -> impl Iterator<Item = (Claim, Fate)> {
+        self.rows.iter().map(|row| {
+            let claim = Claim {
+                project: row.project,
+                epoch: row.epoch,
+                submitter: self.first,
+                hash: row.hash,
+            };
+            (claim, row.fate)
+        })
+    }
+}
+
 impl OutcomeProof {
     /// Checks the leaves against the statement's root.
     pub fn unfold(self) -> Result<Excerpt, Invalid> {

@@ -83,7 +83,7 @@ impl Attested {
     }
 
     /// The share of each validator of the committee of `epoch`, whatever the statement is about.
-    pub fn shares(&self, epoch: u64, statement: &Statement) -> Vec<SignaturePart> {
+    pub fn shares(&self, epoch: u64, statement: &impl Signable) -> Vec<SignaturePart> {
         let attesters = self.attesters(epoch);
         let sign = |secret: &Vec<u8>| attesters.attester(secret).unwrap().sign(statement);
         self.secrets(epoch).iter().map(sign).collect()

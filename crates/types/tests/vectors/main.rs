@@ -11,6 +11,7 @@ mod contract;
 mod eras;
 mod forgers;
 mod network;
+mod outcomes;
 mod proofs;
 mod redemptions;
 mod registrars;
@@ -105,6 +106,7 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
         ("rescues", rescues::vectors()),
         ("redemptions", redemptions::vectors()),
         ("attestations", attestations::vectors()),
+        ("outcomes", outcomes::vectors()),
     ]
 }
 
