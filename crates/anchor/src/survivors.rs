@@ -117,7 +117,7 @@ impl Survivors {
             let Some(mut parcel) = lane.read(hash) else {
                 return Ok(None);
             };
-            (hash, parcel.submissions) = (parcel.header().previous, Vec::new());
+            (hash, parcel.submissions) = (parcel.header().previous, Default::default());
             chain.push(parcel);
         }
         chain.reverse();

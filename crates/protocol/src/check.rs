@@ -9,8 +9,8 @@
 use std::sync::Arc;
 
 use tidemark_types::{
-    Bundle, Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, Submission,
-    ValidatorId, bundles,
+    BundleView, Catalogue, Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry,
+    ValidatorId,
 };
 
 use crate::message::Pull;
@@ -37,6 +37,15 @@ impl Authentic {
         self.hash
     }
 
+    /// Stores its snapshots in a catalogue, and lets go of its own copies.
+    pub fn number(&mut self, catalogue: &mut Catalogue) {
+        self.parcel = Arc::new(Parcel {
+            signed: self.signed,
+            shown: self.shown.clone(),
+            submissions: self.submissions.numbered(catalogue),
+        });
+    }
+
     pub fn shared(&self) -> Arc<Parcel> {
         self.parcel.clone()
     }
@@ -53,7 +62,7 @@ impl std::ops::Deref for Authentic {
 /// A parcel, and which of its submitters' signatures to check.
 pub(crate) struct Unchecked {
     pub parcel: Arc<Parcel>,
-    /// The index at which each bundle to check begins. A copy of a bundle that is already known to
+    /// The number of each bundle to check. A copy of a bundle that is already known to
     /// be genuine is left out.
     pub signatures: Vec<u32>,
     /// The registry of the parcel's epoch, by which all its submissions are judged, late ones too.
@@ -61,11 +70,8 @@ pub(crate) struct Unchecked {
 }
 
 impl Unchecked {
-    pub fn bundles_to_check(&self) -> impl Iterator<Item = Bundle<&[Submission]>> {
-        self.signatures.iter().map(|&place| {
-            let bundle = bundles(&self.parcel.submissions[place as usize..]).next();
-            bundle.expect("a bundle begins there")
-        })
+    pub fn bundles_to_check(&self) -> impl Iterator<Item = BundleView<'_>> + Clone {
+        (self.signatures.iter()).map(|&number| self.parcel.submissions.bundle(number))
     }
 
     /// Whether the submitters' signatures in an authentic parcel are genuine.
@@ -174,18 +180,15 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
             acks.check(genesis, *parcel, &mut checks)?;
         }
         for unchecked @ Unchecked {
-            parcel,
-            signatures,
-            registry,
+            parcel, registry, ..
         } in &task.parcels
         {
             if !matches!(task.purpose, Purpose::Recheck) {
                 authenticate(genesis, parcel, &mut checks)?;
             }
-            let submitter = |&place: &u32| parcel.submissions[place as usize].claim.submitter;
-            registry.prefetch(signatures.iter().map(submitter));
+            registry.prefetch(unchecked.bundles_to_check().map(BundleView::submitter));
             for bundle in unchecked.bundles_to_check() {
-                bundle.check(registry, &mut checks)?;
+                bundle.to_bundle().check(registry, &mut checks)?;
             }
         }
     }
@@ -193,8 +196,7 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
 }
 
 fn authenticate(genesis: &Genesis, parcel: &Parcel, checks: &mut Checks) -> Result<(), Invalid> {
-    let is_in_time = |it: &Submission| it.claim.window(genesis).contains(&parcel.header().epoch);
-    if !parcel.matches_header() || !parcel.submissions.iter().all(is_in_time) {
+    if !parcel.matches_header() || !parcel.is_in_time(genesis) {
         return Err(Invalid::Contents);
     }
     parcel.signed.check(genesis, checks)?;

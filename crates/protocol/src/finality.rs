@@ -338,7 +338,6 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &ChosenSu
         ledger: ledger.clone(),
         parcels: open.lanes.parcels_under(tips),
         order: outcome.next_order(ledger.order(cx.genesis.era()), &hints, cx.committee()),
-        presorted: open.presorter.sorted(),
         digests,
     }
 }

@@ -188,7 +188,7 @@ impl Network {
         Authentic::own(Arc::new(Parcel {
             signed,
             shown: None,
-            submissions,
+            submissions: submissions.into(),
         }))
     }
 

@@ -640,7 +640,7 @@ mod tests {
                 signatures: Vec::new(),
                 checkers: signers,
             };
-            let (submission, header) = (parcel.submissions[0], *parcel.header());
+            let (submission, header) = (parcel.submissions.at(0), *parcel.header());
             let parcel = Arc::new(AckedParcel { header, acks });
             Ok(Receipt::Acked {
                 submission,

@@ -64,15 +64,22 @@ pub fn unsigned_bundles(mut rest: &[Claim]) -> impl Iterator<Item = UnsignedBund
     })
 }
 
-/// How many of the first claims one signature covers. A bundle ends where its first claim comes
-/// again, so one that is sent twice is read as two.
+/// How many of the first claims one signature covers.
 fn first_bundle_len<'a>(mut claims: impl Iterator<Item = &'a Claim>) -> usize {
     let Some(first) = claims.next() else {
         return 0;
     };
-    let belongs =
-        |it: &&Claim| (it.submitter, it.epoch) == (first.submitter, first.epoch) && *it != first;
-    1 + claims.take(MAX_BUNDLE - 1).take_while(belongs).count()
+    let belongs = |(len, next): &(usize, &Claim)| may_follow(first, *len, next);
+    1 + (1..).zip(claims).take_while(belongs).count()
+}
+
+/// Whether `next` can join a bundle that has `len` claims so far. A bundle ends where its first claim
+/// comes again, so one that is sent twice is read as two.
+#[inline]
+pub(crate) fn may_follow(first: &Claim, len: usize, next: &Claim) -> bool {
+    len < MAX_BUNDLE
+        && (next.submitter, next.epoch) == (first.submitter, first.epoch)
+        && next != first
 }
 
 /// The claims of one bundle. Its encoding is what their submitter signs.
@@ -108,6 +115,11 @@ impl borsh::BorshSerialize for UnsignedBundle {
 }
 
 impl<S: Deref<Target = [Submission]>> Bundle<S> {
+    /// Wraps submissions that are known to be one bundle.
+    pub(crate) fn already_split(submissions: S) -> Self {
+        Self(submissions)
+    }
+
     /// The submitter of all its claims.
     pub fn submitter(&self) -> SubmitterId {
         self[0].claim.submitter

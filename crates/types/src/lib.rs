@@ -27,6 +27,7 @@ mod membership;
 pub mod merkle;
 pub mod meter;
 pub mod outcome;
+pub mod parallel;
 mod parcel;
 mod quorum;
 mod receipt;
@@ -36,7 +37,9 @@ mod registry;
 mod rescue;
 mod sieve;
 mod signature;
+mod snapshot;
 mod submission;
+mod submissions;
 mod testimony;
 
 pub use ack::{Ack, Acks};
@@ -45,8 +48,8 @@ pub use amendment::{
 };
 pub use amendment_log::{AmendmentLog, MissingAmendments};
 pub use batch::{
-    Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
-    Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
+    Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, EntryRow, FinalBatch,
+    Listing, PAGE, Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
 };
 pub use bundle::{
     Bundle, MAX_BUNDLE, UnsignedBundle, bundles, sign_bundles, spacer, unsigned_bundles,
@@ -70,7 +73,9 @@ pub use registry::{Access, Project, Registration, Registry, RegistryChange, Regi
 pub use rescue::{Rescue, Restart, SignedRescue};
 pub use sieve::Sieve;
 pub use signature::{Arithmetic, Checks, Domain, PublicKey, SecretKey, Signature};
+pub use snapshot::{Catalogue, Snapshot, SnapshotList};
 pub use submission::{Claim, Submission};
+pub use submissions::{BundleView, Submissions};
 pub use testimony::{Objections, SignedTestimony, Testimony};
 
 /// Gives a plain data type its binary and JSON forms.

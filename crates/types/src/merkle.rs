@@ -23,9 +23,23 @@ pub struct Tree {
 impl Tree {
     /// The tree with a leaf for each item.
     pub fn new<T: BorshSerialize>(items: impl IntoIterator<Item = T>) -> Self {
-        let mut builder = TreeBuilder::default();
-        items.into_iter().for_each(|item| builder.push(&item));
-        builder.finish()
+        Self::over(leaves(items))
+    }
+
+    /// The tree over leaves that are [hashed](leaves) already.
+    pub(crate) fn over(mut leaves: Vec<Hash>) -> Self {
+        // A tree may be kept for several epochs.
+        leaves.shrink_to_fit();
+        let mut levels = vec![leaves];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let (pairs, odd) = level.as_chunks();
+            let mut nodes = Hasher::for_so_many(level.len().div_ceil(2));
+            (pairs.iter()).for_each(|[left, right]| nodes.push(&node_bytes(left, right)));
+            let mut parents = nodes.finish();
+            parents.extend(odd);
+            levels.push(parents);
+        }
+        Self { levels }
     }
 
     /// The hash that commits to every leaf.
@@ -61,6 +75,14 @@ impl Tree {
     }
 }
 
+/// The hash of each item's leaf.
+pub(crate) fn leaves<T: BorshSerialize>(items: impl IntoIterator<Item = T>) -> Vec<Hash> {
+    let items = items.into_iter();
+    let mut leaves = Hasher::for_so_many(items.size_hint().0);
+    items.for_each(|item| leaves.push(&(LEAF, item)));
+    leaves.finish()
+}
+
 /// Makes a [`Tree`] from items that come one at a time.
 #[derive(Default)]
 pub(crate) struct TreeBuilder {
@@ -72,23 +94,12 @@ impl TreeBuilder {
         self.leaves.push(&(LEAF, item));
     }
 
-    pub fn finish(mut self) -> Tree {
-        let mut levels = vec![self.leaves.take()];
-        let mut nodes = self.leaves;
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let (pairs, odd) = level.as_chunks();
-            pairs
-                .iter()
-                .for_each(|[left, right]| nodes.push(&(NODE, left, right)));
-            let mut parents = nodes.take();
-            parents.extend(odd);
-            levels.push(parents);
-        }
-        Tree { levels }
+    pub fn finish(self) -> Tree {
+        Tree::over(self.leaves.finish())
     }
 }
 
-/// Hashes the encodings of many values, several in parallel where the processor has SIMD for it.
+/// Hashes the encodings of many values. A processor with AVX-512 takes sixteen of one length at once.
 #[derive(Default)]
 struct Hasher {
     hashes: Vec<Hash>,
@@ -98,32 +109,35 @@ struct Hasher {
 }
 
 impl Hasher {
-    /// How many messages AVX-512 hashes at once.
-    const WIDTH: usize = 16;
+    const MOST_WAITING: usize = 32;
 
+    fn for_so_many(values: usize) -> Self {
+        Self {
+            hashes: Vec::with_capacity(values),
+            waiting: Vec::with_capacity(128 * Self::MOST_WAITING),
+            places: Vec::with_capacity(Self::MOST_WAITING),
+        }
+    }
+
+    #[inline]
     fn push(&mut self, value: &impl BorshSerialize) {
         let start = self.waiting.len();
         value
             .serialize(&mut self.waiting)
             .expect("writing to memory cannot fail");
         self.places.push(start..self.waiting.len());
-        if self.places.len() == Self::WIDTH {
+        if self.places.len() == Self::MOST_WAITING {
             self.hash_waiting();
         }
     }
 
-    /// The hash of each value pushed since the last call.
-    fn take(&mut self) -> Vec<Hash> {
+    fn finish(mut self) -> Vec<Hash> {
         self.hash_waiting();
-        std::mem::take(&mut self.hashes)
+        self.hashes
     }
 
     fn hash_waiting(&mut self) {
-        let messages: Vec<_> = self
-            .places
-            .drain(..)
-            .map(|place| &self.waiting[place])
-            .collect();
+        let messages = Vec::from_iter(self.places.drain(..).map(|place| &self.waiting[place]));
         let digests = Sha256::hash_many(&messages, &Sequential);
         self.hashes
             .extend(digests.into_iter().map(|digest| Hash(digest.0)));
@@ -243,10 +257,14 @@ impl Branches {
 }
 
 fn node(left: &Hash, right: &Hash) -> Hash {
+    Hash::of(&node_bytes(left, right))
+}
+
+fn node_bytes(left: &Hash, right: &Hash) -> [u8; 65] {
     let mut bytes = [NODE; 65];
     bytes[1..33].copy_from_slice(&left.0);
     bytes[33..].copy_from_slice(&right.0);
-    Hash::of(&bytes)
+    bytes
 }
 
 #[cfg(test)]

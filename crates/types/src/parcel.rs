@@ -4,14 +4,11 @@
 //! chain, called its lane. Two different parcels at the same height are evidence of a fork.
 
 use std::collections::BTreeMap;
-use std::io;
-
-use borsh::BorshDeserialize;
 
 use crate::merkle::Tree;
 use crate::{
     Acks, Checks, Domain, Epoch, Genesis, Hash, Height, Invalid, Limits, Membership, SecretKey,
-    Signature, Submission, ValidatorId, data,
+    Signature, Submission, Submissions, ValidatorId, data,
 };
 
 data! {
@@ -61,8 +58,8 @@ data! {
         /// past its last certificate, so publishing a new one lets it go on.
         pub shown: Option<Certificate>,
         /// The submissions.
-        #[borsh(deserialize_with = "read_submissions")]
-        pub submissions: Vec<Submission>,
+        #[schema(value_type = Vec<Submission>)]
+        pub submissions: Submissions,
     }
 
     /// Proof that a validator forked its lane (equivocated): two different headers that it signed
@@ -74,17 +71,6 @@ data! {
         /// Another with the same epoch, lane and height.
         pub second: SignedParcelHeader,
     }
-}
-
-/// Reads a parcel's submissions into no more memory than they need, since they are kept for an epoch.
-/// The library would grow the list by doubling it.
-fn read_submissions(reader: &mut impl io::Read) -> io::Result<Vec<Submission>> {
-    let count = u32::deserialize_reader(reader)?;
-    let mut submissions = Vec::with_capacity(count.min(Limits::LARGEST_PARCEL) as usize);
-    for _ in 0..count {
-        submissions.push(Submission::deserialize_reader(reader)?);
-    }
-    Ok(submissions)
 }
 
 impl ParcelHeader {
@@ -128,7 +114,7 @@ impl Parcel {
 
     /// The tree whose root the header should hold.
     pub fn tree(&self) -> Tree {
-        Tree::new(&self.submissions)
+        Tree::new(self.submissions.iter())
     }
 
     /// Whether the submissions and the certificate are those that the header commits to.
@@ -137,6 +123,15 @@ impl Parcel {
         header.count as usize == self.submissions.len()
             && header.shown == self.shown.as_ref().map(Certificate::hash)
             && header.root == self.tree().root()
+    }
+
+    /// Whether this parcel's epoch is in the [window](crate::Claim::window) of each of its claims.
+    pub fn is_in_time(&self, membership: &Membership) -> bool {
+        self.submissions.bundles().all(|bundle| {
+            let first = self.submissions.snapshot(bundle.indexes().start);
+            let window = first.claimed_by(bundle.submitter()).window(membership);
+            window.contains(&self.header().epoch)
+        })
     }
 
     /// Checks that these parcels are the start of a lane, as its owner signed it, and within the limits
@@ -192,8 +187,7 @@ impl Parcel {
             if !checks.all_pass() {
                 return Err(Invalid::Signature);
             }
-            let is_in_time = |it: &Submission| it.claim.window(signers).contains(&epoch);
-            if !parcel.matches_header() || !parcel.submissions.iter().all(is_in_time) {
+            if !parcel.matches_header() || !parcel.is_in_time(signers) {
                 return Err(Invalid::Contents);
             }
         }

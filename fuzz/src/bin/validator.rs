@@ -15,8 +15,8 @@ use tidemark_fuzz::{HEAP, sow};
 use tidemark_protocol::subset::Hint;
 use tidemark_protocol::{Cover, Cursor, Digest, Input, Message, Packet, Pull, Push, Tip};
 use tidemark_types::{
-    Ack, Certificate, Epoch, FinalBatch, Hash, Height, News, Parcel, ParcelHeader, Receipt, SecretKey, ValidatorId,
-    ValidatorSet, decode, encode, merkle,
+    Ack, Certificate, Epoch, FinalBatch, Hash, Height, News, Parcel, ParcelHeader, Receipt,
+    SecretKey, ValidatorId, ValidatorSet, decode, encode, merkle,
 };
 
 /// It also runs a real validator under its key, so that it can be taken seriously.
@@ -232,7 +232,10 @@ impl Liar {
                     };
                     self.say(to, Message::News(news.into()));
                     self.say(to, Message::Batches(vec![bytes]));
-                    self.say(to, Message::NoBatches(batch.epoch().next(), Some(batch.epoch())));
+                    self.say(
+                        to,
+                        Message::NoBatches(batch.epoch().next(), Some(batch.epoch())),
+                    );
                 }
             }
             Move::Parcel {
@@ -261,7 +264,7 @@ impl Liar {
                 let parcel = Arc::new(Parcel {
                     signed,
                     shown: None,
-                    submissions,
+                    submissions: submissions.into(),
                 });
                 self.forged.push(parcel.clone());
                 self.say(
@@ -426,19 +429,19 @@ fn check(bytes: &[u8]) {
     let mut promises: Vec<_> = mesh
         .receipts
         .iter()
-        .map(|it| (it.claim(), it.deadline()))
+        .map(|it| (*it.claim(), it.deadline()))
         .collect();
     for parcel in liar.forged.iter().filter(|parcel| liar.can_certify(parcel)) {
         promises.extend(
             parcel
                 .submissions
                 .iter()
-                .map(|it| (&it.claim, parcel.header().epoch)),
+                .map(|it| (it.claim, parcel.header().epoch)),
         );
     }
     for (claim, deadline) in promises {
         if let Some(in_time) = archive.get(..=deadline.0 as usize) {
-            assert_eq!(in_time.iter().filter(|batch| batch.lists(claim)).count(), 1);
+            assert_eq!(in_time.iter().filter(|it| it.lists(&claim)).count(), 1);
         }
     }
 }

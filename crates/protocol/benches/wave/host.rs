@@ -78,8 +78,8 @@ fn is_bulk(packet: &Packet) -> bool {
     (packet.messages.first()).is_some_and(|it| it.channel() == Channel::Bulk)
 }
 
-fn thread_ns() -> u64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
+fn process_ns() -> u64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
     (time.tv_sec * 1_000_000_000 + time.tv_nsec) as u64
 }
 
@@ -215,8 +215,8 @@ impl Host {
     /// Does and times some work. Returns the price of its signatures, and its result.
     fn time<T>(&mut self, name: String, work: impl FnOnce(&mut Self) -> T) -> (u64, T) {
         _ = PRICES.map(|(operation, _)| operation.take_count());
-        let (began, result, mut price_ns) = (thread_ns(), work(self), 0);
-        *self.spent_ns.entry(name).or_default() += thread_ns() - began;
+        let (began, result, mut price_ns) = (process_ns(), work(self), 0);
+        *self.spent_ns.entry(name).or_default() += process_ns() - began;
         for (total, (operation, ns)) in self.counts.iter_mut().zip(PRICES) {
             let count = operation.take_count();
             *total += count;

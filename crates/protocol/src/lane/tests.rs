@@ -172,12 +172,12 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
     let net = Network::new();
     let good = net.parcel(None, &claims(0..3));
     let forged = net.edit(&good, |parcel| {
-        parcel.submissions[1].claim.hash.0[0] ^= 1;
+        parcel.submissions.edit(|it| it[1].claim.hash.0[0] ^= 1);
         parcel.signed.header.root = parcel.tree().root();
     });
     let bad = [
         forged,
-        net.edit(&good, |parcel| parcel.submissions.swap(0, 1)),
+        net.edit(&good, |parcel| parcel.submissions.edit(|it| it.swap(0, 1))),
         net.edit(&good, |parcel| parcel.signed.header.epoch = Epoch(3)),
         net.parcel(None, &[claim(0, 1, 1)]),
         net.parcel(

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_types::api::RedeemRequest;
-use tidemark_types::{AmendmentLog, Epoch, Genesis, Hash, Parcel, Receipt, ValidatorId, bundles};
+use tidemark_types::{AmendmentLog, Epoch, Genesis, Hash, Parcel, Receipt, ValidatorId};
 
 use super::granting::{Granted, OldRegistries, grant};
 use super::listings::Listings;
@@ -189,9 +189,10 @@ impl Review {
             let Some(parcel) = kept.or_else(|| books.parcels.pop_front()) else {
                 break;
             };
-            let unlisted = bundles(&parcel.submissions)
+            let unlisted = (parcel.submissions.bundles())
                 .filter(|bundle| !bundle.iter().all(|it| listings.lists(&it.claim)));
-            (petition.bundles).extend(unlisted.map(|it| (parcel.header().epoch, it.to_vec())));
+            (petition.bundles)
+                .extend(unlisted.map(|it| (parcel.header().epoch, it.iter().collect())));
         }
         (books.petitioned > 0 || petition != Petition::default()).then_some(petition)
     }

@@ -49,7 +49,7 @@ pub(super) fn grant(
     }
     let receipts = RedeemRequest::of(&petition.receipts);
     receipts.verify(genesis).ok()?;
-    let mut granted = Vec::from_iter(receipts.claims().map(|it| (*it, usize::MAX)));
+    let mut granted = Vec::from_iter(receipts.claims().map(|it| (it, usize::MAX)));
     for (epoch, submissions) in &petition.bundles {
         let (registry, era) = (
             registries.of(genesis, log, *epoch)?,

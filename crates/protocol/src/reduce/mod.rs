@@ -5,14 +5,12 @@
 //! it. So every honest validator computes the same bytes, and their signatures on it add up to a
 //! quorum.
 //!
-//! `sorted.rs` sorts the parcels' claims and drops duplicates, and `presort.rs` does most of that
-//! ahead of time. `count.rs` turns the sorted claims into entries and results. This file builds the
-//! header, whose *schedule* says which epochs are open next and which lanes are barred in them.
+//! `grouped.rs` gathers the parcels' claims by project, and `count.rs` turns them into entries and
+//! results. This file builds the header, whose *schedule* says which epochs are open next and which lanes are barred in them.
 
 mod count;
-mod presort;
+mod grouped;
 mod salvage;
-mod sorted;
 #[cfg(test)]
 mod tests;
 
@@ -25,9 +23,8 @@ use tidemark_types::{
 };
 
 use self::count::{Contents, count};
-pub(crate) use self::presort::{Merge, Presorter};
+use self::grouped::GroupedClaims;
 pub use self::salvage::{Recipe, Remains};
-pub(crate) use self::sorted::SortedClaims;
 use crate::SignedDigest;
 use crate::check::Authentic;
 use crate::ledger::Ledger;
@@ -43,8 +40,6 @@ pub(crate) struct Reduction {
     pub parcels: Vec<Authentic>,
     /// The order of the validators for the next epoch.
     pub order: Order,
-    /// Claims that were sorted beforehand. They save time, and never change the batch.
-    pub presorted: Arc<SortedClaims>,
 }
 
 impl Reduction {
@@ -53,14 +48,14 @@ impl Reduction {
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
         let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
         let redeemed = crate::owed::agreed(&self.digests, genesis.committee());
-        let claims = self.presorted.exactly(&self.parcels).and(&redeemed);
+        let claims = GroupedClaims::new(&self.parcels, &redeemed);
         let is_listed = if reads_old_batches(&self.digests, genesis.committee()) {
             Ledger::lists
         } else {
             Ledger::lists_since_rescue
         };
         let gives_results = !is_void(&self.digests, genesis.committee());
-        let contents = count(&claims, epoch, gives_results, |claim| {
+        let contents = count(claims, epoch, gives_results, |claim| {
             is_listed(&self.ledger, claim)
         });
         let forks = self.forks();

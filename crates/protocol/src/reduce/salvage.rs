@@ -11,7 +11,7 @@ use tidemark_types::{Claim, Committee, Epoch, FinalBatch, Genesis, Hash, Paged, 
 
 use super::Reduction;
 use super::count::count;
-use super::sorted::SortedClaims;
+use super::grouped::GroupedClaims;
 use crate::Record;
 use crate::check::Authentic;
 
@@ -93,11 +93,11 @@ impl Remains {
         let ignored = earlier.partition_point(|it| it.epoch() < header.schedule.floor);
         // The batch, or else whether these gave too many entries.
         let compute = |parcels: &[Authentic], redeemed: &[Claim]| {
-            let claims = SortedClaims::default().with(parcels).and(redeemed);
             let mut has_too_many = false;
             for first in BTreeSet::from([0, ignored]) {
                 let is_listed = |claim: &Claim| earlier[first..].iter().any(|it| it.lists(claim));
-                let contents = count(&claims, header.epoch, header.results.count > 0, is_listed);
+                let claims = GroupedClaims::new(parcels, redeemed);
+                let contents = count(claims, header.epoch, header.results.count > 0, is_listed);
                 let (results, entries) = (Paged::new(contents.results), contents.entries);
                 if (results.commitment(), entries.commitment()) == (header.results, header.entries)
                 {
@@ -111,9 +111,7 @@ impl Remains {
             }
             Err(has_too_many)
         };
-        // A lying signer's recipe may have its claims in any order.
-        let is_apt = |it: &&Recipe| it.epoch == header.epoch && it.redeemed.is_sorted();
-        (recipes.iter().filter(is_apt))
+        (recipes.iter().filter(|it| it.epoch == header.epoch))
             .find_map(|it| compute(&self.under(&it.tips), &it.redeemed).ok())
             .or_else(|| self.guess(|parcels| compute(parcels, &[])))
     }

@@ -3,12 +3,14 @@ use std::collections::BTreeSet;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_types::{Claim, Entry, Listing, ProjectId, ProjectResult, Totals, ValidatorId};
+use tidemark_types::{
+    Catalogue, Claim, Commitment, Entry, Listing, ProjectId, ProjectResult, Signature, Submission,
+    Totals, ValidatorId,
+};
 
 use super::*;
 use crate::Digest;
-use crate::fixtures::{LIMITS, Network, claim, no_signatures};
-use crate::lane::Lane;
+use crate::fixtures::{Network, claim, no_signatures};
 
 /// Reduces the next epoch from one parcel for each list of claims, under three digests with these clocks.
 fn reduce(
@@ -42,7 +44,6 @@ fn reduce(
         digests: (0..).zip(clocks).map(digest).collect(),
         parcels: (0..).zip(lanes).map(parcel).collect(),
         order: ledger.schedule().into(),
-        presorted: Arc::default(),
     };
     let (batch, _) = reduction.run(&net.genesis);
     ledger.push(Arc::new(batch.clone().with_signatures(no_signatures())));
@@ -203,7 +204,7 @@ fn a_fork_bars_its_lane_from_the_epoch_opened_next_and_false_evidence_does_not()
 fn plain_count(ledger: &Ledger, parcels: &[Authentic]) -> (Vec<Entry>, Vec<ProjectResult>, Totals) {
     let claims: BTreeSet<_> = parcels
         .iter()
-        .flat_map(|p| &p.submissions)
+        .flat_map(|p| p.submissions.iter())
         .map(|s| s.claim)
         .collect();
     let is_late = |claim: &Claim| claim.epoch < ledger.next_epoch();
@@ -299,7 +300,7 @@ fn random_claims(rng: &mut ChaCha8Rng, epoch: u64) -> Vec<Claim> {
 }
 
 #[test]
-fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
+fn however_the_parcels_were_numbered_the_count_is_the_plain_one() {
     let net = Network::new();
     for seed in 0..100 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
@@ -311,20 +312,27 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
                 .map(|claims| net.parcel(None, claims))
                 .collect();
 
-            // Parcels come in any order, some of them twice, and some are then left out of the batch.
-            let mut sorted = SortedClaims::default();
-            for _ in 0..rng.random_range(0..6) {
-                parcels.shuffle(rng);
-                sorted = sorted.with(&parcels[..rng.random_range(0..5)]);
+            // Parcels come in any order, and some are then left out of the batch. All are numbered
+            // together, or else some are numbered apart and some not at all.
+            parcels.shuffle(rng);
+            let mut catalogues = [Catalogue::default(), Catalogue::default()];
+            for parcel in &mut parcels {
+                if let Some(catalogue) = catalogues.get_mut(rng.random_range(0..=seed as usize % 3))
+                {
+                    parcel.number(catalogue);
+                }
             }
             for agreed in [&parcels[..], &parcels[1..], &parcels[6..]] {
                 let Contents {
                     entries,
                     results,
                     totals,
-                } = count(&sorted.exactly(agreed), ledger.next_epoch(), true, |it| {
-                    ledger.lists_since_rescue(it)
-                });
+                } = count(
+                    GroupedClaims::new(agreed, &[]),
+                    ledger.next_epoch(),
+                    true,
+                    |it| ledger.lists_since_rescue(it),
+                );
                 let found = (entries.to_vec(), results, totals);
                 assert_eq!(found, plain_count(ledger, agreed), "seed {seed}");
             }
@@ -334,34 +342,64 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
     }
 }
 
+/// One project has more hashes than a part has rows, and the others fill several parts. Claims repeat,
+/// conflict, and name epochs from long ago, of which some are listed already.
 #[test]
-fn only_certified_parcels_are_sorted_early_and_by_one_merge_at_a_time() {
-    let net = Network::new();
-    let (mut lane, mut presorter) = (
-        Lane::new(LIMITS, false, Default::default()),
-        Presorter::default(),
+fn an_epoch_of_many_parts_is_counted_as_each_project_would_be_alone() {
+    const PROJECTS: u32 = 40;
+    let (net, rng, epoch) = (
+        Network::new(),
+        &mut ChaCha8Rng::seed_from_u64(1),
+        Epoch(1000),
     );
-    let next = |presorter: &mut Presorter, lane: &Lane| {
-        presorter.next_merge([(ValidatorId(0), lane)].into_iter())
+    let draw = |_| {
+        let project = rng.random_range(0..2 * PROJECTS).saturating_sub(PROJECTS);
+        let content = rng.random_range(0..if project == 0 { u32::MAX } else { 9 });
+        let age = rng.random_range(0..10_000u64).saturating_sub(9000);
+        Claim {
+            project: ProjectId(project),
+            hash: Hash::of(&content.saturating_sub(6).to_le_bytes()),
+            ..claim(rng.random_range(0..5000), epoch.0 - age, 0)
+        }
     };
-    let first = net.parcel(None, &[claim(0, 0, 1), claim(1, 0, 1)]);
-    lane.add(first.clone(), true).unwrap();
-    assert!(next(&mut presorter, &lane).is_none());
+    let claims = Vec::from_iter((0..10 * count::PART_ROWS).map(draw));
+    let is_listed = |claim: &Claim| claim.submitter.0.is_multiple_of(3);
+    let counted = |claims: Vec<Claim>| {
+        let signature = Signature([0; 64]);
+        let submissions = claims
+            .into_iter()
+            .map(|claim| Submission { claim, signature });
+        let mut parcel = net.parcel_of(None, submissions.collect());
+        parcel.number(&mut Catalogue::default());
+        count(GroupedClaims::new(&[parcel], &[]), epoch, true, is_listed)
+    };
+    let of_project = |project| claims.iter().filter(move |it| it.project.0 == project);
+    let alone = Vec::from_iter((0..PROJECTS).map(|it| counted(of_project(it).copied().collect())));
 
-    let second = net.showing(&net.parcel(Some(&first), &[claim(2, 0, 1)]), &first);
-    lane.add(second.clone(), true).unwrap();
-    let merge = next(&mut presorter, &lane).unwrap();
-    lane.add(
-        net.showing(&net.parcel(Some(&second), &[claim(3, 0, 1)]), &second),
-        true,
-    )
-    .unwrap();
-    assert!(next(&mut presorter, &lane).is_none());
-
-    presorter.on_merged(merge.run());
-    assert_eq!(presorter.sorted().len(), 2);
-    let merge = next(&mut presorter, &lane).unwrap();
-    presorter.on_merged(merge.run());
-    assert_eq!(presorter.sorted().len(), 3);
-    assert!(next(&mut presorter, &lane).is_none());
+    let whole = counted(claims.clone());
+    let entries = Vec::from_iter(alone.iter().flat_map(|it| it.entries.iter()));
+    assert!(whole.entries.iter().eq(entries.iter().copied()));
+    assert_eq!(whole.entries.commitment(), Commitment::of(&entries));
+    let kept = claims
+        .iter()
+        .filter(|it| it.epoch == epoch || !is_listed(it));
+    assert!(
+        entries
+            .iter()
+            .map(|it| &it.claim)
+            .eq(BTreeSet::from_iter(kept))
+    );
+    assert!(
+        whole
+            .results
+            .iter()
+            .eq(alone.iter().flat_map(|it| &it.results))
+    );
+    let sum = |field: fn(&Totals) -> u32| alone.iter().map(|it| field(&it.totals)).sum();
+    let totals = Totals {
+        late: sum(|it| it.late),
+        conflict: sum(|it| it.conflict),
+        no_consensus: sum(|it| it.no_consensus),
+    };
+    assert_eq!(whole.totals, totals);
 }

@@ -85,7 +85,8 @@ impl Orphans {
             match oldest.get_mut().pop() {
                 Some(parcel) => {
                     looked_up += parcel.submissions.len();
-                    for bundle in bundles(&parcel.submissions).filter(|it| it.iter().any(is_orphan))
+                    for bundle in
+                        bundles(&parcel.submissions.to_vec()).filter(|it| it.iter().any(is_orphan))
                     {
                         size += bundle.len();
                         self.pending.push(bundle.shared());

@@ -12,7 +12,8 @@
 //! So a submission takes about 72 bytes alone, and 28 in a bundle of three, in place of 112.
 
 use tidemark_types::{
-    Claim, Epoch, Hash, MAX_BUNDLE, ProjectId, Signature, Submission, SubmitterId, bundles,
+    BundleView, Claim, Epoch, Hash, MAX_BUNDLE, ProjectId, Signature, Snapshot, Submission,
+    Submissions, SubmitterId,
 };
 
 use super::fields::{MAX_PACKET, Malformed, put, put_number, take, take_number};
@@ -48,33 +49,37 @@ impl Table {
         &mut self.0[place]
     }
 
-    pub fn shorten(&mut self, submissions: &[Submission], out: &mut Vec<u8>) {
+    pub fn shorten(&mut self, submissions: &Submissions, out: &mut Vec<u8>) {
+        // Most hashes are left out, and most numbers are short.
+        out.reserve(68 * submissions.bundles().len() + 8 * submissions.len());
         put_number(submissions.len() as u64, out);
-        let mut last_epoch = 0;
-        for group in submissions.chunk_by(|one, next| one.claim.epoch == next.claim.epoch) {
-            let Epoch(epoch) = group[0].claim.epoch;
-            put_number(group.len() as u64, out);
-            put_number(epoch ^ last_epoch, out);
-            last_epoch = epoch;
-            for bundle in bundles(group) {
-                for (index, submission) in bundle.iter().enumerate() {
-                    self.put_submission(submission, index == 0, out);
-                }
-            }
+        let epoch_of = |bundle: &BundleView| submissions.snapshot(bundle.indexes().start).epoch.0;
+        let (bundles, mut last_epoch) = (Vec::from_iter(submissions.bundles()), 0);
+        for group in bundles.chunk_by(|one, next| epoch_of(one) == epoch_of(next)) {
+            let count: usize = group.iter().map(|it| it.indexes().len()).sum();
+            put_number(count as u64, out);
+            put_number(epoch_of(&group[0]) ^ last_epoch, out);
+            last_epoch = epoch_of(&group[0]);
+            group.iter().for_each(|it| self.put_bundle(*it, out));
         }
     }
 
-    fn put_submission(&mut self, submission: &Submission, has_signature: bool, out: &mut Vec<u8>) {
-        let Submission { claim, signature } = submission;
-        let has_hash = self.slot(claim.project).replace(claim.hash) != Some(claim.hash);
-        let flags = (u64::from(has_signature) * HAS_SIGNATURE) | (u64::from(has_hash) * HAS_HASH);
-        put_number((u64::from(claim.project.0) << FLAG_BITS) | flags, out);
-        if has_hash {
-            put(&claim.hash, out);
-        }
-        if has_signature {
-            put_number(claim.submitter.0.into(), out);
-            put(signature, out);
+    fn put_bundle(&mut self, bundle: BundleView, out: &mut Vec<u8>) {
+        for (index, Snapshot { project, hash, .. }) in bundle.snapshots().enumerate() {
+            let (has_signature, has_hash) = (
+                index == 0,
+                self.slot(*project).replace(*hash) != Some(*hash),
+            );
+            let flags =
+                (u64::from(has_signature) * HAS_SIGNATURE) | (u64::from(has_hash) * HAS_HASH);
+            put_number((u64::from(project.0) << FLAG_BITS) | flags, out);
+            if has_hash {
+                put(hash, out);
+            }
+            if has_signature {
+                put_number(bundle.submitter().0.into(), out);
+                put(bundle.signature(), out);
+            }
         }
     }
 

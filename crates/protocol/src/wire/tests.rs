@@ -52,7 +52,7 @@ fn parcel(epoch: u64, height: usize, submissions: &[Submission]) -> Arc<Parcel> 
     Arc::new(Parcel {
         signed: SignedParcelHeader { header, signature },
         shown: (height % 3 == 2).then(certificate),
-        submissions: submissions.to_vec(),
+        submissions: submissions.into(),
     })
 }
 

@@ -17,7 +17,9 @@ fn assert_is_computed_again(extras: u8, has_recipe: bool) {
     records.retain(|it| it.lane().is_some_and(|it| it.0 == epoch));
     for content in 0..extras {
         let mut extra = Parcel::clone(&records[0].parcels()[0]);
-        extra.submissions[0].claim.hash = Hash::of(&[content]);
+        extra
+            .submissions
+            .edit(|it| it[0].claim.hash = Hash::of(&[content]));
         extra.signed.header.root = extra.tree().root();
         records.push(Record::Parcel(Arc::new(extra)));
     }

@@ -78,7 +78,7 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
             2 => vec![with(vec![newest; limits.parcel_submissions as usize + 1])],
             3 => vec![with(vec![newest; limits.submitter_quota as usize + 1])],
             4 => vec![Parcel {
-                submissions: vec![newest],
+                submissions: vec![newest].into(),
                 ..real.clone()
             }],
             5 => run(
@@ -142,7 +142,7 @@ fn pack_copies(kit: &mut Kit, mail: &mut Mail, is_time: impl Fn(&Kit, Epoch) -> 
             && !parcel.header().closes
             && is_time(kit, parcel.header().epoch)
         {
-            kit.submit(parcel.submissions.clone());
+            kit.submit(parcel.submissions.to_vec());
             letter.delay_ms += 100;
         }
     }
@@ -305,6 +305,6 @@ pub(super) fn pack(
     Parcel {
         signed: header.sign(&kit.genesis, &kit.key),
         shown,
-        submissions,
+        submissions: submissions.into(),
     }
 }

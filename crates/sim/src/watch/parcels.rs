@@ -40,8 +40,8 @@ impl Parcels {
             let registry = registries
                 .get(&parcel.header().epoch)
                 .unwrap_or(genesis.registry());
-            let are_known =
-                bundles(&parcel.submissions).all(|it| it.check(registry, &mut checks).is_ok());
+            let are_known = bundles(&parcel.submissions.to_vec())
+                .all(|it| it.check(registry, &mut checks).is_ok());
             if forged.contains(&parcel.header().previous) || !are_known || !checks.all_pass() {
                 forged.insert(*hash);
             }
@@ -92,7 +92,7 @@ impl Parcels {
         let claims = || {
             chain
                 .iter()
-                .flat_map(|parcel| &parcel.submissions)
+                .flat_map(|parcel| parcel.submissions.iter())
                 .map(|s| s.claim)
         };
         let mut used = BTreeMap::<SubmitterId, u32>::new();

@@ -51,7 +51,7 @@ async fn leave_a_parcel_in(rig: &Rig, epoch: Epoch, claims: &[Claim]) -> Epoch {
     let parcel = Parcel {
         signed: header.sign(genesis, &owner),
         shown: None,
-        submissions,
+        submissions: submissions.into(),
     };
     let deposit = Deposit::new(genesis, &header, &owner).unwrap();
     (log.offer_parcels(&[Arc::new(parcel)], &deposit).await).unwrap();
@@ -250,7 +250,7 @@ async fn a_signer_leaves_a_lane_of_over_48_mib_with_the_log_and_another_copies_i
         let parcel = Parcel {
             signed: header.sign(genesis, &key_of(&rig, lane)),
             shown: None,
-            submissions: submissions.clone(),
+            submissions: submissions.clone().into(),
         };
         let group = encode(&vec![Record::Parcel(Arc::new(parcel))]);
         wal.append(&group, u64::MAX, 0).unwrap();

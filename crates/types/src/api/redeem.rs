@@ -37,9 +37,9 @@ impl RedeemRequest {
     }
 
     /// The claim of each receipt, and those of each parcel.
-    pub fn claims(&self) -> impl Iterator<Item = &Claim> {
-        let packed = self.parcels.iter().flat_map(|it| &it.submissions);
-        (self.receipts.iter().map(Receipt::claim)).chain(packed.map(|it| &it.claim))
+    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+        let packed = self.parcels.iter().flat_map(|it| it.submissions.iter());
+        (self.receipts.iter().map(|it| *it.claim())).chain(packed.map(|it| it.claim))
     }
 
     /// Checks each receipt, and that each parcel is as its owner signed it. The submitters' signatures in

@@ -7,22 +7,21 @@
 
 use std::collections::BTreeMap;
 
-use super::entries::{EntryRow, Statement};
-use super::{Entries, EntriesBuilder, Entry, Listing};
+use super::{Entries, EntriesBuilder, Entry, EntryRow, Listing};
 use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
-const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Conflict];
+const LISTINGS: u64 = Listing::ALL.len() as u64;
 
 /// The most bytes that one entry can take: it has a group to itself, the largest numbers, and a new
 /// hash.
 pub(crate) const MOST_ENTRY_BYTES: usize = (5 + 10 + 1) + 5 + 1 + 32;
 
-/// Encodes entries. The batch waits for this, so it looks at each statement only once in a group.
+/// Encodes entries. The batch waits for this, so it looks up each snapshot's hash only once in a group.
 pub(super) fn write(entries: &Entries, out: &mut Vec<u8>) {
-    let statement = |row: &EntryRow| &entries.statements[row.statement as usize];
-    let key = |row: &EntryRow| (statement(row).project, statement(row).epoch);
-    // Each statement's code, and the number of the group in which it has that code.
-    let mut codes = vec![(0, usize::MAX); entries.statements.len()];
+    let snapshot = |row: &EntryRow| &entries.snapshots[row.snapshot()];
+    let key = |row: &EntryRow| (snapshot(row).project, snapshot(row).epoch);
+    // For each snapshot, its hash's index, and the number of the group in which it has that index.
+    let mut indexes = vec![(0, usize::MAX); entries.snapshots.len()];
     out.reserve(4 * entries.len());
     for (number, group) in entries.rows.chunk_by(|a, b| key(a) == key(b)).enumerate() {
         let (project, epoch) = key(&group[0]);
@@ -31,30 +30,18 @@ pub(super) fn write(entries: &Entries, out: &mut Vec<u8>) {
         write_number(group.len() as u64, out);
         let (mut hashes, mut last) = (BTreeMap::new(), 0);
         for row in group {
-            write_number((row.submitter.0 - last).into(), out);
-            last = row.submitter.0;
-            match &mut codes[row.statement as usize] {
-                (code, group) if *group == number => write_number(*code, out),
-                unknown => *unknown = (write_statement(statement(row), &mut hashes, out), number),
+            write_number((row.submitter().0 - last).into(), out);
+            last = row.submitter().0;
+            let ((index, known_in), fresh) = (&mut indexes[row.snapshot()], hashes.len() as u64);
+            if std::mem::replace(known_in, number) != number {
+                *index = *hashes.entry(snapshot(row).hash).or_insert(fresh);
+            }
+            write_number(*index * LISTINGS + row.listing() as u64, out);
+            if *index == fresh {
+                out.extend(snapshot(row).hash.0);
             }
         }
     }
-}
-
-/// Writes a statement's code, and its hash if that is not yet among the group's. Returns the code.
-fn write_statement(
-    Statement { hash, listing, .. }: &Statement,
-    hashes: &mut BTreeMap<Hash, u64>,
-    out: &mut Vec<u8>,
-) -> u64 {
-    let fresh = hashes.len() as u64;
-    let index = *hashes.entry(*hash).or_insert(fresh);
-    let code = index * LISTINGS.len() as u64 + *listing as u64;
-    write_number(code, out);
-    if index == fresh {
-        out.extend(hash.0);
-    }
-    code
 }
 
 /// Decodes entries. Returns `None` if the bytes are malformed or hold more than `limit`.
@@ -70,8 +57,9 @@ pub(super) fn read(mut bytes: &[u8], mut limit: usize) -> Option<Entries> {
         let mut submitter = 0u32;
         for _ in 0..size {
             submitter = submitter.checked_add(read_number(bytes)?.try_into().ok()?)?;
-            let code = usize::try_from(read_number(bytes)?).ok()?;
-            let (index, listing) = (code / LISTINGS.len(), LISTINGS[code % LISTINGS.len()]);
+            let code = read_number(bytes)?;
+            let index = usize::try_from(code / LISTINGS).ok()?;
+            let listing = Listing::ALL[(code % LISTINGS) as usize];
             if index == hashes.len() {
                 hashes.push(Hash(bytes.split_off(..32)?.try_into().ok()?));
             }
@@ -120,7 +108,7 @@ mod tests {
                 submitter: SubmitterId(i * 37),
                 hash: Hash([(i % 3) as u8; 32]),
             },
-            listing: LISTINGS[i as usize % 3],
+            listing: Listing::ALL[i as usize % 3],
         };
         let entries: Entries = (0..1000).map(entry).collect();
         let mut bytes = Vec::new();

@@ -1,46 +1,103 @@
 //! A batch's entries in memory, at about a fifth of the size of a plain `Vec<Entry>`.
 //!
 //! Most submitters of a project send the same hash, so their entries differ only in the submitter.
-//! The shared part, a *statement*, is stored once. Each entry is then a submitter's number and the
-//! index of a statement.
+//! Each [snapshot](Snapshot) is stored once, and an entry is a *row* of eight bytes that names it.
 
+use std::io;
 use std::ops::Range;
+
+use borsh::BorshSerialize;
 
 use super::paged::{self, Commitment, PAGE, RangeProof};
 use super::{Entry, Listing};
-use crate::merkle::{Tree, TreeBuilder};
-use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
+use crate::merkle::{self, Tree};
+use crate::{Claim, Snapshot, SubmitterId, parallel};
 
-/// How many of the latest statements a new entry is compared with. An older match is stored again,
+/// How many of the latest snapshots a new entry's is compared with. An older match is stored again,
 /// so a project with a million different hashes costs memory, but never a long search.
-const RECENT_STATEMENTS: usize = 8;
+const RECENT_SNAPSHOTS: usize = 8;
+/// How many rows a thread hashes at a time, which takes about a millisecond.
+const HASHED_TOGETHER: usize = 2048 * PAGE;
 
 /// Entries in the order of their claims, with the Merkle tree over their pages.
 ///
 /// Collect it from entries that are already sorted.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Entries {
     pub(super) rows: Vec<EntryRow>,
-    pub(super) statements: Vec<Statement>,
+    pub(super) snapshots: Vec<Snapshot>,
     pub(super) tree: Tree,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct EntryRow {
-    pub submitter: SubmitterId,
-    pub statement: u32,
+/// An entry's submitter, the index of its snapshot in some list, and its listing. Rows sort by those
+/// three, in that order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EntryRow(u64);
+
+impl EntryRow {
+    const LISTING_BITS: u32 = 2;
+
+    /// A row with these fields.
+    #[inline]
+    pub fn new(submitter: SubmitterId, snapshot: usize, listing: Listing) -> Self {
+        let low = u32::try_from(snapshot << Self::LISTING_BITS | listing as usize);
+        let low = low.expect("lane limits keep a batch small");
+        Self(u64::from(submitter.0) << u32::BITS | u64::from(low))
+    }
+
+    /// The entry's submitter.
+    #[inline]
+    pub fn submitter(self) -> SubmitterId {
+        SubmitterId((self.0 >> u32::BITS) as u32)
+    }
+
+    /// The index of its snapshot.
+    #[inline]
+    pub fn snapshot(self) -> usize {
+        (self.0 as u32 >> Self::LISTING_BITS) as usize
+    }
+
+    /// How the batch treats it.
+    #[inline]
+    pub fn listing(self) -> Listing {
+        Listing::ALL[self.0 as usize % (1 << Self::LISTING_BITS)]
+    }
+
+    /// The whole entry, given the list of snapshots.
+    #[inline]
+    pub fn entry(self, snapshots: &[Snapshot]) -> Entry {
+        Entry {
+            claim: snapshots[self.snapshot()].claimed_by(self.submitter()),
+            listing: self.listing(),
+        }
+    }
 }
 
-/// Every field of an entry except its submitter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Statement {
-    pub hash: Hash,
-    pub listing: Listing,
-    pub project: ProjectId,
-    pub epoch: Epoch,
+/// Some rows, which are encoded as the list of their entries.
+struct RowsAsPage<'a>(&'a [EntryRow], &'a [Snapshot]);
+
+impl BorshSerialize for RowsAsPage<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.0.len() as u32).serialize(writer)?;
+        (self.0.iter()).try_for_each(|row| row.entry(self.1).serialize(writer))
+    }
 }
 
 impl Entries {
+    /// The entries of rows that are in the order of their claims. It hashes them on up to so many threads.
+    pub fn new(mut rows: Vec<EntryRow>, snapshots: Vec<Snapshot>, threads: usize) -> Self {
+        rows.shrink_to_fit();
+        let hash = |rows: &[EntryRow]| {
+            merkle::leaves(rows.chunks(PAGE).map(|page| RowsAsPage(page, &snapshots)))
+        };
+        let leaves = parallel::map(rows.chunks(HASHED_TOGETHER).collect(), threads, hash);
+        Self {
+            tree: Tree::over(leaves.concat()),
+            rows,
+            snapshots,
+        }
+    }
+
     /// How many entries there are.
     pub fn len(&self) -> usize {
         self.rows.len()
@@ -65,7 +122,7 @@ impl Entries {
             .rows
             .get(places.start..places.end.min(self.len()))
             .unwrap_or_default();
-        rows.iter().map(|row| self.entry(row))
+        rows.iter().map(|row| row.entry(&self.snapshots))
     }
 
     /// Every entry, expanded to its full size.
@@ -76,7 +133,7 @@ impl Entries {
     /// The index of the entry with this claim, or else the index at which it would be inserted.
     pub fn position(&self, claim: &Claim) -> Result<usize, usize> {
         self.rows
-            .binary_search_by(|row| self.entry(row).claim.cmp(claim))
+            .binary_search_by(|row| row.entry(&self.snapshots).claim.cmp(claim))
     }
 
     /// The count and Merkle root of this list, as a batch's header holds them.
@@ -89,25 +146,16 @@ impl Entries {
         let items = |places| self.range(places).collect();
         paged::prove(&self.tree, self.len(), self.position(claim), items)
     }
+}
 
-    fn entry(&self, row: &EntryRow) -> Entry {
-        let Statement {
-            hash,
-            listing,
-            project,
-            epoch,
-        } = self.statements[row.statement as usize];
-        Entry {
-            claim: Claim {
-                project,
-                epoch,
-                submitter: row.submitter,
-                hash,
-            },
-            listing,
-        }
+/// Equal lists may number their snapshots differently.
+impl PartialEq for Entries {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter()) && self.tree == other.tree
     }
 }
+
+impl Eq for Entries {}
 
 impl Default for Entries {
     fn default() -> Self {
@@ -124,13 +172,10 @@ impl FromIterator<Entry> for Entries {
     }
 }
 
-/// Builds [`Entries`] from entries in sorted order. It hashes each page as soon as the page is
-/// full, while it is still in the processor's cache.
+/// Builds [`Entries`] from entries in sorted order.
 pub struct EntriesBuilder {
     rows: Vec<EntryRow>,
-    statements: Vec<Statement>,
-    page: Vec<Entry>,
-    tree: TreeBuilder,
+    snapshots: Vec<Snapshot>,
 }
 
 impl EntriesBuilder {
@@ -138,78 +183,33 @@ impl EntriesBuilder {
     pub fn with_capacity(entries: usize) -> Self {
         Self {
             rows: Vec::with_capacity(entries),
-            statements: Vec::new(),
-            page: Vec::with_capacity(PAGE),
-            tree: TreeBuilder::default(),
+            snapshots: Vec::new(),
         }
     }
 
     /// Adds the next entry.
     #[inline]
-    pub fn push(&mut self, entry: Entry) {
-        let Entry {
-            claim:
-                Claim {
-                    project,
-                    epoch,
-                    submitter,
-                    hash,
-                },
-            listing,
-        } = entry;
-        let statement = Statement {
-            hash,
-            listing,
-            project,
-            epoch,
-        };
-        let mut recent = self
-            .statements
-            .iter()
-            .enumerate()
-            .rev()
-            .take(RECENT_STATEMENTS);
-        let place = recent
-            .find(|(_, known)| **known == statement)
-            .map(|(place, _)| place);
-        let place = place.unwrap_or_else(|| {
-            self.statements.push(statement);
-            self.statements.len() - 1
-        });
-        let statement = place.try_into().expect("lane limits keep a batch small");
-        self.rows.push(EntryRow {
-            submitter,
-            statement,
-        });
-
-        self.page.push(entry);
-        if self.page.len() == PAGE {
-            self.close_page();
+    pub fn push(&mut self, Entry { claim, listing }: Entry) {
+        let (snapshot, count) = (Snapshot::from(&claim), self.snapshots.len());
+        let mut recent = (0..count).rev().take(RECENT_SNAPSHOTS);
+        let known = recent.find(|index| self.snapshots[*index] == snapshot);
+        if known.is_none() {
+            self.snapshots.push(snapshot);
         }
+        let row = EntryRow::new(claim.submitter, known.unwrap_or(count), listing);
+        self.rows.push(row);
     }
 
     /// The entries, with their tree.
-    pub fn finish(mut self) -> Entries {
-        if !self.page.is_empty() {
-            self.close_page();
-        }
-        Entries {
-            rows: self.rows,
-            statements: self.statements,
-            tree: self.tree.finish(),
-        }
-    }
-
-    fn close_page(&mut self) {
-        self.tree.push(&self.page);
-        self.page.clear();
+    pub fn finish(self) -> Entries {
+        Entries::new(self.rows, self.snapshots, 1)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Paged;
+    use crate::{Epoch, Hash, Paged, ProjectId};
 
     /// Fifty submitters for each project, who take turns among `hashes` different hashes.
     fn plain(count: u32, hashes: u32) -> Vec<Entry> {
@@ -254,7 +254,7 @@ mod tests {
     #[test]
     fn what_many_submitters_say_is_stored_once() {
         let entries: Entries = plain(1000, 1).into_iter().collect();
-        assert_eq!(entries.statements.len(), 2 * 1000 / 50);
+        assert_eq!(entries.snapshots.len(), 1000 / 50);
     }
 
     #[test]

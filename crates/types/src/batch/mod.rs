@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use compact::MOST_ENTRY_BYTES;
-pub use entries::{Entries, EntriesBuilder};
+pub use entries::{Entries, EntriesBuilder, EntryRow};
 pub use header::{Bar, BatchHeader, Schedule, SignedHeader, Terms, Totals};
 pub use paged::{Commitment, PAGE, Page, Paged, RangeProof};
 pub use rows::{Entry, Listing, ProjectResult};

@@ -40,6 +40,11 @@ data! {
     }
 }
 
+impl Listing {
+    /// Each listing, at the index of its encoding.
+    pub(super) const ALL: [Self; 3] = [Self::Counted, Self::Late, Self::Conflict];
+}
+
 impl ProjectResult {
     /// The result of a project that nobody submitted for, and that the batch therefore leaves out.
     pub fn unsubmitted(project: ProjectId) -> Self {

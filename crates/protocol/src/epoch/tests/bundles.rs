@@ -33,7 +33,7 @@ impl Scene {
         let me = self.cx.me;
         let lane = &self.open().lanes[me];
         let parcels = (0..).map_while(|height| lane.at(Height(height)));
-        parcels.map(|it| it.submissions.clone()).collect()
+        parcels.map(|it| it.submissions.to_vec()).collect()
     }
 
     /// Has our parcels certified, and returns the claim of each receipt or the code of each refusal.

@@ -14,7 +14,7 @@ fn scene() -> Scene {
 impl Scene {
     /// Hears from a peer the notice that `author` would give.
     fn hear_notice(&mut self, from: ValidatorId, author: ValidatorId, parcel: &Authentic) {
-        let notice = Notice::new(author, &parcel.submissions[0].signature);
+        let notice = Notice::new(author, &parcel.submissions.at(0).signature);
         (self.desk.crowds).on_notices(&self.cx, from, self.cx.unix_ms, vec![notice]);
         self.let_pass(BEAT_MS);
     }
@@ -31,7 +31,7 @@ impl Scene {
         let (me, start) = (self.cx.me, self.cx.now);
         while !self.open().lanes[me].is_closed() {
             self.let_pass(1);
-            let place = self.open().lanes.find(&parcel.submissions[0]);
+            let place = self.open().lanes.find(&parcel.submissions.at(0));
             if place.is_some_and(|it| it.lane == me) {
                 return Some(self.cx.now - start);
             }
