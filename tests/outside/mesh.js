@@ -57,6 +57,9 @@ async function needFree(port) {
   await once(server.close(), 'close');
 }
 
+/** The relays tell callers apart by their addresses, since a validator calls from new ports when a path seems dead. */
+const relayedHost = (i) => `127.0.1.${i + 1}`;
+
 class Mesh {
   #running = new Map();
   #relays = [];
@@ -158,6 +161,7 @@ class Mesh {
   apiPort = (server) => this.opts.port + (this.#hidden ? 2 * this.all.length + 4 : 0) + 2 * this.#slot(server);
   peerAddress = (i) => `127.0.0.1:${this.#relays.length ? this.#frontPort(i) : this.#peerPort(i)}`;
   #peerPort = (server) => this.opts.port + 2 * this.#slot(server) - 1;
+  #peerHost = (i) => (this.#relays.length ? relayedHost(i) : '127.0.0.1');
   #frontPort = (i) => this.#peerPort(i) + 1;
   #logUrl = (server) => `http://127.0.0.1:${this.#gates.has(server) ? this.#peerPort(server) : this.opts.port}`;
   #directory = (server) => (this.#gates.has(server) ? 'mesh.json' : '../mesh.json');
@@ -168,7 +172,7 @@ class Mesh {
       'genesis = "../genesis.json"',
       ...(this.#gates.size && !this.newcomers.includes(i) ? [] : [`directory = "${this.#directory(i)}"`]),
       `newcomer = ${this.newcomers.includes(i)}`,
-      `peer_listen = "127.0.0.1:${this.#peerPort(i)}"`,
+      `peer_listen = "${this.#peerHost(i)}:${this.#peerPort(i)}"`,
       `api_listen = "127.0.0.1:${this.apiPort(i)}"`,
       `anchor = "${this.#logUrl(i)}"`,
       '[peers]',
@@ -194,9 +198,10 @@ class Mesh {
 
   #startRelays() {
     const count = Math.ceil(this.all.length / 4);
-    const [ports, fronts] = [this.all.map(this.#peerPort), this.all.map((callee) => ({ callee, port: this.#frontPort(callee) }))];
+    const homes = this.all.map((i) => ({ host: relayedHost(i), port: this.#peerPort(i) }));
+    const fronts = this.all.map((callee) => ({ callee, port: this.#frontPort(callee) }));
     this.#relays = range(count).map((k) => adopt(fork(path.join(__dirname, 'relay.js'),
-      [JSON.stringify({ ports, fronts: fronts.filter((_, i) => i % count === k) })])).once('exit', () => need(false, 'a relay died')));
+      [JSON.stringify({ homes, fronts: fronts.filter((_, i) => i % count === k) })])).once('exit', () => need(false, 'a relay died')));
   }
 
   #tellRelays = (rules) => Promise.all(this.#relays.map((relay) => relay.send(rules) && once(relay, 'message')));
@@ -251,7 +256,6 @@ class Mesh {
         if (this.#running.delete(server)) this.note('died', { server, status, signal });
       }));
     }
-    for (const relay of this.#relays) relay.send({ pids: this.all.map((i) => this.#running.get(i)?.pid) });
   }
 
   kill(servers) {
