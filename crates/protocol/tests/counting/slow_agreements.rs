@@ -73,3 +73,20 @@ fn votes_count_with_epochs_of_200_ms_and_two_of_seven_validators_down() {
     let counted = vote_in(&mut mesh, 100..300);
     assert!(counted.len() >= 80);
 }
+
+/// See journal/bugs/stalls/gaps-outlast-a-slow-spell.md.
+#[test]
+#[should_panic(expected = "votes count within two epochs of the spell's end")]
+fn votes_count_soon_after_a_long_spell_of_slow_agreements_has_ended() {
+    let mut mesh = Mesh::new(4, 12_000);
+    hold_ballots(&mut mesh, |epoch| {
+        ((epoch + 1) * 12_000 + 45_000).min(40 * 12_000)
+    });
+    let counted = vote_in(&mut mesh, 42..64);
+    assert!(counted.ends_with(&[61, 62, 63]));
+    assert_eq!(
+        counted,
+        Vec::from_iter(42..64),
+        "votes count within two epochs of the spell's end"
+    );
+}
