@@ -16,10 +16,12 @@ def real_clocks_for_children() -> None:
 
 
 @pytest.fixture(scope="module")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+def devnet(
+    tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest
+) -> Iterator[Path]:
     folder = tmp_path_factory.mktemp("mesh")
     flags = "devnet --validators 4 --epoch-ms 3000 --load 0 --epochs 100".split()
-    command = [os.environ["TIDEMARK"], *flags]
+    command = [os.environ["TIDEMARK"], *flags, *getattr(request.module, "DEVNET_FLAGS", [])]
     with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout and any("Ctrl-C" in line for line in process.stdout)

@@ -81,8 +81,7 @@ const validators = few(struct({ name: string, key }));
 const projects = list(
   struct({ project: u32, name: nullable(string), access: choice("open", "restricted", "retired") }),
 );
-const limits = struct({
-  window: u32,
+const laterLimits = struct({
   late_window: u32,
   parcel_submissions: u32,
   lane_parcels: u32,
@@ -91,6 +90,21 @@ const limits = struct({
   lead_parcels: u32,
   lead_submissions: u32,
   bar_epochs: u32,
+});
+/** A 0 in the place of `window` says that `compute_ms` comes first. */
+const limits = P.wrap<T.Limits>({
+  encodeStream: (out, { compute_ms = 0, window, ...later }) => {
+    const isMarked = compute_ms !== 0 || window === 0;
+    for (const it of isMarked ? [0, compute_ms, window] : [window]) u32.encodeStream(out, it);
+    laterLimits.encodeStream(out, later);
+  },
+  decodeStream: (bytes) => {
+    const first = u32.decodeStream(bytes);
+    if (first > 0) return { window: first, ...laterLimits.decodeStream(bytes) };
+    const [compute_ms, window] = [u32.decodeStream(bytes), u32.decodeStream(bytes)];
+    if (compute_ms === 0 && window > 0) throw bytes.err("expected a time to compute");
+    return { window, ...laterLimits.decodeStream(bytes), compute_ms };
+  },
 });
 const severalKeys = struct({ threshold: u32, keys: few(key) });
 const registrar = P.wrap<T.Registrar | null>({

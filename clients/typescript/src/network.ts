@@ -62,6 +62,18 @@ export class Network {
     return this.genesis.start_ms + (epoch + 1) * this.genesis.epoch_ms;
   }
 
+  /** The epoch that takes the votes on a block. It is negative if the block is too early for epoch 0. */
+  epochOfBlock(time: Date): number {
+    const { start_ms, epoch_ms, limits } = this.genesis;
+    return Math.floor((+time + (limits.compute_ms ?? 0) - start_ms) / epoch_ms);
+  }
+
+  /** An epoch's results are for the blocks with times `from` this one, and before `until`. */
+  blocksOf(epoch: number): { from: Date; until: Date } {
+    const end = (it: number) => new Date(this.cutoffMs(it) - (this.genesis.limits.compute_ms ?? 0));
+    return { from: end(epoch - 1), until: end(epoch) };
+  }
+
   verifyHeader(json: unknown): T.SignedHeader {
     const signed = F.parse(F.signedHeader, json, "header");
     this.#eras.checkFinal(signed);

@@ -81,21 +81,22 @@ export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Regi
   ensureInput(mesh.hasValidators, "To submit, give the client the URLs of the `validators`.");
 
   async function submit({ project, hash, time, allowSecondHash, signal }: Vote): Promise<Receipted> {
-    const epoch = epochOf(network, time);
+    const [epoch, content] = [epochOf(network, time), parseHash(hash)];
+    // Validators refuse an epoch that has not begun. With time to compute most votes wait, and must not all leave at once.
+    const earlyMs = network.cutoffMs(epoch - 1) - Date.now();
+    if (earlyMs > 0) {
+      const start = new Race<void>(signal);
+      const { limits, epoch_ms } = network.genesis;
+      start.after(earlyMs + (limits.compute_ms ? (Math.random() * epoch_ms) / 3 : 0), start.win);
+      await start.outcome;
+    }
     const lookup = { signal, epoch: Math.max(epoch, network.epochAt()) };
     const claim = {
-      hash: parseHash(hash),
+      hash: content,
       epoch,
       project: await registry.project(project, lookup),
       submitter: await registry.submitter(publicKey, lookup),
     };
-    // A block's time may be a little ahead of the clocks, and validators refuse an epoch that has not begun.
-    const earlyMs = network.cutoffMs(claim.epoch - 1) - Date.now();
-    if (earlyMs > 0) {
-      const start = new Race<void>(signal);
-      start.after(earlyMs, start.win);
-      await start.outcome;
-    }
     await mesh.turn();
     signal?.throwIfAborted();
     signed.record(claim, allowSecondHash === true, network);
@@ -108,9 +109,9 @@ export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Regi
 function epochOf(network: Network, time: Date): number {
   const advice = "give the block's time, as in new Date(seconds * 1000)";
   ensureInput(time instanceof Date && !Number.isNaN(+time), `\`time\` must be a Date: ${advice}.`);
-  ensureInput(+time >= network.genesis.start_ms, `${time.toISOString()} is before the network's start: ${advice}.`);
-  const epoch = network.epochAt(time);
-  const isNear = network.cutoffMs(epoch - 2) <= Date.now();
+  const epoch = network.epochOfBlock(time);
+  ensureInput(epoch >= 0, `${time.toISOString()} is before the network's start: ${advice}.`);
+  const isNear = epoch <= network.epochOfBlock(new Date()) + 1;
   ensureInput(isNear, `${time.toISOString()} is more than an epoch ahead of this machine's clock.`);
   return epoch;
 }

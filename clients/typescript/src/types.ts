@@ -21,6 +21,8 @@ export type Limits = {
   lead_parcels: number;
   lead_submissions: number;
   bar_epochs: number;
+  /** The least time from a block until the cutoff of its epoch. It is left out if it is 0. */
+  compute_ms?: number;
 };
 /** One key, or several of which `threshold` must sign. */
 export type Registrar = string | { threshold: number; keys: string[] };

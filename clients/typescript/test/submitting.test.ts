@@ -35,6 +35,19 @@ test("the epoch is that of the block's time", async () => {
   });
 });
 
+test("with time to compute, a block's votes go to the epoch in which that time runs out", async () => {
+  const patient = { ...genesis, limits: { ...genesis.limits, compute_ms: 45_000 } };
+  const theirs = new History(patient).agree(...Array(30).fill(HASH));
+  const { network } = theirs;
+  expect(network.hash).not.toBe(history.network.hash);
+  const servers = await serveAll(...Array(4).fill(telling(theirs)));
+  const submitter = new Client({ genesis: patient, validators: urls(servers) }).submitter(SEED);
+  const { from, until } = network.blocksOf(29);
+  expect(+until).toBe(network.cutoffMs(29) - 45_000);
+  expect((await submitter.submit({ ...vote, time: from })).claim.epoch).toBe(29);
+  expect((await submitter.submit({ ...vote, time: new Date(+from - 1) })).claim.epoch).toBe(28);
+});
+
 test("a second hash is not signed unless that is asked for, even at the same moment or through another submitter", async () => {
   const { client, posted } = await meshThat();
   const submit = (change = {}) => client.submitter(SEED).submit({ ...vote, ...change });

@@ -91,15 +91,20 @@ impl Client {
         move || Ok(files.iter().try_for_each(|it| make_durable(it))?)
     }
 
+    /// Within this many epochs of the present, a vote may be waiting for its epoch, or may still be listed.
+    fn near_epochs(&self) -> u32 {
+        (self.genesis().limits().late_window).max(self.epochs_to_compute() + 1)
+    }
+
     /// Records claims that are about to be signed, apart from those that may contradict an earlier one.
     pub(crate) fn record_all(&self, claims: &[Claim]) -> Vec<Result<Claim, SignError>> {
-        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
+        let (now, near) = (self.current_epoch(), self.near_epochs());
         let (mut signed, mut verdicts) = (self.signed.lock(), Vec::new());
         for claims in claims.chunk_by(|a, b| a.epoch == b.epoch) {
-            let failure = signed.share(claims, now, late_window).err();
+            let failure = signed.share(claims, now, near).err();
             verdicts.extend(claims.iter().map(|claim| match &failure {
                 Some(why) if !signed.has_voted(claim) => Err(SignError::Unrecorded(why.kind())),
-                _ => signed.record(claim, now, late_window).and(Ok(*claim)),
+                _ => signed.record(claim, now, near).and(Ok(*claim)),
             }));
         }
         verdicts
@@ -107,10 +112,10 @@ impl Client {
 
     /// Records claims that are signed whatever the objection. A first hash must still be remembered.
     pub(crate) fn record_anyway(&self, claims: &[Claim]) {
-        let (now, late_window) = (self.current_epoch(), self.genesis().limits().late_window);
+        let (now, near) = (self.current_epoch(), self.near_epochs());
         for (claim, verdict) in claims.iter().zip(self.record_all(claims)) {
             if let Err(SignError::Unrecorded(_)) = verdict {
-                _ = self.signed.lock().record(claim, now, late_window);
+                _ = self.signed.lock().record(claim, now, near);
             }
         }
     }
@@ -118,30 +123,30 @@ impl Client {
 
 impl Signed {
     /// Adds the new ones among an epoch's claims to the shared record, and learns which hashes came first there.
-    fn share(&mut self, claims: &[Claim], now: Epoch, late_window: u32) -> io::Result<()> {
+    fn share(&mut self, claims: &[Claim], now: Epoch, near: u32) -> io::Result<()> {
         if self.shared.is_none() {
             return Ok(());
         }
         let mut new = claims.to_vec();
-        new.retain(|it| !self.has_voted(it) && self.admit(it, now, late_window).is_ok());
+        new.retain(|it| !self.has_voted(it) && self.admit(it, now, near).is_ok());
         let Some(&Claim { epoch, .. }) = new.first() else {
             return Ok(());
         };
         // Reading first keeps each restart of a fleet from adding all of its votes again.
-        self.learn(epoch, now, late_window)?;
+        self.learn(epoch, now, near)?;
         new.retain(|it| !self.has_voted(it));
         if let Some(shared) = self.shared.as_ref().filter(|_| !new.is_empty()) {
             shared.append(epoch, &new)?;
-            self.learn(epoch, now, late_window)?;
+            self.learn(epoch, now, near)?;
         }
         Ok(())
     }
 
-    fn learn(&mut self, epoch: Epoch, now: Epoch, late_window: u32) -> io::Result<()> {
+    fn learn(&mut self, epoch: Epoch, now: Epoch, near: u32) -> io::Result<()> {
         let news = self.shared.as_mut().map(|it| it.news(epoch, now));
         for claim in news.transpose()?.unwrap_or_default() {
             // Of two hashes for one vote, the first stays.
-            _ = self.record(&claim, now, late_window);
+            _ = self.record(&claim, now, near);
         }
         Ok(())
     }
@@ -151,15 +156,15 @@ impl Signed {
         (self.hashes).contains_key(&(claim.epoch, claim.submitter, claim.project))
     }
 
-    fn record(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
-        self.admit(claim, now, late_window)?;
+    fn record(&mut self, claim: &Claim, now: Epoch, near: u32) -> Result<(), SignError> {
+        self.admit(claim, now, near)?;
         self.hashes
             .insert((claim.epoch, claim.submitter, claim.project), claim.hash);
         Ok(())
     }
 
     /// Makes room for a claim, unless it may contradict an earlier one.
-    fn admit(&mut self, claim: &Claim, now: Epoch, late_window: u32) -> Result<(), SignError> {
+    fn admit(&mut self, claim: &Claim, now: Epoch, near: u32) -> Result<(), SignError> {
         let (project, epoch) = (claim.project, claim.epoch);
         match self.hashes.get(&(epoch, claim.submitter, project)) {
             Some(&signed) if signed == claim.hash => return Ok(()),
@@ -174,7 +179,7 @@ impl Signed {
         }
         while self.is_full()
             && let Some(oldest) = self.hashes.first_entry()
-            && oldest.key().0.plus(late_window) < now
+            && oldest.key().0.plus(near) < now
         {
             self.forgotten.insert(oldest.remove_entry().0.0);
         }
@@ -186,7 +191,7 @@ impl Signed {
         if epoch < self.floor || self.forgotten.contains(&epoch) {
             return Err(SignError::Forgotten(epoch));
         }
-        if self.is_full() && epoch > now.plus(late_window) {
+        if self.is_full() && epoch > now.plus(near) {
             return Err(SignError::TooFarAhead(epoch));
         }
         Ok(())

@@ -29,13 +29,19 @@ impl Client {
     /// Call it before signing, since a hash with a mistaken time would bar the true one of that epoch.
     /// Our clock may be behind, so the newest batch must show it too.
     pub async fn check_not_too_early(&self, epoch: Epoch) -> Result<(), Failure> {
-        let early_ms = self.genesis().start_ms(epoch).saturating_sub(unix_ms());
+        let early_ms = (self.genesis().blocks_of(epoch).start).saturating_sub(unix_ms());
         if Duration::from_millis(early_ms) <= self.options.patience {
             return Ok(());
         }
         match Box::pin(self.recent_epoch()).await {
             // While agreements are slow, any open epoch may be the one in progress.
-            Ok(newest) if epoch <= newest.plus(self.genesis().limits().window.max(2)) => Ok(()),
+            Ok(newest)
+                if epoch
+                    <= newest
+                        .plus(self.genesis().limits().window.max(2) + self.epochs_to_compute()) =>
+            {
+                Ok(())
+            }
             Ok(_) => Err(Failure::Refused(
                 RefusalCode::TooEarly.retry_after(early_ms),
             )),

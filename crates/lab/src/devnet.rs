@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tidemark_client::{Error, Follower, unix_ms};
 use tidemark_types::files::write_key;
-use tidemark_types::{BatchHeader, Epoch};
+use tidemark_types::{BatchHeader, Epoch, LimitSetting};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -40,6 +40,9 @@ pub struct Args {
     /// The length of an epoch, in milliseconds.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u64,
+    /// Set one of the limits in the genesis, such as compute_ms=30000. It may be repeated.
+    #[arg(long, value_name = "NAME=N")]
+    limit: Vec<LimitSetting>,
     /// How many submissions a second to send; 0 for none [default: 10000, or fewer on a small
     /// machine].
     #[arg(long, value_name = "RATE")]
@@ -105,10 +108,12 @@ impl Args {
             self.validators
         )?;
         let trace = Trace::generate(Workload::Quarry, spec.clone(), seed);
-        let network = Network::found_for(&self.dir, &trace, seed, || {
-            // Blocks have whole seconds. Otherwise one from just after a cutoff would fall before it.
-            Mesh::genesis_ms(&spec, Epoch(1)).next_multiple_of(1000)
-        })?;
+        let assignments = trace.assignments()?;
+        let network =
+            Network::found_with(&self.dir, &spec, assignments, &self.limit, seed, || {
+                // Blocks have whole seconds. Otherwise one from just after a cutoff would fall before it.
+                Mesh::genesis_ms(&spec, Epoch(1)).next_multiple_of(1000)
+            })?;
         for spare in 0..SPARE_SUBMITTERS {
             let key = workload::submitter_key(seed, spec.submitters + spare);
             write_key(&self.dir.join(format!("submitter-{spare}.key")), &key)?;

@@ -30,6 +30,7 @@ pub const LIMITS: Limits = Limits {
     lead_parcels: 3,
     lead_submissions: 6,
     bar_epochs: 10,
+    compute_ms: 0,
 };
 
 /// A few validators, twenty submitters and two projects.

@@ -154,6 +154,11 @@ impl Genesis {
         self.known().cutoff_ms(Epoch(epoch))
     }
 
+    fn blocks_of(&self, epoch: u64) -> (u64, u64) {
+        let blocks = self.known().blocks_of(Epoch(epoch));
+        (blocks.start, blocks.end)
+    }
+
     fn sign(&self, claim: Given<Claim>, key: &SecretKey) -> SubmissionRow {
         submission_row(claim.0.sign(&self.known(), &key.0))
     }

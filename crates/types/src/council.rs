@@ -144,6 +144,10 @@ impl Council {
                 "window and late_window can never change",
             ),
             (
+                self.limits.compute_ms == next.limits.compute_ms,
+                "compute_ms can never change, since clients that had not heard would vote in other epochs",
+            ),
+            (
                 next.version >= self.version,
                 "the protocol's version cannot go back",
             ),

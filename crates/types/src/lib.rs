@@ -12,6 +12,7 @@ pub mod api;
 pub mod attestation;
 mod batch;
 mod bundle;
+mod compute_time;
 mod council;
 mod encoding;
 mod equation;

@@ -41,7 +41,11 @@ impl Limits {
     }
 
     fn by_name(self) -> Map<String, Value> {
-        (serde_json::to_value(self).and_then(serde_json::from_value)).expect("limits are a struct")
+        let named = serde_json::to_value(self).and_then(serde_json::from_value);
+        let mut named: Map<_, _> = named.expect("limits are a struct");
+        // JSON leaves this one out when it is 0.
+        named.insert("compute_ms".into(), self.compute_ms.into());
+        named
     }
 }
 

@@ -97,8 +97,8 @@ def _loader(shape: Any) -> Callable[[Any], Any]:
 
 
 def _is_flag(field: "dataclasses.Field[Any]") -> bool:
-    """Whether the field is left out of the JSON unless it is true."""
-    return field.default is False
+    """Whether the field is left out of the JSON while it is false or 0."""
+    return field.default in (False, 0)
 
 
 def _expect(holds: bool, json: Any) -> None:

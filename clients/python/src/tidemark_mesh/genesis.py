@@ -101,6 +101,11 @@ class Genesis:
         """When an epoch ends, as `time.time()` counts."""
         return self._native.cutoff_ms(epoch) / 1000
 
+    def blocks_of(self, epoch: int) -> tuple[float, float]:
+        """An epoch's results are for the blocks from the first of these times until the second."""
+        start_ms, end_ms = self._native.blocks_of(epoch)
+        return start_ms / 1000, end_ms / 1000
+
     def sign(self, claim: Claim, key: SecretKey) -> Submission:
         """Signs any claim. Unlike a submitter, this has no memory of what it signed before."""
         return _rows.submission(self._native.sign(claim, key))

@@ -21,6 +21,7 @@ class Limits:
     lead_parcels: U32
     lead_submissions: U32
     bar_epochs: U32
+    compute_ms: U32 = 0
 
 
 @dataclass(frozen=True)

@@ -385,7 +385,7 @@ impl Shared {
         } else if !Project::is_name(name) && name.parse::<ProjectId>().is_err() {
             Some(Arc::new(Error::UnknownProject(name.clone())).into())
         } else {
-            (*epoch > self.client.current_epoch().next()).then_some(VoteError::Early(*epoch))
+            (*epoch > self.client.newest_blocks_epoch().next()).then_some(VoteError::Early(*epoch))
         }
     }
 

@@ -234,7 +234,7 @@ impl Shared {
 
     /// A vote is too far ahead only if our clock and the validators agree on that.
     fn is_worth_another_try(&self, epoch: Epoch, why: Failure) -> bool {
-        let is_far_ahead = epoch > self.client.current_epoch().next()
+        let is_far_ahead = epoch > self.client.newest_blocks_epoch().next()
             && matches!(why, Failure::Refused(it) if it.code == RefusalCode::TooEarly);
         may_pass(why) && !is_far_ahead
     }

@@ -68,6 +68,7 @@ fn founding_terms(proposal: &Proposal) -> Result<Vec<String>> {
     terms.push(registrar.as_ref().map_or("has no registrar".into(), |it| {
         format!("has the registrar {it}")
     }));
+    terms.push(crate::found::time_to_compute(limits));
     terms.push(format!("has the limits {}", serde_json::to_string(limits)?));
     Ok(terms)
 }

@@ -89,6 +89,7 @@ pub fn genesis() -> Genesis {
             lead_parcels: 32,
             lead_submissions: 25_000,
             bar_epochs: 7200,
+            compute_ms: 0,
         },
         validators: ["ash", "birch", "cedar", "elm"]
             .into_iter()
