@@ -100,6 +100,7 @@ won, and our wrong guesses.
 | [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
 | [building-on-it.md](building-on-it.md) | a new user's trial, and each client's times |
 | [operators-trial.md](operators-trial.md) | a new operator's trial of every drill, from the guides alone |
+| [time-to-compute.md](time-to-compute.md) | giving snapshotters time between a block and its cutoff |
 | [starting.md](starting.md) | how clients start in a large network, on a slow link or behind a proxy |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
 | [fleet-outbox.md](fleet-outbox.md) | a fleet stores what it was given, until its end is reported |
@@ -180,6 +181,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
 | [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
 | [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
+| [Gaps go on after a long spell of slow agreements has ended](bugs/stalls/gaps-outlast-a-slow-spell.md) | not tried | `votes_count_soon_after_a_long_spell_of_slow_agreements_has_ended` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
 | [On slow links or with long leads, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |

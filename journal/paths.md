@@ -33,3 +33,14 @@ The rule is in `crates/client/src/connection/progress.rs`. Reconnecting after ev
 ## What is left
 
 A path that cannot carry 1,200 bytes of UDP, or blocks UDP, is named but not healed. So is one that is slow without losing much.
+
+## A halt that was the checker's own
+
+`faults.js --waves --seed 4902` at 25 validators stood still for 198 s after an outage of seven epochs. The checker's relays must know who sent each packet. Since validators now call from
+new ports, a relay searched `/proc` for the owner of each port that it did not know. In the outage some 150 links each tried a new port every few seconds.
+The relays then used 80% of a core each, mostly in the kernel, and fell behind. Once a port had closed, each of its waiting packets caused another search.
+
+Each validator now has a loopback address of its own, which names the caller at no cost. A packet from any other address ends the run at once.
+With the same program and seed, receipts resumed 3.4 s after the outage, and no promise was broken. The 190 look-ups in the registry that had got no answer were made during the halt, when a server says `recovering`.
+
+*Wrong guess:* we first suspected the new rules for void epochs and held batches.

@@ -60,7 +60,7 @@ The last row could be four fifths at best. The rule reacts only after more than 
 - A validator that has lost its disk says that it missed the epochs that a rescue reopens. So those are void unless f + 1 agreed digests come from disks that survived.
 - Echoes confirm attendance up to two heartbeats and a round trip late. So with epochs of well under a second, a digest can wait for them.
   That took the 200 ms run from 100 epochs to 67, until we stopped counting the wait twice when looking ahead. Heartbeats twice an epoch gave 101, which was not worth another rule.
-- If agreements that have long been slow suddenly become quick, the mesh may take no votes for up to 60 s.
+- If agreements that have long been slow suddenly become quick, the mesh [goes on leaving gaps](bugs/stalls/gaps-outlast-a-slow-spell.md) for over two minutes.
 
 ## What it does not cure
 
