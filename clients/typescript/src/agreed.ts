@@ -24,7 +24,8 @@ export interface LastAgreed {
   /**
    * Whether no server can have withheld a later one. It is false if that needs the word of f + 1 validators, and
    * either the client was given no `validators`, or too few keep such old batches. It is also false if no server
-   * shows the batch of the last epoch that has ended, which only `maxLagMs` allows.
+   * shows the batch of the last epoch that has ended, which only `maxLagMs` allows, or if a later hash is in a batch
+   * that is not settled yet.
    */
   confirmed: boolean;
 }
@@ -32,13 +33,14 @@ export interface LastAgreed {
 /** Reads the project's result in a final batch, settled or not. */
 type Read = (epoch: number | "latest", options: ReadOptions) => Promise<ProvedResult>;
 
-/** If the hash is in a batch that is not settled, the batch before usually has one too. If not, we must wait. */
+/** If the hash is in a batch that is not settled, the batch before usually has one, though not the last. If not, we must wait. */
 export async function lastAgreed(mesh: Mesh, read: Read, options: AgreedOptions): Promise<LastAgreed> {
   const { agreed, confirmed } = await lastFinal(mesh, read, options);
   if (agreed && agreed.epoch > (options.from ?? 0) && !(await isSettled(mesh, agreed.batch, options.signal))) {
     const { hash, ...before } = await read(agreed.epoch - 1, options);
     await settle(mesh, before.batch, options);
-    if (hash !== null && before.backers >= (options.backers ?? 1)) return { agreed: { ...before, hash }, confirmed };
+    const willDo = hash !== null && before.backers >= (options.backers ?? 1);
+    if (willDo) return { agreed: { ...before, hash }, confirmed: false };
   }
   if (agreed) await settle(mesh, agreed.batch, options);
   return { agreed, confirmed };

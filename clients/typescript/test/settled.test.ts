@@ -13,7 +13,7 @@ test("without an attestation, every read is one batch behind", async () => {
   const claim = { project: 1, epoch: 2, submitter: 0, hash: OTHER };
   const followed = client.follow({ from: 2, to: 2 }).next();
   expect((await client.batch()).epoch).toBe(1);
-  expect((await client.lastAgreed(1)).agreed).toMatchObject({ epoch: 1, hash: HASH });
+  expect(await client.lastAgreed(1)).toMatchObject({ agreed: { epoch: 1, hash: HASH }, confirmed: false });
   await expect(client.result(1, 2, { wait: false })).rejects.toThrow("pending");
   await expect(client.fate(claim, { wait: false })).rejects.toThrow("pending");
   expect(await Promise.race([followed, "waiting"])).toBe("waiting");

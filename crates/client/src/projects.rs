@@ -19,7 +19,8 @@ pub struct LastAgreed {
     pub agreed: Option<ResultReply>,
     /// Whether no server can have withheld a later one, up to the [latest](Client::latest) batch. It is
     /// false if that needs the word of f + 1 validators, and fewer keep such old batches or have URLs of
-    /// their own, or one validator gave us all the URLs.
+    /// their own, or one validator gave us all the URLs. It is also false if a later one is in a batch that
+    /// is not [settled](Client::is_settled) yet.
     pub confirmed: bool,
 }
 
@@ -47,7 +48,8 @@ impl Client {
             .await
     }
 
-    /// If the hash is in a batch that is not settled, the batch before usually has one too. If not, we must wait.
+    /// If the hash is in a batch that is not settled, the batch before usually has one too, though that is
+    /// not the last. If not, we must wait.
     async fn look_for_settled(
         &self,
         project: ProjectId,
@@ -64,7 +66,10 @@ impl Client {
                 false => None,
             };
             let before = before.filter(|it| it.result.is_agreed_by(backers));
-            found.agreed = Some(before.ok_or(Error::NotFinal(epoch))?);
+            found = LastAgreed {
+                agreed: Some(before.ok_or(Error::NotFinal(epoch))?),
+                confirmed: false,
+            };
         }
         Ok(found)
     }

@@ -89,7 +89,10 @@ impl AgreedCommand {
         if !confirmed {
             let cause = match client.urls_are_hearsay() {
                 true => "one validator named all the servers: try a mesh.json",
-                false => "too few validators keep such old batches, or have URLs of their own",
+                false => {
+                    "the newest batch is not settled yet, or too few validators keep such old \
+                     batches or have URLs of their own"
+                }
             };
             eprintln!("A later hash may have been withheld, since {cause}.");
             return Ok(PENDING.into());

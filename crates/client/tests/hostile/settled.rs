@@ -93,6 +93,7 @@ async fn without_the_log_every_read_is_one_batch_behind() {
         .await
         .unwrap();
     assert_eq!(found.agreed.unwrap().batch.header.epoch, Epoch(0));
+    assert!(!found.confirmed, "a final batch has a later hash");
 }
 
 #[tokio::test]
