@@ -103,3 +103,13 @@ We then gave the validators addresses in place of names, which spares a thread f
 **One eight-core machine kept about 4,500 clients on time.** In a first run of 100,000, one machine had 8,500. Its tunnel dropped 1.3 million packets, and 99.8% of the sends that got no receipt were its own.
 
 All of one machine's clients share an address, and a full validator evicts from the address that holds the most. Real clients would be evicted more evenly.
+
+## A second trial in the field
+
+### The question
+
+Outcomes are now under a kilobyte, a client asks fewer validators and closes the losers, and a validator can have gateways.
+What is now the largest crowd of lone TLS clients whose worst epoch counts 99.9%, on the same 25 four-core machines with 200 Mbit/s, the world's round trips,
+1,500-byte packets and 0.5% loss? What is it when 8 fail at a crest? And what fills first above it?
+
+One machine still cannot say. The validators have 100 cores between them, and a crowd of 200,000 needs over 200 more to send on time.

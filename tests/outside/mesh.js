@@ -11,6 +11,8 @@ const { parseArgs, promisify } = require('node:util');
 const { Network, need, publicHex, secretKey, sha256 } = require('./formats');
 
 const OBSERVERS = ['observer', 'latecomer'];
+/** Where a validator serves its API when a gateway has its usual address. */
+const BEHIND_GATEWAY = '127.0.0.2';
 
 const run = promisify(execFile);
 const range = (n) => [...Array(n).keys()];
@@ -33,7 +35,7 @@ function options(numbers, small = {}) {
   const defaults = { seed: 1, validators: 25, scale: 1, 'epoch-ms': 12000, port: 21000, ...numbers };
   const typed = (type, names) => names.map((name) => [name, { type }]);
   const { values } = parseArgs({ options: Object.fromEntries([
-    ...typed('string', ['bin', 'liar-bin', 'plans', 'only', 'scene', 'logs', ...Object.keys(defaults)]), ...typed('boolean', ['small', 'keep', 'waves']),
+    ...typed('string', ['bin', 'liar-bin', 'plans', 'only', 'scene', 'logs', ...Object.keys(defaults)]), ...typed('boolean', ['small', 'keep', 'waves', 'gateways']),
   ]) });
   need(values.bin ?? process.env.TIDEMARK, 'name the tidemark binary with --bin or TIDEMARK');
   const bin = path.resolve(values.bin ?? process.env.TIDEMARK);
@@ -63,6 +65,7 @@ const relayedHost = (i) => `127.0.1.${i + 1}`;
 class Mesh {
   #running = new Map();
   #relays = [];
+  #gateways = new Map();
   #hidden = false;
   #watch;
   /** For each server that reaches the anchor log through a gate of ours: whether it is shut, and the connections in it. */
@@ -239,7 +242,7 @@ class Mesh {
 
   #command(server) {
     const { bin, 'liar-bin': liar, seed } = this.opts;
-    const api = `127.0.0.1:${this.apiPort(server)}`;
+    const api = `${this.#hasGateway(server) ? BEHIND_GATEWAY : '127.0.0.1'}:${this.apiPort(server)}`;
     const flags = this.flags[server] ?? [];
     if (server === 'anchor') return [bin, ['anchor', '--listen', api, ...flags]];
     if (OBSERVERS.includes(server)) return [bin, ['observer', '--mesh', this.#directory(server), '--data-dir', 'data', '--api-listen', api, ...flags]];
@@ -248,8 +251,20 @@ class Mesh {
     return [liar, ['--config', 'validator.toml', '--seed', seed, '--accomplices', accomplices.join(), '--plan', this.plans[0]]];
   }
 
+  #hasGateway = (server) => this.opts.gateways && !this.#hidden && Number.isInteger(server) && !this.liars.includes(server);
+
+  /** A gateway outlives all that befalls its validator, so it has every chance to say something stale. */
+  #startGateway(server) {
+    const [name, port] = [`gateway-${server}`, this.apiPort(server)];
+    const config = path.join(this.dir, `${name}.toml`);
+    fs.writeFileSync(config, `validator = "http://${BEHIND_GATEWAY}:${port}"\nlisten = "127.0.0.1:${port}"\n`);
+    const child = this.#spawn(name, this.opts.latest ?? this.opts.bin, ['gateway', '--config', config], this.dir);
+    this.#gateways.set(server, child.once('exit', (status, signal) => this.note('died', { server: name, status, signal })));
+  }
+
   start(servers) {
     this.servers = [...new Set([...this.servers, ...servers])];
+    for (const server of servers) if (this.#hasGateway(server) && !this.#gateways.has(server)) this.#startGateway(server);
     for (const server of servers) {
       const child = this.#spawn(this.name(server), ...this.#command(server), this.folder(server));
       this.#running.set(server, child.once('exit', (status, signal) => {
@@ -414,7 +429,7 @@ class Mesh {
     await this.kill([...this.#running.keys()]);
     await this.wipe([...this.all, 'anchor', ...OBSERVERS]);
     fs.rmSync(path.join(this.dir, 'backups'), { recursive: true, force: true });
-    for (const relay of this.#relays) relay.removeAllListeners('exit').kill('SIGKILL');
+    for (const child of [...this.#relays, ...this.#gateways.values()]) child.removeAllListeners('exit').kill('SIGKILL');
   }
 }
 
