@@ -6,7 +6,7 @@ const { isDeepStrictEqual: same } = require('node:util');
 const { STALE_MS } = require('./client');
 const {
   Entry, Network, Registry, Result, amendmentHash, attempt, batchHash, claimId, commits, compareClaims, countedFate, decodeBatch, firstEpochOf,
-  handoverHash, need, noResult,
+  handoverHash, need, noResult, provenRows, statementOf,
 } = require('./formats');
 
 /** Each kind of violation, and the promises in README.md that it breaks. */
@@ -17,7 +17,7 @@ const KINDS = {
   overdue_counted: 'D104', result_without_quorum: 'D105', void_without_cause: 'D106',
   out_of_order: 'B19', broken_link: 'B19', gap_not_empty: 'B19', early_batch: 'D15', batch_lost: 'B20', history_missing: 'D36', log_rewritten: 'B5 B20', entries_lost: 'B28',
   receipt_without_quorum: 'B21', batch_without_quorum: 'B21', not_refused: 'D9', slow_resume: 'B22', stalled: 'B22',
-  stale_answer: 'B24 B26', ready_too_soon: 'B26 D21', wrongly_refused: 'B24 D30', wrong_fate: 'D19', voted_too_soon: 'B25',
+  stale_answer: 'B24 B26', ready_too_soon: 'B26 D21', wrongly_refused: 'B24 D30', wrong_fate: 'D19', wrong_statement: 'B14 D19', voted_too_soon: 'B25',
   never_recovered: 'D36', slow_recovery: 'D36', not_allowed: 'D51', wrong_registry: 'D52', wrong_amendment: 'D52', amendment_stalled: 'D53', false_success: 'D57',
   wrong_handover: 'D61', observer_differs: 'D26', honest_accused: 'D42', died_unasked: 'D44', false_verdict: 'D4', secret_taken: 'D45', procedure_failed: 'D59 D64',
   denied_without_quorum: 'D75', cacheable: 'D76',
@@ -78,6 +78,7 @@ const judgeResults = remembered((batch, results) => commits(batch.header.results
 const judgeEntries = remembered((registry, whole) => whole.entries.map(({ claim }) => claim).filter((claim) => registry.refusal(claim)));
 const judgeReceipt = remembered((net, { receipt, claim }) => judge(net, (reader) => reader.verifyReceipt(receipt, claim)));
 const judgeFate = remembered((net, { claim, proofs }) => judge(net, (reader) => reader.provenFate(claim, proofs)));
+const rebuilt = remembered((_, whole) => statementOf(whole));
 const firstRegistry = remembered((genesis) => new Registry(genesis));
 const amended = remembered((registry, change) => registry.amended(change));
 
@@ -395,6 +396,24 @@ class Audit {
     }
     this.count('submissions sent', this.#sent.size);
     this.count('submissions receipted', new Set(this.#receipts.map(({ id }) => id)).size);
+  }
+
+  /** A statement is the one that its batch must have, and covers all who were asked about. Since it settles that batch, no rescue may outdate it. */
+  statements() {
+    const signatures = new Map();
+    for (const { source, sent, at, epoch, submitters, proof, code } of this.all('statement')) {
+      this.count(`statements: ${code ?? 'proved'}`);
+      if (code === 'not_final' && this.finalAt(epoch) < sent) this.blame(source, 'stale_answer', `${source} has no final batch ${epoch} for a statement`, at);
+      if (code || !this.honest(source) || !this.batches[epoch] || this.batches[epoch].hollow) continue;
+      const { statement, signature } = proof.statement;
+      if (!signatures.has(statement.batch)) signatures.set(statement.batch, signature);
+      const problem = why(() => {
+        need(same(statement, rebuilt(this.genesis, this.batches[epoch])), 'it is not that of the batch');
+        need(signature === signatures.get(statement.batch), 'another server gave another signature');
+        provenRows(proof, submitters);
+      });
+      if (problem) this.flag('wrong_statement', `${source}, for epoch ${epoch}: ${problem}`);
+    }
   }
 
   /** Every fate and every single result is proved, and agrees with the entry lists. */
@@ -861,7 +880,7 @@ class Audit {
 
 function check(record) {
   const audit = new Audit(record);
-  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'contents', 'timeliness', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
+  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'statements', 'contents', 'timeliness', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
     'bundles', 'waitingRoom', 'fleet', 'scores', 'registrars', 'lastAgreed', 'projectLists', 'followers', 'observations', 'hearsay']) audit[part]();
   return audit;
 }

@@ -3,7 +3,7 @@
 const http = require('node:http');
 const http2 = require('node:http2');
 const { setTimeout: sleep } = require('node:timers/promises');
-const { attempt, batchHash, claimId, receiptOf, sha256, skim } = require('./formats');
+const { LAST_SUBMITTER, attempt, batchHash, claimId, receiptOf, sha256, skim } = require('./formats');
 const { random, range, without } = require('./mesh');
 
 const HEDGE_MS = 700;
@@ -264,6 +264,13 @@ class Reader {
     for (const [i, claim] of status === 200 ? claims.entries() : []) {
       this.mesh.note('fate', { source, claim, proofs: json.proofs[i].map((proof, k) => ({ batch: json.batches[k], ...proof })) });
     }
+  }
+
+  /** Waits at a server for an epoch's statement about these claims' submitters, and about the two ends of the tree. */
+  async awaitStatement(source, epoch, claims) {
+    const [sent, submitters] = [Date.now(), [...new Set([...claims.map(({ submitter }) => submitter), epoch % 2 ? 0 : LAST_SUBMITTER])]];
+    const { status, json } = await this.get(source, '/v1/statement', { body: JSON.stringify({ epoch, submitters }), timeoutMs: 35000 });
+    this.mesh.note('statement', { source, sent, epoch, submitters, ...(status === 200 ? { proof: json } : { code: json?.code ?? 'unreadable' }) });
   }
 
   async askResult(source, epoch, project) {

@@ -31,6 +31,8 @@ const LIES = [
   ['wrong_late_mark', ({ entry }) => (entry(({ listing }) => listing === 'late').listing = 'counted')],
   ['wrong_fate', ({ event }) => (event((e) => e.fate === 'outvoted').fate = 'backed')],
   ['wrong_fate', ({ event }) => event((e) => e.type === 'fate' && !e.fate && e.proofs?.length).proofs[0].entries[0].items.pop()],
+  ['wrong_statement', ({ event }) => (event((e) => e.type === 'statement' && e.proof).proof.statement.statement.voters += 1)],
+  ['wrong_statement', ({ event }) => event((e) => e.proof?.leaves?.[1]?.leaf.rows.length).proof.leaves[1].leaf.rows.pop()],
   ['too_few_digests', ({ batch, net }) => batch(0).batch.header.digests.splice(net.eras[0].quorum - 1)],
   ['listed_twice', ({ batch }) => batch(0).entries.unshift(batch(0).entries[0])],
   ['listed_twice', ({ batch }) => batch(1).entries.unshift({ ...batch(0).entries[0], listing: 'late' })],

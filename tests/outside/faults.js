@@ -182,6 +182,7 @@ async function enquire(mesh, reader, client) {
     reader.probe(draw.one(mesh.servers), client);
     const fresh = client.claims.slice(-16).filter(({ epoch }) => epoch === Math.floor(tick / 40));
     if (tick % 8 === 7 && fresh.length) reader.awaitOutcomes(anyone(), fresh);
+    if (tick % 4 === 3 && fresh.length) reader.awaitStatement(mesh.all[(tick >> 2) % mesh.all.length], fresh[0].epoch, fresh);
   }
 }
 

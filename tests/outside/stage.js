@@ -37,7 +37,7 @@ class Stage {
 
   async #play() {
     const { mesh, net, traffic, reader, client } = this;
-    const draw = random(`${mesh.opts.seed} enquiries`);
+    const [draw, pick] = ['enquiries', 'statements'].map((name) => random(`${mesh.opts.seed} ${name}`));
     for (let epoch = 0; traffic.end === Infinity; epoch++) {
       await until(net.time(epoch - 0.1));
       traffic.vote(epoch);
@@ -45,6 +45,10 @@ class Stage {
       if (mesh.opts.waves) traffic.wave(epoch);
       const claims = client.claims.filter((claim) => claim.epoch === epoch - 1).slice(0, 8);
       if (claims.length) reader.awaitOutcomes(draw.one(without(mesh.servers, ['anchor'])), claims);
+      // Each waits for the epoch that is ending, and is asked about one that has ended.
+      for (const server of mesh.all.filter(mesh.isRunning)) {
+        for (const asked of [epoch - 1, epoch - 2 - pick.below(2)].filter((one) => one >= 0)) reader.awaitStatement(server, asked, client.claims.slice(-1 - pick.below(60)));
+      }
       this.#fetchAmendments();
     }
   }
