@@ -191,3 +191,9 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | The fleet in `disks/redeemed.rs` | Its client has not heard of the rescue. | Stricter. It must learn of the rescue, and then do all that it did before. |
 | `a_folder_of_the_last_format…`, now `a_folder_of_an_earlier_format…` | It opens `anchor log 4` as well as 3. | Stricter, with the same assertions for each. |
 | `disks/failing.rs` and `disks/last_entries.rs` | They read the write-ahead log in its short form too. | Mechanical. |
+| `tests/outside/relay.js`, a third time | Each validator has a loopback address of its own, which names the caller. The search of `/proc` had fallen behind for good in a long outage. | Stricter: one packet from any other address ends the run at once. |
+| The tests of the last agreed hash in an unsettled batch, in Rust and TypeScript | They demand that the older hash is not called confirmed. The outside scene `agreed` had caught that. | Stricter. |
+| `scenarios/crowd.rs`, the meter's unit test, and the mocks that now refuse `/v1/statement` | An assertion moved to the harness, and fixtures gained a route. | The same assertions. Tests on those mocks now exercise the longer proofs, and `with_statements` the short ones. |
+| About 25 tests that read or edit a parcel's submissions, and four planted bugs | A parcel is kept in columns. | Mechanical. The planted bugs are the same faults. |
+| `only_certified_parcels_are_sorted_early…`, `whatever_was_sorted_beforehand…` | The first went with the presorter. The second is `however_the_parcels_were_numbered…`. | Rightly deleted; and as strict, with the same claims and oracle. |
+| `what_many_submitters_say_is_stored_once` | It expects 20 stored snapshots, where it had 40. | Stricter. |
