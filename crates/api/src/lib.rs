@@ -30,6 +30,7 @@ mod wanted;
 mod worth;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_http::{BatchReader, Line, Pool, Site};
 use tidemark_types::SecretKey;
@@ -55,6 +56,8 @@ pub fn router(
     key: Option<SecretKey>,
     threads: usize,
 ) -> Site {
+    let gauge = intake.clone();
+    let backlog_ms = move || gauge.as_ref().map_or(0, |it| it.queues().longest_ms());
     let (title, amending, submitting) = match intake {
         None => (
             "Tidemark observer",
@@ -102,5 +105,7 @@ pub fn router(
         .merge(numbers)
         .merge(statements)
         .merge(tidemark_http::batch_routes(reader.clone()));
-    tidemark_http::finish(title, routes.merge(page::routes().into())).naming_the_era(reader)
+    tidemark_http::finish(title, routes.merge(page::routes().into()))
+        .naming_the_era(reader)
+        .pacing_handshakes(move || Duration::from_millis(backlog_ms()))
 }

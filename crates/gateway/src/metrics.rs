@@ -34,6 +34,8 @@ tidemark_http::declare_metrics! {
     gateway_upstream_requests: ByLabel<Counter>,
     /// Bytes sent to clients, with an estimate for packets' headers.
     gateway_egress_bytes: Counter,
+    /// Connections that were closed to make room for others.
+    evicted_connections: Counter,
 }
 
 impl Metrics {
@@ -69,6 +71,7 @@ pub struct Traffic {
 pub fn routes(metrics: Arc<Metrics>) -> Router {
     let show = move || async move {
         (metrics.gateway_egress_bytes.inner()).fetch_max(tidemark_http::egress_bytes(), Relaxed);
+        (metrics.evicted_connections.inner()).fetch_max(tidemark_http::evictions(), Relaxed);
         render(&metrics.registry)
     };
     Router::new().route("/metrics", get(show))

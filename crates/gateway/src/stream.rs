@@ -7,7 +7,6 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
@@ -69,13 +68,12 @@ async fn follow(
     Extension(account): Extension<Account>,
     Query(StreamQuery { from, to, project }): Query<StreamQuery>,
     Query(detail): Query<BatchQuery>,
-    version: Version,
 ) -> Result<impl IntoResponse> {
     let next = streams.following.view().tip.map(|it| it.next);
     let is_behind = from
         .zip(next)
         .is_some_and(|(from, next)| from < next.minus(1));
-    let place = take_place(&streams.audience, &account, version, is_behind)?;
+    let place = take_place(&streams.audience, &account, is_behind)?;
     let part = match (project, detail.results()) {
         (Some(it), _) => format!("/results/{}", streams.project_number(&account, &it).await?),
         (None, false) => "?results=false".into(),

@@ -173,13 +173,13 @@ mod tests {
             ConnectionTable::new(100, 8 << 20),
             Arc::<Audience>::default(),
         );
-        let follow = |host, sent_bytes| {
+        let follow = |host, bytes| {
             let slot = table.admit([10, 0, 0, host].into());
-            slot.0.update_footprint(|it| it.received(sent_bytes));
+            slot.0.update_slot(|it| it.http_bytes = bytes);
             Some((audience.admit(&slot.0, 0)?, slot))
         };
-        let swollen = Vec::from_iter((0..100).map_while(|host| follow(host, 920 << 10)));
-        let readers = Vec::from_iter((100..110).map_while(|host| follow(host, 100)));
+        let swollen = Vec::from_iter((0..100).map_while(|host| follow(host, 1014 << 10)));
+        let readers = Vec::from_iter((100..110).map_while(|host| follow(host, 36 << 10)));
         let kept = swollen.iter().filter(|(place, _)| place.renew()).count();
         assert_eq!([swollen.len(), readers.len(), kept], [7, 10, 6]);
     }

@@ -18,9 +18,9 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::buffer::Buffer;
-use crate::clients::{Charge, OpenConnection};
-use crate::footprint::{Footprint, OVERHEAD_BYTES};
+use crate::clients::{Charge, OVERHEAD_BYTES, OpenConnection};
 use crate::rewritable::Recipe;
+use crate::slots::Slot;
 use crate::timers::DISCARD_PATIENCE;
 use crate::turns::Backlog;
 use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
@@ -47,7 +47,7 @@ impl Exchange {
     /// Charges for a request as soon as its headers are read, since many requests may be read
     /// before the first one's task runs.
     pub fn open(client: Arc<OpenConnection>, request: &mut Request<Incoming>) -> Self {
-        client.update_footprint(Footprint::request_began);
+        client.update_slot(Slot::request_began);
         // The target is copied, since it would keep alive the whole frames that it came in.
         let target = request.uri().to_string();
         *request.uri_mut() = target.parse().unwrap_or_default();
@@ -79,7 +79,7 @@ impl Exchange {
         let mut response = match reading.await {
             Ok(request) => site.answer(*request).await,
             Err(problem) => {
-                self.client.update_footprint(Footprint::request_cut_off);
+                self.client.update_slot(Slot::request_cut_off);
                 Error(problem).into_response()
             }
         };
@@ -140,10 +140,9 @@ impl Exchange {
             let added = bytes.extend(&std::mem::take(&mut more));
             added.map_err(|_| BusyReason::QueueFull.retry_after(RETRY_MS))?;
             if arrived.swap(length, Relaxed) / BYTES_A_WAIT < length / BYTES_A_WAIT {
-                self.client.update_footprint(Footprint::made_progress);
+                self.client.update_slot(Slot::made_progress);
             }
             let Some(frame) = body.frame().await else {
-                self.client.update_footprint(|it| it.read_body(length));
                 return Ok(Bytes::from_owner(bytes));
             };
             let frame = frame.map_err(|_| {
@@ -189,7 +188,7 @@ async fn discard(mut body: Incoming) {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        self.client.update_footprint(Footprint::request_ended);
+        self.client.update_slot(Slot::request_ended);
     }
 }
 
@@ -286,7 +285,7 @@ impl HttpBody for ResponseBody {
             };
             this.hold(frame.into_data().unwrap_or_default());
         }
-        (this.exchange.client).update_footprint(Footprint::made_progress);
+        (this.exchange.client).update_slot(Slot::made_progress);
         let piece = this.unsent.len().min(PIECE_BYTES);
         this.left = this.left.map(|left| left - piece as u64);
         Poll::Ready(Some(Ok(Frame::data(this.unsent.split_to(piece)))))

@@ -1,8 +1,7 @@
-//! Counts the work that a client's HTTP/2 frames cause, apart from its requests, and tells its
-//! [footprint](crate::footprint) which of them are only signals, and which may cache a header.
+//! Limits the work that a client's HTTP/2 frames cause, apart from its requests.
 //!
 //! The library handles most frames without telling us, and some are costly. So their heads are read
-//! here as they pass.
+//! here as they pass. That also shows which version of HTTP is spoken, and when headers come.
 
 use std::io;
 use std::pin::Pin;
@@ -13,8 +12,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 
 use crate::clients::OpenConnection;
-use crate::footprint::Footprint;
-use crate::header_cache::Fields;
+use crate::slots::{HTTP_BYTES, SMALL_HTTP_BYTES};
 use crate::timers::SETTINGS_GAP;
 use crate::turns::Backlog;
 
@@ -23,12 +21,11 @@ const HEAD_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
-const PING: u8 = 6;
 const GOAWAY: u8 = 7;
-const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
-/// The longest payload of a signal: a ping, an acknowledgement of data, or one setting.
-const SIGNAL_BYTES: usize = 8;
+const PUSH_PROMISE: u8 = 5;
+/// The most that an HTTP/1 connection may send while it has a small slot.
+const SMALL_INPUT_BYTES: usize = 2 << 10;
 /// `SETTINGS` and `GOAWAY` make the library visit every request on the connection. A client may send
 /// this many at once, and then one for each [`SETTINGS_GAP`]. One that tunes its window sends about ten.
 const MOST_SETTINGS: u32 = 32;
@@ -41,10 +38,8 @@ pub(crate) struct CountedFrames<R> {
     client: Arc<OpenConnection>,
     backlog: Arc<Backlog>,
     next: Expected,
-    /// Whether the last head was that of a signal.
-    is_signal: bool,
-    /// Present while a `HEADERS` frame is being read.
-    fields: Option<Fields>,
+    /// How much has come since the last frame of headers, or in all if there has been none.
+    since_headers: usize,
     /// When the client will again be allowed [`MOST_SETTINGS`] at once.
     rested_at: Instant,
 }
@@ -59,48 +54,43 @@ enum Expected {
 
 impl<R> CountedFrames<R> {
     pub fn new(reader: R, client: Arc<OpenConnection>, backlog: Arc<Backlog>) -> Self {
+        client.update_slot(|it| it.http_bytes = SMALL_HTTP_BYTES);
         Self {
             reader,
             client,
             backlog,
-            is_signal: false,
-            fields: None,
+            since_headers: 0,
             next: Expected::Preface(PREFACE),
             rested_at: Instant::now(),
         }
     }
 
     fn follow(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        let (read, mut are_signals) = (bytes.len(), true);
         while let Some((&byte, rest)) = bytes.split_first() {
-            let is_in_head = matches!(self.next, Expected::Head(..) | Expected::Payload(0));
-            are_signals &= is_in_head || self.is_signal;
             (self.next, bytes) = match self.next {
-                Expected::Http1 => break,
-                Expected::Preface([]) | Expected::Payload(0) => {
-                    (Expected::Head([0; HEAD_BYTES], 0), bytes)
+                Expected::Preface([last]) if *last == byte => {
+                    self.client.update_slot(|it| it.http_bytes = HTTP_BYTES);
+                    (Expected::Payload(0), rest)
                 }
                 Expected::Preface([first, more @ ..]) if *first == byte => {
                     (Expected::Preface(more), rest)
                 }
-                Expected::Preface(_) => (Expected::Http1, rest),
+                Expected::Preface(_) => (Expected::Http1, bytes),
+                Expected::Http1 => {
+                    self.since_headers = self.since_headers.saturating_add(bytes.len());
+                    if self.since_headers > SMALL_INPUT_BYTES {
+                        self.client.update_slot(|it| it.http_bytes = HTTP_BYTES);
+                    }
+                    break;
+                }
+                Expected::Payload(0) => (Expected::Head([0; HEAD_BYTES], 0), bytes),
                 Expected::Payload(left) => {
                     let (here, rest) = bytes.split_at(left.min(bytes.len()));
-                    self.fields = self.fields.map(|it| it.after(here));
-                    let ended = self.fields.take_if(|_| here.len() == left);
-                    if ended.is_some_and(|it| !it.cache_nothing()) {
-                        self.client.update_footprint(Footprint::may_have_cached);
-                    }
                     (Expected::Payload(left - here.len()), rest)
                 }
-                Expected::Head([a, b, c, kind, flags, ..], filled) if filled + 1 == HEAD_BYTES => {
+                Expected::Head([a, b, c, kind, ..], filled) if filled + 1 == HEAD_BYTES => {
                     let length = u32::from_be_bytes([0, a, b, c]) as usize;
                     self.count(kind, length)?;
-                    self.fields = (kind == HEADERS).then(|| Fields::new(flags));
-                    if kind == CONTINUATION {
-                        self.client.update_footprint(Footprint::may_have_cached);
-                    }
-                    are_signals &= self.is_signal;
                     (Expected::Payload(length), rest)
                 }
                 Expected::Head(mut head, filled) => {
@@ -109,15 +99,15 @@ impl<R> CountedFrames<R> {
                 }
             };
         }
-        self.client.update_footprint(|it| match are_signals {
-            true => it.read_signals(read),
-            false => it.read_more_than_signals(),
-        });
         Ok(())
     }
 
     fn count(&mut self, kind: u8, length: usize) -> io::Result<()> {
-        self.is_signal = matches!(kind, SETTINGS | PING | WINDOW_UPDATE) && length <= SIGNAL_BYTES;
+        self.since_headers = self.since_headers.saturating_add(HEAD_BYTES + length);
+        if matches!(kind, HEADERS | CONTINUATION | PUSH_PROMISE) {
+            let bytes = std::mem::take(&mut self.since_headers);
+            self.client.update_slot(|it| it.read_headers(bytes));
+        }
         // A body is only copied.
         let decoded = if kind == DATA { 0 } else { length };
         self.backlog.add_work(FRAME_WORK + decoded);
@@ -140,6 +130,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for CountedFrames<R> {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.reader).poll_read(context, buffer))?;
+        self.backlog.delivered();
         Poll::Ready(self.follow(&buffer.filled()[before..]))
     }
 }

@@ -14,8 +14,8 @@ pub struct ServerLimits {
     pub connections: usize,
     /// The largest body of one request.
     pub body_bytes: usize,
-    /// The memory for all connections, requests not yet answered and answers not yet sent,
-    /// together. The process may grow by up to twice this, since freed memory cannot always be
+    /// The memory for the connections that have brought no submission, and for requests not yet
+    /// answered and answers not yet sent, together. The process may grow by up to twice this, since freed memory cannot always be
     /// reused at once.
     pub held_bytes: usize,
     /// How many bytes are read from one connection before the others get their turns.
@@ -32,7 +32,7 @@ pub struct ServerLimits {
 impl Default for ServerLimits {
     fn default() -> Self {
         Self {
-            connections: 20_000,
+            connections: 30_000,
             body_bytes: 1 << 20,
             held_bytes: 140 << 20,
             turn_bytes: 4096,

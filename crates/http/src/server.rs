@@ -17,21 +17,21 @@ use socket2::SockRef;
 use tidemark_types::BusyReason;
 use tidemark_types::api::{Problem, RequestCode};
 use tokio::io::{AsyncRead, AsyncWrite, join};
-use tokio::sync::watch;
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::clients::{ConnectionSlot, ConnectionTable, OpenConnection};
+use crate::clients::{ConnectionSlot, ConnectionTable, OpenConnection, Order};
 use crate::conversation::{Conversation, NewRequests};
 use crate::corked::Corked;
 use crate::exchange::Exchange;
-use crate::footprint::{Footprint, TLS_UNSENT_BYTES};
 use crate::frames::CountedFrames;
+use crate::handshakes::Handshakes;
 use crate::limits::{MAX_STREAMS, ServerLimits};
 use crate::ports::{Newcomer, Ports};
+use crate::slots::{Slot, TLS_BYTES};
 use crate::timers::PARTING;
 use crate::turns::{Backlog, Paced, Turns, has_hung_up};
 use crate::{Account, Error, Site};
@@ -44,6 +44,8 @@ const MAX_HTTP2_HEAD_BYTES: u32 = 8 * 1024;
 /// How many requests may be cancelled before the server has started them. One more closes the
 /// connection, with all that share it. A turn, or a record of TLS, has room for fewer.
 const MAX_EARLY_CANCELLATIONS: usize = 1024;
+/// The most encrypted bytes that may wait for a client to take them.
+const TLS_UNSENT_BYTES: usize = TLS_BYTES / 2;
 /// After accepting this many connections, the server pauses to serve those that it already has.
 const NEWCOMERS_IN_TURN: u64 = 8;
 
@@ -59,17 +61,16 @@ pub async fn serve(
     count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
 ) {
-    let mut ports = ports.into();
+    let (mut ports, site) = (ports.into(), site.into());
     let room = limits.connections.min(room_for_sockets());
     let clients = ConnectionTable::new(room, limits.held_bytes);
-    let (turns, stopping) = (Turns::start(&limits), watch::Sender::new(false));
     let server = Arc::new(ConnectionServer {
-        site: site.into(),
+        handshakes: Handshakes::new(site.backlog.clone()),
+        site,
         withholder: Router::new().fallback(withhold).into(),
         limits,
-        turns,
+        turns: Turns::start(&limits),
         count_busy: Box::new(count_busy),
-        stopping,
     });
 
     let mut connections = JoinSet::new();
@@ -104,7 +105,7 @@ pub async fn serve(
         }
     }
     drop(ports);
-    server.stopping.send_replace(true);
+    clients.stop();
     while connections.join_next().await.is_some() {}
 }
 
@@ -135,7 +136,7 @@ fn room_for_sockets() -> usize {
     /// A validator may have several connections to each of a hundred others.
     const OWN_FILES: u64 = 512;
     let files = rlimit::increase_nofile_limit(1 << 20).unwrap_or(USUAL_LIMIT);
-    (files - OWN_FILES.clamp(files / 4, files / 2)) as usize
+    (files - (files / 4).clamp(OWN_FILES, 2 * OWN_FILES).min(files / 2)) as usize
 }
 
 struct ConnectionServer {
@@ -144,8 +145,8 @@ struct ConnectionServer {
     withholder: Site,
     limits: ServerLimits,
     turns: Turns,
+    handshakes: Handshakes,
     count_busy: Box<dyn Fn(BusyReason) + Send + Sync>,
-    stopping: watch::Sender<bool>,
 }
 
 impl ConnectionServer {
@@ -161,8 +162,7 @@ impl ConnectionServer {
             first = timeout(self.limits.request_timeout, socket.peek(&mut byte)) => {
                 matches!(first, Ok(Ok(1)))
             }
-            () = seat.0.evicted() => false,
-            () = self.stopped() => false,
+            () = seat.0.ordered_to(Order::Stop) => false,
         };
         // The client's own silence is no time spent unread.
         if was_silent {
@@ -175,44 +175,52 @@ impl ConnectionServer {
 
     /// Makes the TLS handshake, if the port has one, and then serves requests.
     async fn greet(self: &Arc<Self>, mut newcomer: Newcomer, client: &Arc<OpenConnection>) {
-        let (tls, backlog) = (newcomer.tls.take(), Arc::<Backlog>::default());
-        let pacing = self
-            .turns
-            .pace(newcomer, client.clone(), backlog.clone(), tls.is_some());
-        let socket = pacing.await;
+        let backlog = Arc::<Backlog>::default();
         // Each stage is boxed, so that a connection holds only the state of the one that it is in.
-        let Some(tls) = tls else {
+        let Some(tls) = newcomer.tls.take() else {
+            let socket = (self.turns.pace(newcomer, client.clone(), backlog.clone())).await;
             return Box::pin(self.speak_http(socket, client, backlog, &[])).await;
         };
         let deadline = client.connected + self.limits.request_timeout;
+        let handshake = Box::pin(self.shake_hands(newcomer, tls, client, &backlog));
         let socket = tokio::select! {
-            socket = timeout_at(deadline, Box::pin(self.shake_hands(socket, tls, client))) => socket,
-            () = client.evicted() => return,
-            () = self.stopped() => return,
+            socket = timeout_at(deadline, handshake) => socket,
+            () = client.ordered_to(Order::Stop) => return,
         };
         if let Ok(Some(socket)) = socket {
             Box::pin(self.speak_http(socket, client, backlog, NOT_PUBLIC)).await;
         }
     }
 
-    /// TLS lies above the pacing, so all that it reads is charged to the client and waits its turn.
+    /// Waits for a turn before it takes any memory. TLS lies above the pacing of reads.
     async fn shake_hands(
         &self,
-        socket: Paced,
+        newcomer: Newcomer,
         config: Arc<ServerConfig>,
-        client: &OpenConnection,
+        client: &Arc<OpenConnection>,
+        backlog: &Arc<Backlog>,
     ) -> Option<Box<TlsStream<Paced>>> {
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket);
-        let hello = hello.await.ok()?;
         // As with the queue to be accepted, we would otherwise work only for those about to leave.
-        if client.connected.elapsed() > self.limits.accept_timeout {
-            (self.count_busy)(BusyReason::StaleRequest);
-            return None;
-        }
-        client.update_footprint(Footprint::said_hello);
-        let rest =
-            hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
-        rest.await.ok().map(Box::new)
+        let is_fresh = || {
+            let is_stale = client.connected.elapsed() > self.limits.accept_timeout;
+            if is_stale {
+                (self.count_busy)(BusyReason::StaleRequest);
+            }
+            !is_stale
+        };
+        let is_wanted = || !has_hung_up(&newcomer.socket) && is_fresh();
+        client.update_slot(|it| it.is_queued = true);
+        self.handshakes.wait(is_wanted).await.then_some(())?;
+        client.update_slot(Slot::begin_handshake);
+        backlog.begin_handshake();
+
+        let socket = (self.turns.pace(newcomer, client.clone(), backlog.clone())).await;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await;
+        let rest = (hello.ok().filter(|_| is_fresh())?)
+            .into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
+        let socket = rest.await.ok()?;
+        backlog.delivered();
+        Some(Box::new(socket))
     }
 
     async fn speak_http(
@@ -251,26 +259,32 @@ impl ConnectionServer {
         let frames = CountedFrames::new(socket.clone(), client.clone(), backlog.clone());
         let socket = join(frames, socket);
         let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
-        tokio::select! {
-            biased;
-            () = client.evicted() => return,
-            () = conversation.run(connection.as_mut()) => return,
-            () = self.stalled(client) => {}
-            () = self.stopped() => {}
+        let mut order = Order::Renew;
+        loop {
+            tokio::select! {
+                biased;
+                () = client.ordered_to(order) => {}
+                () = conversation.run(connection.as_mut()) => return,
+                () = self.stalled(client) => break,
+            }
+            if client.must(Order::Stop) {
+                break;
+            }
+            // The requests that are under way may take as long as they need.
+            connection.as_mut().graceful_shutdown();
+            order = Order::Stop;
+        }
+        if client.must(Order::Evict) {
+            if client.update_slot(|it| it.has_requests()) {
+                (self.count_busy)(BusyReason::Evicted);
+            }
+            return;
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {
-            () = client.evicted() => {}
+            () = client.ordered_to(Order::Evict) => {}
             _ = timeout(PARTING, conversation.run(connection)) => {}
         }
-    }
-
-    async fn stopped(&self) {
-        let _ = self
-            .stopping
-            .subscribe()
-            .wait_for(|&stopping| stopping)
-            .await;
     }
 
     /// Resolves once the client has gone too long without progress. This one rule covers headers

@@ -1,6 +1,7 @@
 //! What a server serves.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request};
@@ -8,6 +9,7 @@ use axum::response::Response;
 use tidemark_types::api::ERA_HEADER;
 use tower_service::Service;
 
+use crate::handshakes::BacklogGauge;
 use crate::{BatchReader, conventions};
 
 /// A service's routes, and what is done around all of them. That is not left to the router's layers,
@@ -17,6 +19,7 @@ pub struct Site {
     pub(crate) router: Router,
     /// The same routes without the [`conventions`], for requests that those would not affect.
     pub(crate) bare: Router,
+    pub(crate) backlog: BacklogGauge,
     /// Gives the number of the newest era that is known.
     pub(crate) era: Option<Arc<dyn Fn() -> u64 + Send + Sync>>,
 }
@@ -26,6 +29,7 @@ impl From<Router> for Site {
         Self {
             bare: router.clone(),
             router,
+            backlog: Arc::new(|| Duration::ZERO),
             era: None,
         }
     }
@@ -43,6 +47,13 @@ impl Site {
     pub fn naming_the_era_by(self, newest: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
         let era = Some(Arc::new(newest) as _);
         Self { era, ..self }
+    }
+
+    /// Slows TLS handshakes down while `backlog` says that the admitted work will take long to clear.
+    #[must_use]
+    pub fn pacing_handshakes(self, backlog: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        let backlog = Arc::new(backlog);
+        Self { backlog, ..self }
     }
 
     /// Answers a request whose body has been read, within the server's own limit.

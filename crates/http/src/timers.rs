@@ -7,6 +7,16 @@ use std::time::Duration;
 pub const USUAL_IDLE: Duration = Duration::from_secs(60);
 /// How long responses in progress may take to finish when their connection is being closed.
 pub const PARTING: Duration = Duration::from_secs(1);
+/// How long a connection has in which to begin a request, before it counts as idle.
+pub const GRACE: Duration = Duration::from_millis(500);
+/// After this long without a new submission, a submitter's connection is among the first to be evicted.
+pub const SQUATTING: Duration = USUAL_IDLE;
+/// A submitter is not asked to replace a connection that is younger than this.
+pub const SHORTEST_LIFE: Duration = Duration::from_mins(5);
+/// Handshakes begin freely while the work that has been admitted would clear within this time.
+pub const SHORT_BACKLOG: Duration = Duration::from_millis(50);
+/// Otherwise each thread begins one this often, which takes about a tenth of its time.
+pub const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
 /// How long a connection must have had unread data before that counts toward its requests' waits.
 pub const STALE_AFTER: Duration = Duration::from_secs(1);
 /// The longest pause in an oversized body that we read only to discard it.

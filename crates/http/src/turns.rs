@@ -30,6 +30,10 @@ const REQUESTS_A_TURN: usize = 32;
 /// It also queues once its [frames](crate::frames) have been this much work, which is several times what
 /// those of so many requests are.
 const WORK_A_TURN: usize = 32 << 10;
+/// A connection that has sent this much, and none of it was for HTTP, is closed. TLS's longest record fits.
+const MOST_UNDELIVERED_BYTES: usize = 24 << 10;
+/// The same for a handshake. With a post-quantum key, one takes under a third of this.
+const MOST_HANDSHAKE_BYTES: usize = 8 << 10;
 
 /// The state that is shared between a connection's socket and its requests.
 #[derive(Default)]
@@ -40,6 +44,9 @@ pub(crate) struct Backlog {
     asked: AtomicUsize,
     /// How much work its frames have been since then.
     work: AtomicUsize,
+    /// How many bytes have been read since any reached HTTP. That is limited, since TLS would otherwise hold more than its
+    /// slot has room for, as an unfinished message.
+    undelivered: AtomicUsize,
 }
 
 impl Backlog {
@@ -50,6 +57,17 @@ impl Backlog {
         self.since
             .lock()
             .filter(|since| since.elapsed() > STALE_AFTER)
+    }
+
+    /// Records that a handshake begins.
+    pub fn begin_handshake(&self) {
+        let taken = MOST_UNDELIVERED_BYTES - MOST_HANDSHAKE_BYTES;
+        self.undelivered.store(taken, Ordering::Relaxed);
+    }
+
+    /// Records that the handshake has ended, or that bytes have reached HTTP.
+    pub fn delivered(&self) {
+        self.undelivered.store(0, Ordering::Relaxed);
     }
 
     pub fn add_work(&self, work: usize) {
@@ -95,8 +113,7 @@ impl Turns {
 
     /// Wraps a new socket so that it is read in turns. If it already has a whole turn's bytes
     /// waiting, it starts in the queue. Otherwise a flood of such connections would each get a free
-    /// turn, and keep other clients from even being accepted. So does one that begins with
-    /// a TLS handshake, which is as much work as a turn of requests.
+    /// turn, and keep other clients from even being accepted.
     pub async fn pace(
         &self,
         Newcomer {
@@ -104,10 +121,8 @@ impl Turns {
         }: Newcomer,
         client: Arc<OpenConnection>,
         backlog: Arc<Backlog>,
-        is_tls: bool,
     ) -> Paced {
-        let is_backlogged =
-            is_tls || socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
+        let is_backlogged = socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
         *backlog.since.lock() = is_backlogged.then_some(queued_at);
         let asked = usize::from(is_backlogged) * REQUESTS_A_TURN;
         backlog.asked.store(asked, Ordering::Relaxed);
@@ -202,6 +217,9 @@ impl AsyncRead for Paced {
             }
             (*left, *call, *paused) = (*turn_bytes, None, None);
         }
+        if backlog.undelivered.load(Ordering::Relaxed) > MOST_UNDELIVERED_BYTES {
+            return Poll::Ready(Err(io::Error::other("a message of TLS is too long")));
+        }
         let room = buffer.remaining().min(*left);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
         let outcome = Pin::new(&mut socket.stream).poll_read(context, &mut part);
@@ -217,7 +235,7 @@ impl AsyncRead for Paced {
         backlog.set(read == room);
         if read > 0 {
             egress::count_read(read);
-            client.update_footprint(|footprint| footprint.received(read));
+            backlog.undelivered.fetch_add(read, Ordering::Relaxed);
         }
         outcome
     }
@@ -284,7 +302,7 @@ mod tests {
             Turns { line, bytes: 10 },
             Account::stranger(address.ip()).client,
         );
-        let socket = turns.pace(newcomer, client, backlog.clone(), false).await;
+        let socket = turns.pace(newcomer, client, backlog.clone()).await;
 
         let mut times_queued = 0;
         let call = async {

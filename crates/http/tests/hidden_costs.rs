@@ -196,40 +196,21 @@ async fn pings_and_acknowledgements_are_charged_only_if_a_header_could_keep_them
 }
 
 #[tokio::test]
-async fn but_padded_requests_add_up_if_each_caches_a_header() {
+async fn a_client_whose_headers_keep_buffers_is_closed_although_it_ignores_the_request_to_go() {
     let padding = frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 1]).repeat(300);
-    for (field, is_evicted) in [(0x01, false), (0x41, true)] {
+    // The first is served, and the second is malformed, so that the server never sees it.
+    for fields in [&b"\x82\x86\x84\x41\x01v"[..], b"\x41\x01v\x41\x01v"] {
         let (mut socket, mut rounds) = (speak_http2(start(256 << 10)).await, 0);
-        let request = |round: u32| {
-            frame(
-                HEADERS,
-                5,
-                2 * round + 1,
-                &[0x82, 0x86, 0x84, field, 1, b'v'],
-            )
+        let unfinished = frame(HEADERS, 4, 1, b"\x83\x86\x84\x01\x01v");
+        socket.write_all(&unfinished).await.unwrap();
+        let padded = |round: u32| {
+            let request = frame(HEADERS, 5, 2 * round + 3, fields);
+            [&*padding, &request, &frame(PING, 0, 0, &[0; 8])].concat()
         };
-        let padded = |round| [&*padding, &request(round)].concat();
-        while rounds < 100
-            && exchange(&mut socket, &padded(rounds), HEADERS)
-                .await
-                .is_some()
-        {
+        while exchange(&mut socket, &padded(rounds), PING).await.is_some() {
             rounds += 1;
+            assert!(rounds < 100, "it was never closed");
         }
-        assert_eq!(rounds < 100, is_evicted);
-    }
-}
-
-#[tokio::test]
-async fn requests_that_cache_nothing_do_not_add_up_wherever_a_read_ends() {
-    for token in [20_u8, 75, 126] {
-        let mut socket = speak_http2(start(256 << 10)).await;
-        let head = [0x82, 0x86, 0x84, 0x01, 1, b'v', 0x1f, 0x08, token];
-        let fields = [&head[..], &vec![b't'; token.into()]].concat();
-        for round in 0..5000 {
-            let request = frame(HEADERS, 5, 2 * round + 1, &fields);
-            let reply = exchange(&mut socket, &request, HEADERS).await;
-            assert!(reply.is_some(), "it was closed at request {round}");
-        }
+        assert!(rounds > 10);
     }
 }

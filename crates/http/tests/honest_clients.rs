@@ -111,33 +111,54 @@ async fn the_silence_of_a_connection_that_was_opened_ahead_of_time_is_no_backlog
     assert!(told.recv().await.unwrap().is_none_or(|since| since >= sent));
 }
 
-async fn poll_for_long(keeps_one_open: bool) {
+/// Makes 5,000 requests to a server with little memory, and reconnects whenever it is asked to.
+/// Every request that is sent must be answered. Returns how often it reconnected.
+async fn poll_for_long(held_bytes: usize, keeps_one_open: bool) -> usize {
     let limits = ServerLimits {
-        held_bytes: 256 << 10,
+        held_bytes,
         ..ServerLimits::default()
     };
-    let route = post(async |_: Bytes| ()).get(std::future::pending::<()>);
-    let sender = connect(start(Router::new().route("/", route), limits)).await;
-    let head = Request::get("http://validator/").body(()).unwrap();
-    let _open = keeps_one_open.then(|| sender.clone().send_request(head, true).unwrap());
-    for _ in 0..1000 {
-        let head = Request::post("http://validator/").body(()).unwrap();
-        let poll = async {
-            let (reply, mut body) = sender.clone().send_request(head, false)?;
-            body.send_data(vec![0; 565].into(), true)?;
-            reply.await
+    let go = Arc::new(Semaphore::new(0));
+    let may_go = go.clone();
+    let wait = async move || may_go.acquire().await.unwrap().forget();
+    let route = post(async |_: Bytes| ()).get(wait);
+    let address = start(Router::new().route("/", route), limits);
+    let (mut polls, mut renewals) = (0, 0);
+    loop {
+        let mut sender = connect(address).await;
+        let head = Request::get("http://validator/").body(()).unwrap();
+        let open = keeps_one_open.then(|| sender.send_request(head, true).unwrap().0);
+        let head = || {
+            let head = Request::post("http://validator/").header("authorization", "t".repeat(75));
+            head.body(()).unwrap()
         };
-        poll.await.expect("it was closed");
+        while let Ok((reply, mut body)) = sender.clone().send_request(head(), false) {
+            body.send_data(vec![0; 565].into(), true).unwrap();
+            reply.await.expect("it was closed");
+            polls += 1;
+            if polls == 5000 {
+                return renewals;
+            }
+        }
+        if let Some(open) = open {
+            go.add_permits(1);
+            open.await.expect("it was closed");
+        }
+        renewals += 1;
     }
 }
 
 #[tokio::test]
-async fn a_connection_that_keeps_making_requests_does_not_outgrow_the_budget() {
-    poll_for_long(false).await;
+async fn a_client_that_keeps_making_requests_loses_none_however_small_the_budget() {
+    assert!((1..50).contains(&poll_for_long(256 << 10, false).await));
 }
 
 #[tokio::test]
-#[should_panic(expected = "it was closed")]
 async fn nor_does_one_that_always_has_a_request_open() {
-    poll_for_long(true).await;
+    assert!((1..50).contains(&poll_for_long(256 << 10, true).await));
+}
+
+#[tokio::test]
+async fn and_neither_reconnects_while_there_is_room() {
+    assert_eq!(poll_for_long(4 << 20, true).await, 0);
 }

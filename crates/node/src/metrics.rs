@@ -54,6 +54,8 @@ tidemark_http::declare_metrics! {
     checked_submissions: Counter,
     /// Bytes sent to clients, with TLS and an estimate for packets' headers.
     api_egress_bytes: Counter,
+    /// Connections that were closed to make room for others.
+    evicted_connections: Counter,
 
     /// 1 for each peer that hears this validator and is heard by it.
     peer_reachable: ByLabel<Gauge>,
@@ -173,6 +175,7 @@ impl Metrics {
     /// All the metrics, in Prometheus's text format.
     pub fn render(&self) -> String {
         (self.api_egress_bytes.inner()).fetch_max(tidemark_http::egress_bytes(), Relaxed);
+        (self.evicted_connections.inner()).fetch_max(tidemark_http::evictions(), Relaxed);
         render(&self.registry)
     }
 }

@@ -50,6 +50,8 @@ busy_reasons! {
     Readers = "readers",
     /// As many streams are open as the server has memory for.
     Streams = "streams",
+    /// A connection was closed while it awaited a reply, to make room for others.
+    Evicted = "evicted",
     /// The queue to the thread that runs the protocol is full, or the server is stopping.
     QueueFull = "queue_full",
     /// The waiting room will not clear within the request's wait, or before its cutoff.

@@ -1,9 +1,9 @@
 # Submitters' connections take memory outside the budget
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
-**How it shows.** A connection that earns receipts is not charged for being open. 20,000 of them, which is the most, take about 550 MB, as the reference says.
+**How it shows.** A connection that earns receipts was not charged for being open. 20,000 of them took about 550 MB, and each receipt let one hide another kilobyte, without any limit in all.
 
-**What was tried.** Nothing in code. If they were charged, 4,700 would fill the budget and evict each other, where 20,000 are promised. Both could hold only if a connection took a quarter of the memory.
+**Fix.** They cannot share the readers' budget, which 4,700 would fill. Each now has [a slot](../../serving.md#slots) of a fixed size, and what passes that is charged to a budget.
 
-**Test.** `submitters_connections_count_in_the_budget`, in `crates/http/src/clients.rs`, is expected to fail.
+**Test.** `whatever_submitters_send_their_slots_add_up_to_a_bound`, in `crates/http/src/clients.rs`.

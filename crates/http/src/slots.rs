@@ -1,0 +1,162 @@
+//! The memory that is set aside for one connection, and what decides whether it may keep it.
+//!
+//! A connection has a *slot* of a fixed size, whatever its headers look like. The sum of the slots
+//! bounds the memory of all connections.
+//!
+//! An HTTP/2 connection can outgrow its slot in two ways. The library's cache of headers may keep
+//! alive the buffers that they came in, and its tables keep room for the most requests that were ever
+//! open. So a long-lived or busy connection takes *extra slots*. When those are scarce, it is asked to
+//! reconnect, which frees them. See journal/serving.md.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::timers::{GRACE, SQUATTING};
+
+/// The part of a slot for TLS: keys, a record that is being read, and what waits to be sent.
+pub(crate) const TLS_BYTES: usize = 16 << 10;
+/// The part for HTTP, and the size of an extra slot.
+pub(crate) const HTTP_BYTES: usize = 32 << 10;
+/// The same while an HTTP/1 connection has sent too little to enlarge a buffer, as a follower has.
+pub(crate) const SMALL_HTTP_BYTES: usize = 20 << 10;
+/// The part of a submitter's slot for its requests and their replies. Any more is charged.
+pub(crate) const REQUESTS_BYTES: usize = 16 << 10;
+
+/// The cache has room for about a hundred headers, so it can keep no more than this alive.
+const MOST_KEPT_BYTES: usize = 2 << 20;
+/// How many requests may be open at once for each slot.
+const REQUESTS_A_SLOT: usize = 32;
+
+pub(crate) struct Slot {
+    /// The parts that it has taken so far. A silent connection has taken none.
+    pub tls_bytes: usize,
+    pub http_bytes: usize,
+    /// The most that its cached headers can keep alive.
+    kept_bytes: usize,
+    open_requests: usize,
+    cut_off_requests: usize,
+    most_requests: usize,
+    /// Whether its last request was for a stream, and there was no place for that.
+    pub found_no_place: bool,
+    /// Whether it is waiting for the server to begin its handshake.
+    pub is_queued: bool,
+    /// When it was accepted or left that queue.
+    pub opened: Instant,
+    progress: Option<Instant>,
+    /// When it last brought a new and genuine submission.
+    earned: Option<Instant>,
+}
+
+/// How much it would cost to close a connection. The first are closed first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Worth {
+    /// It is idle and has brought no vote of its own, or it has brought none for a long time.
+    Unused,
+    /// It is a submitter's, which can connect again before its next vote.
+    Idle,
+    /// It is new, or awaits a reply.
+    Busy,
+}
+
+impl Slot {
+    pub fn new(opened: Instant) -> Self {
+        Self {
+            tls_bytes: 0,
+            http_bytes: 0,
+            kept_bytes: 0,
+            open_requests: 0,
+            cut_off_requests: 0,
+            most_requests: 0,
+            found_no_place: false,
+            is_queued: false,
+            opened,
+            progress: None,
+            earned: None,
+        }
+    }
+
+    pub fn fixed_bytes(&self) -> usize {
+        self.tls_bytes + self.http_bytes
+    }
+
+    pub fn extra_bytes(&self) -> usize {
+        (self.kept_bytes / HTTP_BYTES + self.most_requests / REQUESTS_A_SLOT) * HTTP_BYTES
+    }
+
+    /// Each open request's part of the slots.
+    pub fn bytes_a_request(&self) -> usize {
+        (self.fixed_bytes() + self.extra_bytes()) / self.open_requests.max(1)
+    }
+
+    pub fn begin_handshake(&mut self) {
+        (self.tls_bytes, self.is_queued) = (TLS_BYTES, false);
+        self.opened = Instant::now();
+    }
+
+    /// Records a frame of headers, and how many bytes have come since the last one began.
+    pub fn read_headers(&mut self, bytes: usize) {
+        // It keeps one buffer alive at most, and buffers are about half full at least.
+        let kept = 2 * bytes.min(HTTP_BYTES / 2);
+        self.kept_bytes = MOST_KEPT_BYTES.min(self.kept_bytes + kept);
+    }
+
+    pub fn request_began(&mut self) {
+        self.open_requests += 1;
+        self.found_no_place = false;
+        self.most_requests = (self.most_requests).max(self.open_requests + self.cut_off_requests);
+        self.made_progress();
+    }
+
+    /// Records that a request is answered before its body has ended. The library remembers such a
+    /// stream, so that it can ignore the rest.
+    pub fn request_cut_off(&mut self) {
+        self.cut_off_requests += 1;
+    }
+
+    pub fn request_ended(&mut self) {
+        // Requests may outlive their connection, whose slot is then reset.
+        self.open_requests = self.open_requests.saturating_sub(1);
+    }
+
+    pub fn has_requests(&self) -> bool {
+        self.open_requests > 0
+    }
+
+    /// Records that a request or a mebibyte of its body arrived, or that the client took part of a response.
+    /// Other bytes do not count, or a client could keep a connection open by sending one byte at a time.
+    pub fn made_progress(&mut self) {
+        self.progress = Some(Instant::now());
+    }
+
+    pub fn progress(&self) -> Option<Instant> {
+        self.progress
+    }
+
+    pub fn earned(&mut self) {
+        self.earned = Some(Instant::now());
+    }
+
+    pub fn is_submitter(&self) -> bool {
+        self.earned.is_some()
+    }
+
+    /// Whether it has been told to follow elsewhere, and has no other business here.
+    pub fn is_dismissed(&self) -> bool {
+        self.found_no_place && !self.has_requests() && !self.is_submitter()
+    }
+
+    pub fn worth(&self, now: Instant) -> Worth {
+        let is_busy = self.has_requests() || self.is_queued || self.idle(now) <= GRACE;
+        match self.earned {
+            Some(earned) if now - earned > SQUATTING => Worth::Unused,
+            _ if is_busy => Worth::Busy,
+            Some(_) => Worth::Idle,
+            None => Worth::Unused,
+        }
+    }
+
+    pub fn idle(&self, now: Instant) -> Duration {
+        now - self.progress.unwrap_or(self.opened)
+    }
+}

@@ -1,0 +1,44 @@
+# Serving tens of thousands of lone clients
+
+**The problem.** The API took about 870 µs for each lone client and epoch, where HTTP/2 itself needs 50. A validator held 15,000 connections, and needs up to 23,500 ([crowd-benchmark.md](crowd-benchmark.md)).
+
+## Where the time went
+
+We ran `perf` on four validators under `bench --workload crowd --tls --spread --validators 4 --scale 0.25`, which is 10,000 clients. It was a development build on a busy machine, and the API took 718 µs a client and epoch.
+
+No function had 4%. The samples fell wherever a connection's state is first touched, so we take the cost to be cache misses. It followed the number of times that a connection's task was woken: about 16 in an epoch, at about 45 µs each.
+
+| wake-ups in an epoch | why |
+|---|---|
+| 3 | the two requests, and the receipt |
+| 3 | pings, since the client took the wait for its outcome for silence |
+| about 7 | a timer in each waiting request, to see whether the validator had fallen behind |
+| about 3 | the outcome passed several waits in a row |
+
+So the API spent about 45% of its time in seconds when no client had anything to say or to hear.
+
+## Slots
+
+The server charged each connection the most that its bytes could have cost inside the HTTP library, less what its receipts excused. That took two parsers and a dozen constants, and three bugs came of it.
+
+Now a connection has a slot of a fixed size. We first meant that to be all, but **a fixed slot is not a true bound with `h2`.** A cached `:path` or `:authority` keeps alive the whole buffer that it came in, so a client can make one connection hold megabytes.
+
+| option | why not |
+|---|---|
+| announce a header cache of size 0 | `h2` does not hold a client to it, and we feared for proxies that ignore it |
+| measure each connection's allocations | memory changes hands between tasks, so the count drifts both ways |
+| write our own HTTP/2 | it would be exact and small, but is a large parser to keep safe on a public port |
+| close every connection after so much input | each lone client would make a handshake every few minutes, needed or not |
+
+We chose extra slots: one for each 16 KiB of requests. When they are scarce, a connection that needs another is asked to reconnect, as nginx does after `keepalive_requests`.
+Pings and long bodies count only as far as a frame of headers could keep them. By our sums, 16,000 lone clients each reconnect about once in a hundred epochs.
+
+The heads of frames are still read as they pass, because `h2` has no limit on `SETTINGS`, each of which visits every open request.
+
+The sum for submitters is 64 KiB a connection and 1 GiB of extra slots, or 3 GB for 30,000. It is a bound as counted: a crafted connection can touch more than its slot.
+With the fifteen attacks of `crates/tidemark/tests/readers`, 140 MiB as counted was at most 218 MB in fact, in one run. It had been 218 to 229.
+
+## Handshakes
+
+A handshake waits until the requests that are ready on its thread have run. While admitted submissions would take over 50 ms to clear, each thread begins only one every 2 ms.
+A client that has hung up meanwhile costs nothing, and one that waits holds no slot.
