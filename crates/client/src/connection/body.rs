@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Bytes, BytesMut};
+use futures_util::FutureExt;
 use h2::{FlowControl, Reason, RecvStream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::JoinSet;
 
 use super::handshake::REPLY_WINDOW;
-use super::pulse::Pulse;
+use super::pulse::{Expectation, Pulse};
 use super::route::SendError;
 
 /// The most that is read at once from a copy.
@@ -20,6 +21,8 @@ pub(crate) struct Body {
     source: Source,
     window: FlowControl,
     pulse: Arc<Pulse>,
+    /// Present once we have had to wait for a piece.
+    rest: Option<Expectation>,
 }
 
 enum Source {
@@ -34,6 +37,7 @@ impl Body {
             window: stream.flow_control().clone(),
             source: Source::Direct(stream),
             pulse,
+            rest: None,
         }
     }
 
@@ -48,7 +52,7 @@ impl Body {
                 }
                 Ok(())
             });
-            self.source = Source::Copied(copy, task);
+            (self.source, self.rest) = (Source::Copied(copy, task), Some(self.pulse.expect()));
         }
         self
     }
@@ -56,7 +60,13 @@ impl Body {
     /// The next piece, if there is one. Nothing is lost if the wait is cancelled.
     pub async fn piece(&mut self) -> Result<Option<Bytes>, SendError> {
         let piece = match &mut self.source {
-            Source::Direct(stream) => next_piece(stream).await?,
+            Source::Direct(stream) => match next_piece(stream).now_or_never() {
+                Some(piece) => piece?,
+                None => {
+                    self.rest.get_or_insert_with(|| self.pulse.expect());
+                    next_piece(stream).await?
+                }
+            },
             Source::Copied(copy, task) => {
                 let mut piece = BytesMut::with_capacity(PIECE_BYTES);
                 let has_ended = copy.read_buf(&mut piece).await? == 0;

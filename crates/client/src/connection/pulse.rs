@@ -13,7 +13,7 @@ use h2::{Ping, PingPong};
 use hyper::Uri;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::handshake::handshake;
 use crate::timers::{POLL, PONG, TIMEOUT};
@@ -37,6 +37,21 @@ pub(super) struct Pulse {
     /// How many of those are known to have arrived, since they or something later was answered.
     pub arrived_bytes: AtomicUsize,
     pinger: Option<Mutex<Pinger>>,
+    /// How many replies should be on their way. While there are none, the connection's task has no timer.
+    expected: AtomicUsize,
+    /// Wakes that task when there may be something to watch.
+    is_needed: Notify,
+    /// Whether no more requests will be sent.
+    is_abandoned: AtomicBool,
+}
+
+/// Says that the server should be sending something, until this is dropped.
+pub(super) struct Expectation(Arc<Pulse>);
+
+impl Drop for Expectation {
+    fn drop(&mut self) {
+        self.0.expected.fetch_sub(1, Relaxed);
+    }
 }
 
 struct Pinger {
@@ -71,6 +86,18 @@ impl Pulse {
         }
     }
 
+    pub fn expect(self: &Arc<Self>) -> Expectation {
+        if self.expected.fetch_add(1, Relaxed) == 0 {
+            self.is_needed.notify_one();
+        }
+        Expectation(self.clone())
+    }
+
+    pub fn abandon(&self) {
+        self.is_abandoned.store(true, Relaxed);
+        self.is_needed.notify_one();
+    }
+
     /// Sends a ping ahead of a request of this length, if that makes the queue a long one. A later ping
     /// would wait in the queue, and so its silence would not tell a dead connection from a slow one.
     pub fn ping_ahead_of(&self, bytes: usize) {
@@ -88,13 +115,13 @@ impl Pulse {
     /// Pings a server that owes us a reply and sends nothing. Resolves if it stays silent, or once
     /// nobody has a use for the connection. New connections are tried only if there is a `uri`.
     pub async fn until_useless(self: &Arc<Self>, uri: Option<&Uri>) {
-        let is_awaited = || Arc::strong_count(self) > 1;
-        while Arc::weak_count(self) > 0 || is_awaited() {
-            let before = self.heard.load(Relaxed);
-            let has_doubt = timeout(TIMEOUT / 2, self.has_doubt.notified())
-                .await
-                .is_ok();
-            let is_silent = (has_doubt || self.heard.load(Relaxed) == before) && is_awaited();
+        while !self.is_abandoned.load(Relaxed) || Arc::strong_count(self) > 1 {
+            let (has_doubt, is_silent) = tokio::select! {
+                biased;
+                () = self.has_doubt.notified() => (true, true),
+                is_silent = self.watch() => (false, is_silent),
+            };
+            let is_silent = is_silent && self.expected.load(Relaxed) > 0;
             if let Some(pinger) = &self.pinger
                 && (is_silent || pinger.lock().behind.is_some())
             {
@@ -112,6 +139,16 @@ impl Pulse {
                 }
             }
         }
+    }
+
+    /// Waits until there is something to watch, and then says whether the server stays silent for a while.
+    async fn watch(&self) -> bool {
+        while self.expected.load(Relaxed) == 0 && !self.is_abandoned.load(Relaxed) {
+            self.is_needed.notified().await;
+        }
+        let before = self.heard.load(Relaxed);
+        sleep(TIMEOUT / 2).await;
+        self.heard.load(Relaxed) == before
     }
 
     /// How many of the first bytes that were sent may have yet to arrive.

@@ -20,12 +20,15 @@ use tidemark_types::{
     MissingAmendments, Parcel, RefusalCode, SignedAmendment, SignedHeader, SignedRescue,
     SignedTestimony, ValidatorId, ValidatorSet, decode, encode,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, parse};
 use crate::Error;
 use crate::connection::Connection;
+use crate::connection::Due;
+use crate::timers::OVERDUE;
 use crate::timers::{MEBIBYTE_TIME, TIMEOUT};
+use crate::unix_ms;
 
 /// The limit on a reply that lists amendments.
 const MAX_AMENDMENTS_BYTES: usize = 16 * SignedAmendment::MOST_BYTES;
@@ -319,30 +322,44 @@ impl Server {
         let mut request = self.get_request("statement")?;
         *request.body_mut() = encode(asked).into();
         Ok(decode(
-            &self.await_proofs(request, most_bytes, patience).await?,
+            &self
+                .await_proofs(request, asked.epoch, most_bytes, patience)
+                .await?,
         )?)
     }
 
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
-    pub(crate) async fn outcomes(&self, body: Bytes, patience: Duration) -> Result<Bytes, Error> {
+    pub(crate) async fn outcomes(
+        &self,
+        body: Bytes,
+        wait_for: Epoch,
+        patience: Duration,
+    ) -> Result<Bytes, Error> {
         /// This is more than the proofs for 64 claims take, even with the longest late window.
         const MAX_PROOF_BYTES: usize = 4 << 20;
         let mut request = self.get_request("outcomes")?;
         *request.body_mut() = body;
         (request.headers_mut())
             .insert(PREFER_SETTLED.0, HeaderValue::from_static(PREFER_SETTLED.1));
-        self.await_proofs(request, MAX_PROOF_BYTES, patience).await
+        self.await_proofs(request, wait_for, MAX_PROOF_BYTES, patience)
+            .await
     }
 
-    /// Posts a binary request that waits for a batch.
+    /// Posts a binary request that waits for the batch of `epoch`.
     async fn await_proofs(
         &self,
         mut request: Request<Bytes>,
+        epoch: Epoch,
         most_bytes: usize,
         patience: Duration,
     ) -> Result<Bytes, Error> {
         *request.method_mut() = Method::POST;
         (request.headers_mut()).insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        if let Some(known) = &self.0.known {
+            let until_cutoff_ms = known.genesis().cutoff_ms(epoch).saturating_sub(unix_ms());
+            let until_cutoff = patience.min(Duration::from_millis(until_cutoff_ms));
+            (request.extensions_mut()).insert(Due(Instant::now() + until_cutoff + OVERDUE));
+        }
         let reply = async {
             let _turn = self.0.lines.waits.acquire().await;
             self.read_all(self.exchange(request).await?, most_bytes)
