@@ -42,3 +42,17 @@ With the fifteen attacks of `crates/tidemark/tests/readers`, 140 MiB as counted 
 
 A handshake waits until the requests that are ready on its thread have run. While admitted submissions would take over 50 ms to clear, each thread begins only one every 2 ms.
 A client that has hung up meanwhile costs nothing, and one that waits holds no slot.
+
+## A small certificate
+
+The lab's chain is P-256 throughout. But the TLS library also prefers a post-quantum key exchange, which our earlier figure of 2,392 bytes left out, and which adds 1,088 to the server's half.
+
+We first meant the validator's key to vouch for a second key. That needs a format, an expiry, and a second signature to check at each handshake, and serves only gateways, which would need a new file from time to time.
+So a validator signs with its own key, as it already does for anyone who calls its peer port. The client names the key that it expects in its hello. A server without that key shows its chain, so a mistake costs no round trip.
+
+- **Only TLS 1.3.** In 1.2 the signed bytes begin with 32 that the client chooses.
+- **The key is that one validator's,** and not any member's. Clients believe a refusal from f + 1, so one validator must not pass for another.
+- **Not for a URL with a password,** which is meant for a proxy.
+- These connections prefer X25519, since what they carry is about to be published.
+
+A gateway has no key, and still shows its chain.

@@ -1,5 +1,6 @@
 //! Handles one request and its response, and charges the memory of both to the client's connection.
 
+use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -8,10 +9,11 @@ use std::task::{Context, Poll, Waker, ready};
 
 use axum::body::{Body, Bytes};
 use axum::response::IntoResponse;
+use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
 use hyper::header::{CACHE_CONTROL, EXPECT, HeaderValue};
-use hyper::{Request, Response};
+use hyper::{Method, Request, Response};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{BusyReason, RefusalCode};
 use tokio::sync::oneshot;
@@ -23,12 +25,17 @@ use crate::rewritable::Recipe;
 use crate::slots::Slot;
 use crate::timers::DISCARD_PATIENCE;
 use crate::turns::Backlog;
+use crate::uplink::{Kind, Uplink};
 use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
 
 /// The memory that a header map takes for each entry of its capacity.
 const HEADER_BYTES: usize = 112;
-/// Responses are sent in pieces of this size, each of which counts as progress.
-const PIECE_BYTES: usize = 64 * 1024;
+/// Responses are sent in pieces of this size. Each counts as progress, and takes a turn on the uplink.
+const PIECE_BYTES: usize = 16 << 10;
+/// A reply to a `GET` that is no longer than this goes ahead of the long ones.
+const SHORT_REPLY_BYTES: u64 = 4 << 10;
+/// A piece that is smaller than its packet's headers, such as a heartbeat, does not wait for the uplink.
+const LEAST_PACED_BYTES: usize = 64;
 /// A body is given its time again for each so many bytes that have arrived.
 const BYTES_A_WAIT: usize = 1 << 20;
 /// How much of an oversized body is read and discarded before the refusal is sent. The next
@@ -73,6 +80,8 @@ impl Exchange {
         backlog: &Backlog,
     ) -> Response<ResponseBody> {
         let is_open_to_pages = conventions::cover(&request);
+        let is_post = request.method() == Method::POST;
+        let is_submission = is_post && request.uri().path().starts_with("/v1/submission");
         // The future is boxed, so that its memory is freed before the handler runs, which may take
         // long.
         let reading = Box::pin(self.read(*request, limits, backlog));
@@ -88,7 +97,19 @@ impl Exchange {
             cross_origin::allow(response.headers_mut());
         }
         let recipe = response.extensions_mut().remove();
-        response.map(|body| ResponseBody::new(body, recipe, self))
+        let is_short = matches!(response.size_hint().exact(), Some(..=SHORT_REPLY_BYTES));
+        let kind = match is_post || is_short {
+            true => Kind::Answer,
+            false => Kind::Read,
+        };
+        let uplink = site.uplink.as_ref().filter(|_| !is_submission);
+        let pacing = uplink.map(|it| (it.clone(), kind));
+        let mut response = response.map(|body| ResponseBody::new(body, recipe, pacing, self));
+        if kind == Kind::Answer {
+            // The head waits too, so that it shares the body's packet.
+            poll_fn(|context| response.body_mut().poll_room(context)).await;
+        }
+        response
     }
 
     async fn read(
@@ -201,17 +222,34 @@ pub(crate) struct ResponseBody {
     /// Closes once the connection has sent all that was taken from the body. No more is taken until
     /// then, or HTTP/2 would queue hundreds of kilobytes for a slow reader.
     sending: Option<oneshot::Receiver<()>>,
+    /// The uplink that it waits for, unless it goes at once.
+    pacing: Option<(Arc<Uplink>, Kind)>,
+    room: Room,
     exchange: Exchange,
 }
 
+/// The uplink's room for a response's next piece.
+enum Room {
+    Unasked,
+    Awaited(BoxFuture<'static, ()>),
+    Given,
+}
+
 impl ResponseBody {
-    fn new(body: Body, recipe: Option<Recipe>, mut exchange: Exchange) -> Self {
+    fn new(
+        body: Body,
+        recipe: Option<Recipe>,
+        pacing: Option<(Arc<Uplink>, Kind)>,
+        mut exchange: Exchange,
+    ) -> Self {
         exchange.charge = exchange.client.charge(OVERHEAD_BYTES);
         let mut this = Self {
             left: body.size_hint().exact(),
             body,
             unsent: Bytes::new(),
             sending: None,
+            pacing,
+            room: Room::Unasked,
             exchange,
         };
         // A body of known length is in memory already. It is charged now, since it may not be polled
@@ -231,6 +269,24 @@ impl ResponseBody {
             this.hold(first);
         }
         this
+    }
+
+    /// Waits until the uplink has room for the next piece.
+    fn poll_room(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let bytes = self.unsent.len().min(PIECE_BYTES);
+        if let (Room::Unasked, Some((uplink, kind))) = (&self.room, &self.pacing)
+            && bytes >= LEAST_PACED_BYTES
+            && !uplink.try_pass(*kind, bytes)
+        {
+            let (uplink, kind, client) = (uplink.clone(), *kind, self.exchange.client.clone());
+            let wait = async move { uplink.pass(&client, kind, bytes).await };
+            self.room = Room::Awaited(Box::pin(wait));
+        }
+        if let Room::Awaited(wait) = &mut self.room {
+            ready!(wait.as_mut().poll(context));
+        }
+        self.room = Room::Given;
+        Poll::Ready(())
     }
 
     /// Takes the next bytes to send, and charges for them.
@@ -285,6 +341,8 @@ impl HttpBody for ResponseBody {
             };
             this.hold(frame.into_data().unwrap_or_default());
         }
+        ready!(this.poll_room(context));
+        this.room = Room::Unasked;
         (this.exchange.client).update_slot(Slot::made_progress);
         let piece = this.unsent.len().min(PIECE_BYTES);
         this.left = this.left.map(|left| left - piece as u64);

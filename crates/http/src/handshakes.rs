@@ -5,7 +5,6 @@
 //! overload. So handshakes queue, and slow down while there is a backlog. They never stop, or whoever
 //! kept up a backlog could lock newcomers out. See journal/serving.md.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
@@ -15,28 +14,21 @@ use tokio::time::sleep;
 
 use crate::timers::{HANDSHAKE_GAP, SHORT_BACKLOG};
 
-/// Says how long the work that has been admitted will take to clear.
-pub(crate) type BacklogGauge = Arc<dyn Fn() -> Duration + Send + Sync>;
-
-pub(crate) struct Handshakes {
-    /// One turn for each thread.
-    turns: Semaphore,
-    backlog: BacklogGauge,
-}
+/// One turn for each thread.
+pub(crate) struct Handshakes(Semaphore);
 
 impl Handshakes {
-    pub fn new(backlog: BacklogGauge) -> Self {
-        let turns = Semaphore::new(Handle::current().metrics().num_workers());
-        Self { turns, backlog }
+    pub fn new() -> Self {
+        Self(Semaphore::new(Handle::current().metrics().num_workers()))
     }
 
     /// Waits for a turn, and says whether the handshake is still wanted then. One that is not delays nobody.
-    pub async fn wait(&self, is_wanted: impl Fn() -> bool) -> bool {
-        let _turn = self.turns.acquire().await;
+    pub async fn wait(&self, is_wanted: impl Fn() -> bool, backlog: impl Fn() -> Duration) -> bool {
+        let _turn = self.0.acquire().await;
         if !is_wanted() {
             return false;
         }
-        match (self.backlog)() > SHORT_BACKLOG {
+        match backlog() > SHORT_BACKLOG {
             true => sleep(HANDSHAKE_GAP).await,
             // The requests that are ready on this thread go first.
             false => yield_now().await,
@@ -54,8 +46,9 @@ mod tests {
 
     /// How long 100 handshakes wait, if only so many are still wanted.
     async fn time_for(wanted: usize, backlog: Duration) -> Duration {
-        let (handshakes, start) = (Handshakes::new(Arc::new(move || backlog)), Instant::now());
-        let turns = join_all((0..100).map(|number| handshakes.wait(move || number < wanted)));
+        let (handshakes, start) = (Handshakes::new(), Instant::now());
+        let turns =
+            join_all((0..100).map(|number| handshakes.wait(move || number < wanted, || backlog)));
         assert_eq!(turns.await.iter().filter(|it| **it).count(), wanted);
         start.elapsed()
     }

@@ -18,6 +18,7 @@ use tidemark_types::BusyReason;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::clients::OpenConnection;
 use crate::timers::LINE_PATIENCE;
 use crate::{Account, RETRY_MS, Result};
 
@@ -54,26 +55,28 @@ impl Line {
 
     /// Waits for a permit for this much work. Refuses as `busy` if the wait is too long.
     pub async fn wait(&self, account: &Account, work: u32) -> Result<Turn> {
-        let (client, work) = (&account.client, work.clamp(1, self.width));
-        let turn = async {
-            let _connection = self.connections.wait(client.id, self.width, work).await;
-            let _address = self.addresses.wait(client.address, self.width, work).await;
-            let _busy_addresses = if _connection.came_alone && _address.came_alone {
-                None
-            } else {
-                Some(acquire(&self.busy_addresses, work).await)
-            };
-            let _everyone = acquire(&self.everyone, work).await;
-            Turn {
-                _everyone,
-                _busy_addresses,
-                _address,
-                _connection,
-            }
-        };
-        Ok(timeout(LINE_PATIENCE, turn)
+        Ok(timeout(LINE_PATIENCE, self.turn(&account.client, work))
             .await
             .map_err(|_| BusyReason::Readers.retry_after(RETRY_MS))?)
+    }
+
+    /// The same, however long it takes.
+    pub(crate) async fn turn(&self, client: &OpenConnection, work: u32) -> Turn {
+        let work = work.clamp(1, self.width);
+        let _connection = self.connections.wait(client.id, self.width, work).await;
+        let _address = self.addresses.wait(client.address, self.width, work).await;
+        let _busy_addresses = if _connection.came_alone && _address.came_alone {
+            None
+        } else {
+            Some(acquire(&self.busy_addresses, work).await)
+        };
+        let _everyone = acquire(&self.everyone, work).await;
+        Turn {
+            _everyone,
+            _busy_addresses,
+            _address,
+            _connection,
+        }
     }
 }
 

@@ -8,12 +8,14 @@ pub use prometheus_client::registry::Registry;
 pub type ByLabel<M> = Family<[(&'static str, String); 1], M>;
 
 /// Declares a struct `Metrics`, with each metric once: its field is its name, and its comment is its help.
+/// A last field, after a semicolon, is no metric.
 #[macro_export]
 macro_rules! declare_metrics {
-    ($(#[doc = $help:literal] $name:ident: $kind:ty $(= $new:expr)?,)*) => {
+    ($(#[doc = $help:literal] $name:ident: $kind:ty $(= $new:expr)?,)* $(; $other:ident: $type:ty)?) => {
         pub struct Metrics {
             registry: $crate::metrics::Registry,
             $(#[doc = $help] pub $name: $kind,)*
+            $($other: $type,)?
         }
 
         impl Default for Metrics {
@@ -24,7 +26,7 @@ macro_rules! declare_metrics {
                     let help = $help.trim().trim_end_matches('.');
                     registry.register(stringify!($name), help, $name.clone());
                 )*
-                Self { registry, $($name),* }
+                Self { registry, $($name,)* $($other: Default::default())? }
             }
         }
     };

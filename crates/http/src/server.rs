@@ -61,12 +61,12 @@ pub async fn serve(
     count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
 ) {
-    let (mut ports, site) = (ports.into(), site.into());
+    let mut ports = ports.into();
     let room = limits.connections.min(room_for_sockets());
     let clients = ConnectionTable::new(room, limits.held_bytes);
     let server = Arc::new(ConnectionServer {
-        handshakes: Handshakes::new(site.backlog.clone()),
-        site,
+        handshakes: Handshakes::new(),
+        site: site.into(),
         withholder: Router::new().fallback(withhold).into(),
         limits,
         turns: Turns::start(&limits),
@@ -210,14 +210,21 @@ impl ConnectionServer {
         };
         let is_wanted = || !has_hung_up(&newcomer.socket) && is_fresh();
         client.update_slot(|it| it.is_queued = true);
-        self.handshakes.wait(is_wanted).await.then_some(())?;
+        (self
+            .handshakes
+            .wait(is_wanted, || self.site.backlog())
+            .await)
+            .then_some(())?;
         client.update_slot(Slot::begin_handshake);
         backlog.begin_handshake();
 
         let socket = (self.turns.pace(newcomer, client.clone(), backlog.clone())).await;
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await;
-        let rest = (hello.ok().filter(|_| is_fresh())?)
-            .into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
+        let hello = hello.ok().filter(|_| is_fresh())?;
+        let proof = self.site.proof.as_ref();
+        let config = (proof.and_then(|it| it.if_asked_by(&hello.client_hello()))).unwrap_or(config);
+        let rest =
+            hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
         let socket = rest.await.ok()?;
         backlog.delivered();
         Some(Box::new(socket))

@@ -6,10 +6,12 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request};
 use axum::response::Response;
+use tidemark_types::SecretKey;
 use tidemark_types::api::ERA_HEADER;
 use tower_service::Service;
 
-use crate::handshakes::BacklogGauge;
+use crate::tls::KeyProof;
+use crate::uplink::Uplink;
 use crate::{BatchReader, conventions};
 
 /// A service's routes, and what is done around all of them. That is not left to the router's layers,
@@ -19,9 +21,12 @@ pub struct Site {
     pub(crate) router: Router,
     /// The same routes without the [`conventions`], for requests that those would not affect.
     pub(crate) bare: Router,
-    pub(crate) backlog: BacklogGauge,
     /// Gives the number of the newest era that is known.
     pub(crate) era: Option<Arc<dyn Fn() -> u64 + Send + Sync>>,
+    pub(crate) backlog: Arc<dyn Fn() -> Duration + Send + Sync>,
+    pub(crate) uplink: Option<Arc<Uplink>>,
+    /// The key that it proves to the clients which ask for that.
+    pub(crate) proof: Option<KeyProof>,
 }
 
 impl From<Router> for Site {
@@ -31,6 +36,8 @@ impl From<Router> for Site {
             router,
             backlog: Arc::new(|| Duration::ZERO),
             era: None,
+            uplink: None,
+            proof: None,
         }
     }
 }
@@ -54,6 +61,25 @@ impl Site {
     pub fn pacing_handshakes(self, backlog: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
         let backlog = Arc::new(backlog);
         Self { backlog, ..self }
+    }
+
+    /// Holds back every reply but a receipt while this uplink has no room for it.
+    #[must_use]
+    pub fn sharing(self, uplink: Arc<Uplink>) -> Self {
+        let uplink = Some(uplink);
+        Self { uplink, ..self }
+    }
+
+    /// Proves a validator's key, in place of the certificate, to the TLS clients that ask for that.
+    #[must_use]
+    pub fn proving(self, key: Option<&SecretKey>) -> Self {
+        let proof = key.map(KeyProof::new);
+        Self { proof, ..self }
+    }
+
+    /// How long the work that has been admitted will take to clear, and its replies to leave.
+    pub(crate) fn backlog(&self) -> Duration {
+        (self.backlog)().max(self.uplink.as_ref().map_or(Duration::ZERO, |it| it.queue()))
     }
 
     /// Answers a request whose body has been read, within the server's own limit.

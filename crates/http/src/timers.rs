@@ -17,6 +17,19 @@ pub const SHORTEST_LIFE: Duration = Duration::from_mins(5);
 pub const SHORT_BACKLOG: Duration = Duration::from_millis(50);
 /// Otherwise each thread begins one this often, which takes about a tenth of its time.
 pub const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
+/// A queue in front of the uplink that is no longer than this may be only the round trips' jitter.
+pub const SHORT_QUEUE: Duration = Duration::from_millis(15);
+/// How often the uplink's rate may change. Peers' round trips are reported as often.
+pub const PACE_STEP: Duration = Duration::from_millis(400);
+/// How much of the uplink's time can be saved up, and how much can be owed.
+pub const LONGEST_BURST: Duration = SHORT_QUEUE;
+pub const LONGEST_DEBT: Duration = Duration::from_millis(100);
+/// How often the first replies in the uplink's queue look for room.
+pub const PACE_POLL: Duration = Duration::from_millis(1);
+/// For how long after a queue was seen outcomes wait for the uplink too.
+pub const QUEUE_MEMORY: Duration = Duration::from_mins(5);
+/// The shortest round trip to a peer is remembered for between once and twice this time.
+pub const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(30);
 /// How long a connection must have had unread data before that counts toward its requests' waits.
 pub const STALE_AFTER: Duration = Duration::from_secs(1);
 /// The longest pause in an oversized body that we read only to discard it.

@@ -6,10 +6,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::server::NoServerSessionStorage;
+use rustls::server::{ClientHello, NoServerSessionStorage};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
 use serde::{Deserialize, Serialize};
+use tidemark_types::SecretKey;
+use tidemark_types::api::key_protocol;
 use tidemark_types::files::{FileError, read_certificates, read_text};
 
 /// The `[tls]` table of a server's settings, which opens a second port for the public.
@@ -46,8 +51,8 @@ impl TlsSettings {
             format!("{key_file} does not hold a private key in PEM, without a passphrase")
         })?;
 
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut config = match ServerConfig::builder_with_provider(provider)
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let config = match ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key)
@@ -57,10 +62,44 @@ impl TlsSettings {
             }
             config => config.with_context(|| format!("cannot use {chain_file} and {key_file}"))?,
         };
-        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into(), b"http/1.0".into()];
-        // Clients connect all at once after a restart, when no session could be resumed anyway.
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.send_tls13_tickets = 0;
-        Ok(Arc::new(config))
+        Ok(for_http(config))
+    }
+}
+
+fn for_http(mut config: ServerConfig) -> Arc<ServerConfig> {
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into(), b"http/1.0".into()];
+    // Clients connect all at once after a restart, when no session could be resumed anyway.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Arc::new(config)
+}
+
+/// A validator's own key, as a certificate of 44 bytes for the clients that know it from the committee.
+#[derive(Clone)]
+pub(crate) struct KeyProof {
+    protocol: Vec<u8>,
+    config: Arc<ServerConfig>,
+}
+
+impl KeyProof {
+    pub fn new(key: &SecretKey) -> Self {
+        let signer = aws_lc_rs::sign::any_eddsa_type(&key.to_der().into())
+            .expect("any 32 bytes are a secret key");
+        let proof = CertifiedKey::new(vec![key.public().to_der().into()], signer);
+        // In TLS 1.2 the key would sign bytes that begin as the client chooses, and so could be made to vote.
+        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has TLS 1.3")
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(proof)));
+        Self {
+            protocol: key_protocol(&key.public()),
+            config: for_http(config),
+        }
+    }
+
+    pub fn if_asked_by(&self, hello: &ClientHello<'_>) -> Option<Arc<ServerConfig>> {
+        let is_asked = hello.alpn()?.any(|it| it == self.protocol);
+        is_asked.then(|| self.config.clone())
     }
 }

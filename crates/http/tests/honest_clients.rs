@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -9,7 +10,7 @@ use axum::routing::post;
 use axum::{Extension, Router};
 use h2::client::{ResponseFuture, SendRequest};
 use hyper::Request;
-use tidemark_http::{Account, Ration, ServerLimits, listen, serve};
+use tidemark_http::{Account, Ration, ServerLimits, Site, Uplink, listen, serve};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -161,4 +162,34 @@ async fn nor_does_one_that_always_has_a_request_open() {
 #[tokio::test]
 async fn and_neither_reconnects_while_there_is_room() {
     assert_eq!(poll_for_long(4 << 20, true).await, 0);
+}
+
+#[tokio::test]
+async fn a_full_uplink_holds_back_readers_and_outcomes_but_no_receipt() {
+    let looks = Arc::new(AtomicU64::new(0));
+    let count = looks.clone();
+    // The peers are always found to have taken another gigabyte.
+    let uplink = Uplink::new(move || count.fetch_add(1, Relaxed) << 30);
+    let mut probe = uplink.probe();
+    [10, 90]
+        .into_iter()
+        .for_each(|ms| probe.observe(Duration::from_millis(ms)));
+    let reply = async || vec![0; 40_000];
+    let site = Site::from(Router::new().fallback(reply)).sharing(uplink);
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let url = format!("http://{}/v1", listener.local_addr().unwrap());
+    let never = std::future::pending();
+    tokio::spawn(serve(listener, site, ServerLimits::default(), drop, never));
+
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (request, waits) in [
+        (client.get(format!("{url}/batches/1")), true),
+        (client.post(format!("{url}/outcomes")), true),
+        (client.post(format!("{url}/submissions")), false),
+        (client.post(format!("{url}/submission")), false),
+    ] {
+        let before = looks.load(Relaxed);
+        let reply = request.send().await.unwrap().bytes().await.unwrap();
+        assert_eq!((reply.len(), looks.load(Relaxed) > before), (40_000, waits));
+    }
 }

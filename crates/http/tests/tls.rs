@@ -11,10 +11,15 @@ use axum::routing::{get, post};
 use http_body_util::BodyExt;
 use hyper::Request;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, SupportedProtocolVersion};
+use rustls::{DigitallySignedStruct, SignatureScheme};
 use tempfile::TempDir;
 use tidemark_http::{Ports, ServerLimits, TlsSettings, serve};
+use tidemark_types::api::key_protocol;
+use tidemark_types::{PublicKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -278,4 +283,78 @@ async fn a_wrong_file_is_named_with_its_fault_and_the_key_is_never_quoted() {
         site.refusal()
             .starts_with("that looks like a secret itself")
     );
+}
+
+/// Notes the certificate that a server shows, and refuses it.
+#[derive(Debug, Default)]
+struct Noting(std::sync::OnceLock<Vec<u8>>);
+
+impl ServerCertVerifier for Noting {
+    fn verify_server_cert(
+        &self,
+        shown: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.0.set(shown.to_vec()).unwrap();
+        Err(rustls::Error::NoCertificatesPresented)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        unreachable!("the certificate was refused")
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        unreachable!("the certificate was refused")
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![
+            SignatureScheme::ED25519,
+            SignatureScheme::ECDSA_NISTP384_SHA384,
+        ]
+    }
+}
+
+#[tokio::test]
+async fn a_validators_key_signs_only_for_whoever_asks_for_it_and_never_in_tls_1_2() {
+    let [ours, other] = [1, 2].map(|it| SecretKey::from_seed([it; 32]));
+    let ports = Site::new().open().unwrap();
+    let address = ports.addresses().unwrap()[1];
+    let site = tidemark_http::Site::from(Router::new()).proving(Some(&ours));
+    tokio::spawn(serve(ports, site, patient(), drop, std::future::pending()));
+
+    let key_shown = async |version, asked: &SecretKey| {
+        let (provider, noting) = (
+            rustls::crypto::aws_lc_rs::default_provider(),
+            Arc::<Noting>::default(),
+        );
+        let mut config = ClientConfig::builder_with_provider(provider.into())
+            .with_protocol_versions(&[version])
+            .unwrap()
+            .dangerous()
+            .with_custom_certificate_verifier(noting.clone())
+            .with_no_client_auth();
+        config.alpn_protocols = vec![b"h2".into(), key_protocol(&asked.public())];
+        let socket = TcpStream::connect(address).await.unwrap();
+        let connecting =
+            TlsConnector::from(Arc::new(config)).connect("ash".try_into().unwrap(), socket);
+        connecting.await.unwrap_err();
+        noting.0.get().map(|shown| PublicKey::from_der(shown))
+    };
+    assert_eq!(key_shown(&TLS13, &ours).await, Some(Some(ours.public())));
+    assert_eq!(key_shown(&TLS13, &other).await, Some(None));
+    assert_eq!(key_shown(&TLS12, &ours).await, None);
 }

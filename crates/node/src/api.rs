@@ -40,7 +40,16 @@ fn router(
     key: Option<SecretKey>,
     threads: usize,
 ) -> Site {
+    let (is_observer, uplink) = (
+        validator.report.is_observer(),
+        validator.report.metrics.uplink().clone(),
+    );
     let validator = Arc::new(validator);
-    let intake = (!validator.report.is_observer()).then(|| validator.clone() as _);
-    tidemark_api::router(reader, validator, intake, addresses, key, threads)
+    let intake = (!is_observer).then(|| validator.clone() as _);
+    let site = tidemark_api::router(reader, validator, intake, addresses, key.clone(), threads);
+    // An observer has no votes to delay, and no peers by which to see a queue.
+    match is_observer {
+        true => site,
+        false => site.sharing(uplink).proving(key.as_ref()),
+    }
 }

@@ -2,10 +2,12 @@
 //! metric below is also the help text that `/metrics` serves.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use tidemark_http::Uplink;
 pub use tidemark_http::metrics::labelled;
 use tidemark_http::metrics::{ByLabel, render};
 use tidemark_types::Era;
@@ -123,6 +125,8 @@ tidemark_http::declare_metrics! {
     anchor_next_epoch: Gauge,
     /// Requests that the anchor log refused or did not answer.
     anchor_failures: Counter,
+
+    ; uplink: OnceLock<Arc<Uplink>>
 }
 
 /// The counters of one channel.
@@ -170,6 +174,14 @@ impl Metrics {
             sent: labelled(&self.peer_sent_bytes, "channel", channel),
             received: labelled(&self.peer_received_bytes, "channel", channel),
         }
+    }
+
+    /// The uplink, which counts what the peers are sent by these metrics.
+    pub fn uplink(&self) -> &Arc<Uplink> {
+        self.uplink.get_or_init(|| {
+            let sent = ["control", "bulk"].map(|it| self.traffic(it).sent);
+            Uplink::new(move || sent.iter().map(Counter::get).sum())
+        })
     }
 
     /// All the metrics, in Prometheus's text format.

@@ -7,10 +7,11 @@ use h2::PingPong;
 use h2::client::{Builder, SendRequest};
 use hyper::Uri;
 use hyper_util::rt::TokioIo;
+use tidemark_types::PublicKey;
 use tower_service::Service;
 
 use super::progress::try_elsewhere;
-use super::route::{self, SendError, connector};
+use super::route::{self, Route, SendError};
 use super::yielding;
 
 /// How many requests may be sent before the server has said how many it takes. RFC 9113 advises
@@ -22,9 +23,11 @@ pub(super) const REPLY_WINDOW: u32 = 2 << 20;
 const CONNECTION_WINDOW: u32 = 5 << 20;
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 
-/// Opens a connection, which works for as long as the returned future runs.
+/// Opens a connection, which works for as long as the returned future runs. The server may prove
+/// `key` in place of a certificate.
 pub(super) async fn handshake(
     uri: Uri,
+    key: Option<PublicKey>,
 ) -> Result<
     (
         SendRequest<Bytes>,
@@ -36,7 +39,7 @@ pub(super) async fn handshake(
 > {
     // An address may take a call, and then fail or hang in TLS.
     let mut failure = UnlessDone(Some(|| try_elsewhere(&uri)));
-    let stream = connector("h2").call(uri.clone()).await?;
+    let stream = Route::usual().expecting(key).call(uri.clone()).await?;
     failure.0.take();
     let address = route::address_of(&stream, &uri);
     let (sender, mut connection) = Builder::new()

@@ -12,6 +12,7 @@ use std::time::Duration;
 use h2::{Ping, PingPong};
 use hyper::Uri;
 use parking_lot::Mutex;
+use tidemark_types::PublicKey;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -21,6 +22,9 @@ use crate::timers::{POLL, PONG, TIMEOUT};
 /// A ping may be queued behind our requests, which are taken to leave at this pace at least. That is
 /// one connection's share of a slow uplink.
 const SENT_BYTES_A_SECOND: usize = 1000;
+
+/// A server, and the key that it may prove.
+type Target<'a> = (&'a Uri, Option<PublicKey>);
 
 /// Whether a connection is alive. Its task holds this, and so does each request that is under way.
 #[derive(Default)]
@@ -113,8 +117,8 @@ impl Pulse {
     }
 
     /// Pings a server that owes us a reply and sends nothing. Resolves if it stays silent, or once
-    /// nobody has a use for the connection. New connections are tried only if there is a `uri`.
-    pub async fn until_useless(self: &Arc<Self>, uri: Option<&Uri>) {
+    /// nobody has a use for the connection. New connections are tried only if there is a `server`.
+    pub async fn until_useless(self: &Arc<Self>, server: Option<Target<'_>>) {
         while !self.is_abandoned.load(Relaxed) || Arc::strong_count(self) > 1 {
             let (has_doubt, is_silent) = tokio::select! {
                 biased;
@@ -135,7 +139,7 @@ impl Pulse {
                         self.arrived_bytes.fetch_max(sent, Relaxed);
                     }
                     () = self.until_silent_for(longest) => return,
-                    () = Box::pin(self.until_forgotten(uri, self.queued_before(sent))) => return,
+                    () = Box::pin(self.until_forgotten(server, self.queued_before(sent))) => return,
                 }
             }
         }
@@ -166,12 +170,12 @@ impl Pulse {
         }
     }
 
-    async fn until_forgotten(&self, uri: Option<&Uri>, queued_bytes: usize) {
+    async fn until_forgotten(&self, server: Option<Target<'_>>, queued_bytes: usize) {
         let queue = Duration::from_secs_f64(queued_bytes as f64 / SENT_BYTES_A_SECOND as f64);
         self.until_silent_for(PONG + queue).await;
         let before = self.heard.load(Relaxed);
-        if let Some(uri) = uri
-            && answers_afresh(uri).await
+        if let Some(server) = server
+            && answers_afresh(server).await
         {
             // A server that has just woken answers on both, in either order.
             sleep(POLL).await;
@@ -184,8 +188,8 @@ impl Pulse {
 }
 
 /// Whether a server answers a ping on a new connection.
-async fn answers_afresh(uri: &Uri) -> bool {
-    let Ok((_sender, mut pings, _, connection)) = handshake(uri.clone()).await else {
+async fn answers_afresh((uri, key): Target<'_>) -> bool {
+    let Ok((_sender, mut pings, _, connection)) = handshake(uri.clone(), key).await else {
         return false;
     };
     tokio::select! {

@@ -21,11 +21,12 @@ use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
 use rustls::client::Resumption;
+use tidemark_types::PublicKey;
 use tidemark_types::api::Url;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
-use super::{in_plain_words, progress, trust};
+use super::{in_plain_words, known_key, progress, trust};
 use crate::names::NAMES;
 use crate::timers::TIMEOUT;
 
@@ -58,20 +59,33 @@ pub(super) fn proxies(variable: impl Fn(&str) -> Option<String>) -> Matcher {
 /// A connector that heeds `HTTPS_PROXY`, `NO_PROXY` and `SSL_CERT_FILE`. Over TLS it asks for this
 /// protocol: `h2` or `http/1.1`.
 pub fn connector(protocol: &str) -> HttpsConnector<Route> {
-    let (proxies, tls) = (PROXIES.clone(), trust::TRUST.lock().tls());
-    Route { proxies, tls }.connector(protocol)
+    Route::usual().connector(protocol)
 }
 
 /// The part of a [`connector`] below TLS.
 #[derive(Clone)]
 pub struct Route {
     pub(super) proxies: Arc<Matcher>,
-    pub(super) tls: Arc<ClientConfig>,
+    pub(super) tls: trust::Tls,
 }
 
 impl Route {
+    pub(super) fn usual() -> Self {
+        let (proxies, tls) = (PROXIES.clone(), trust::TRUST.lock().tls());
+        Self { proxies, tls }
+    }
+
+    /// A connector for HTTP/2, which also accepts a server that proves this key.
+    pub(super) fn expecting(&self, key: Option<PublicKey>) -> HttpsConnector<Self> {
+        let Some(key) = key else {
+            return self.connector("h2");
+        };
+        let tls = known_key::expecting(key, self.tls.chains.clone());
+        (self.clone(), tls).into()
+    }
+
     pub(super) fn connector(&self, protocol: &str) -> HttpsConnector<Self> {
-        let mut tls = ClientConfig::clone(&self.tls);
+        let mut tls = ClientConfig::clone(&self.tls.config);
         tls.alpn_protocols = vec![protocol.into()];
         if !trust::RESUMES.load(Relaxed) {
             tls.resumption = Resumption::disabled();
@@ -112,7 +126,7 @@ impl Route {
             tune(HttpConnector::new_with_resolver(Resolver(
                 proxy.uri().clone(),
             ))),
-            self.tls,
+            self.tls.config,
         ));
         let agent = HeaderMap::from_iter([(USER_AGENT, HeaderValue::from_static(AGENT))]);
         let mut tunnel = Tunnel::new(proxy.uri().clone(), to_proxy).with_headers(agent);

@@ -7,7 +7,9 @@ use hyper_util::client::proxy::matcher::Matcher;
 use parking_lot::Mutex;
 use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair, date_time_ymd};
 use rustls::pki_types::CertificateDer;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{HandshakeKind, ServerConfig};
+use tidemark_types::SecretKey;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -78,7 +80,7 @@ fn route(proxy: &str, no_proxy: &str, trusted: &[CertificateDer]) -> Route {
     let proxies = Matcher::builder().all(proxy).no(no_proxy);
     Route {
         proxies: proxies.build_lossy().into(),
-        tls: trust::trusting(trusted).into(),
+        tls: trust::trusting(trusted),
     }
 }
 
@@ -314,4 +316,41 @@ async fn a_second_connection_resumes_the_first_ones_session_until_the_process_fo
     assert_eq!(shake().await, HandshakeKind::Resumed);
     trust::resume_no_tls_sessions();
     assert_eq!(shake().await, HandshakeKind::Full);
+}
+
+/// A server that shows one key in place of a certificate, and signs with another, or the same.
+async fn key_server(shown: &SecretKey, held: &SecretKey) -> u16 {
+    let signer = rustls::crypto::aws_lc_rs::sign::any_eddsa_type(&held.to_der().into()).unwrap();
+    let proof = CertifiedKey::new(vec![shown.public().to_der().into()], signer);
+    let config =
+        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(proof)));
+    let acceptor = TlsAcceptor::from(Arc::new(config));
+    listen(move |socket| {
+        let accepting = acceptor.accept(socket);
+        async { copy(&mut accepting.await?, &mut sink()).await }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_validator_proves_its_own_key_or_shows_a_trusted_certificate_and_nothing_else_will_do() {
+    let [ours, other] = [1, 2].map(|it| SecretKey::from_seed([it; 32]));
+    let (proxy, certificate) = tls_server(|_| {}).await;
+    let route = route("", "", &[certificate]);
+    for (port, expected, is_accepted) in [
+        (key_server(&ours, &ours).await, Some(&ours), true),
+        (proxy, Some(&ours), true),
+        (tls_server(|_| {}).await.0, Some(&ours), false),
+        (key_server(&other, &other).await, Some(&ours), false),
+        (key_server(&ours, &other).await, Some(&ours), false),
+        (key_server(&ours, &ours).await, None, false),
+    ] {
+        let url = format!("https://localhost:{port}").parse().unwrap();
+        let mut connector = route.expecting(expected.map(SecretKey::public));
+        assert_eq!(connector.call(url).await.is_ok(), is_accepted);
+    }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
+use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_native_certs::load_certs_from_paths;
@@ -31,13 +32,20 @@ pub fn resume_no_tls_sessions() {
     RESUMES.store(false, Relaxed);
 }
 
+/// The settings for TLS, and the judge of certificates that they hold.
+#[derive(Clone)]
+pub(super) struct Tls {
+    pub config: Arc<ClientConfig>,
+    pub chains: Arc<WebPkiServerVerifier>,
+}
+
 pub(super) struct Trust {
     file: Option<PathBuf>,
     /// The file's length and times when it was last read.
     stamp: Option<Stamp>,
     /// The authorities of the last file that had no fault.
     private: Vec<CertificateDer<'static>>,
-    tls: Option<Arc<ClientConfig>>,
+    tls: Option<Tls>,
     /// What is wrong with the file.
     pub fault: Option<String>,
 }
@@ -61,7 +69,7 @@ impl Trust {
     }
 
     /// The settings for a new connection, by the file as it is now. A broken file takes no authority away.
-    pub fn tls(&mut self) -> Arc<ClientConfig> {
+    pub fn tls(&mut self) -> Tls {
         if let Some(file) = &self.file {
             let has_changed = std::mem::replace(&mut self.stamp, stamp(file)) != self.stamp;
             // A fault can go although the file stays the same, as when it is made readable.
@@ -82,21 +90,27 @@ impl Trust {
     }
 }
 
-fn trusting_folders_and(mut private: Vec<CertificateDer<'static>>) -> Arc<ClientConfig> {
+fn trusting_folders_and(mut private: Vec<CertificateDer<'static>>) -> Tls {
     let folders = env::var_os("SSL_CERT_DIR");
     for folder in folders.iter().flat_map(env::split_paths) {
         private.extend(load_certs_from_paths(None, Some(&folder)).certs);
     }
-    trusting(&private).into()
+    trusting(&private)
 }
 
 /// Trusts the built-in public authorities, which need no files, and these besides.
-pub(super) fn trusting(private: &[CertificateDer]) -> ClientConfig {
-    ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+pub(super) fn trusting(private: &[CertificateDer]) -> Tls {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let roots = authorities(private).into();
+    let chains = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build();
+    let chains = chains.expect("there are public authorities");
+    let config = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default versions of TLS")
-        .with_root_certificates(authorities(private))
+        .with_webpki_verifier(chains.clone())
         .with_no_client_auth()
+        .into();
+    Tls { config, chains }
 }
 
 pub(super) fn authorities(private: &[CertificateDer]) -> RootCertStore {

@@ -7,6 +7,7 @@
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use tidemark_types::PublicKey;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::connection::{Connection, FIRST_STREAMS, MAX_UNANSWERED};
@@ -57,6 +58,11 @@ impl Lines {
             .iter()
             .chain(&self.for_reads)
             .for_each(Connection::renew);
+    }
+
+    pub fn expect_key(&self, key: PublicKey) {
+        let all = self.main.iter().chain(&self.for_reads);
+        all.for_each(|it| _ = it.key.set(key));
     }
 
     pub fn open(&self) -> usize {

@@ -25,7 +25,7 @@ use hyper::Uri;
 use hyper::header::HeaderValue;
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{RequestCode, Url};
-use tidemark_types::{Invalid, Registry};
+use tidemark_types::{Invalid, PublicKey, Registry};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -123,6 +123,14 @@ impl Server {
             known,
             learning,
         })))
+    }
+
+    /// Lets the validator with this key prove it in place of a certificate. A URL's password is for
+    /// a proxy, and goes only to whoever has that proxy's certificate.
+    pub(crate) fn expect_key(&self, key: PublicKey) {
+        if self.0.authorization.is_none() {
+            self.0.lines.expect_key(key);
+        }
     }
 
     /// Its base URL, without any password.

@@ -24,10 +24,6 @@ use crate::release::PEER_FORMAT;
 /// The protocol of a call that only asks for the other side's format.
 pub const WHICH_FORMAT: &[u8] = b"tidemark/which-format";
 
-/// What DER puts before the 32 bytes of an Ed25519 public key, and of a secret one (RFC 8410).
-const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
 /// The protocol of the links in the era that `genesis` dereferences to.
 pub fn links_in(genesis: &Genesis) -> Vec<u8> {
     format!("{PEER_FORMAT}/{}", genesis.editions().committee.hash).into()
@@ -42,7 +38,7 @@ pub fn introductions_in(genesis: &Genesis) -> Vec<u8> {
 pub fn key_of(connection: &quinn::Connection) -> Option<PublicKey> {
     let keys = connection.peer_identity()?;
     let key = keys.downcast_ref::<Vec<CertificateDer>>()?.first()?;
-    Some(PublicKey(key.strip_prefix(PUBLIC_PREFIX)?.try_into().ok()?))
+    PublicKey::from_der(key)
 }
 
 /// One process's TLS settings, as both client and server.
@@ -51,10 +47,10 @@ pub struct Tls(Arc<CertifiedKey>);
 
 impl Tls {
     pub fn new(key: &SecretKey) -> Self {
-        let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &key.seed()].concat());
+        let secret = PrivatePkcs8KeyDer::from(key.to_der());
         let signer =
             aws_lc_rs::sign::any_eddsa_type(&secret).expect("any 32 bytes are a secret key");
-        let public = [PUBLIC_PREFIX, &key.public().0].concat();
+        let public = key.public().to_der();
         Self(Arc::new(CertifiedKey::new(vec![public.into()], signer)))
     }
 

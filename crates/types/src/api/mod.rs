@@ -62,6 +62,12 @@ pub const BINARY: &str = "application/x-borsh";
 
 /// The header in which a server names the newest era that it knows, if that is not era 0.
 pub const ERA_HEADER: &str = "tidemark-era";
+
+/// What a TLS client lists among its protocols (ALPN), to ask the validator with this key to prove it in
+/// place of a certificate. Any other server ignores it.
+pub fn key_protocol(key: &crate::PublicKey) -> Vec<u8> {
+    format!("tidemark-key/{}", const_hex::encode(key.0)).into()
+}
 /// The most bytes that the handovers in one reply may take in the binary encoding. That is room for
 /// three of the largest possible, or about twenty for a committee of 25.
 pub const MAX_HANDOVERS_BYTES: usize = 128 << 10;

@@ -1,0 +1,210 @@
+//! Finds how fast a server may send without filling the queue in front of its uplink.
+//!
+//! Nobody states the link's rate. A queue there lengthens the round trip to every peer, so the rate
+//! falls when they all grow, and rises while it is what holds replies back. See journal/uplink.md.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::timers::{LONGEST_BURST, LONGEST_DEBT, PACE_STEP, SHORT_QUEUE};
+
+/// Bytes a second. A server begins a little below 200 Mbit/s.
+const FIRST_RATE: f64 = 180e6 / 8.0;
+/// Round trips also grow when processors are full, which must not stop the replies.
+const LEAST_RATE: f64 = 80e6 / 8.0;
+/// The rate rises by this part at each step. Once it is so many steps past the rate that last met a queue,
+/// the rise doubles each time.
+const GENTLE_RISE: f64 = 0.01;
+const GENTLE_STEPS: i32 = 6;
+const STEEPEST_RISE: f64 = 0.5;
+const RISE_AFTER_A_PAUSE: f64 = 1.1;
+
+/// A token bucket that everything which is sent draws on, and the control of its rate.
+pub(crate) struct Pace {
+    rate: f64,
+    /// How many bytes may be sent now.
+    credit: f64,
+    /// When the credit was brought up to date, and how much had been sent in all by then.
+    counted: (Instant, u64),
+    step: Step,
+    /// The rate that last met a queue, and how many steps have raised it beyond that.
+    ceiling: f64,
+    rises: i32,
+}
+
+struct Step {
+    began: Instant,
+    sent_before: u64,
+    /// How much of what was sent had asked for room.
+    paced_bytes: u64,
+    has_held_back: bool,
+    /// Whether the rate has just fallen, which the round trips do not show yet.
+    is_draining: bool,
+}
+
+impl Step {
+    fn new(began: Instant, sent_before: u64, is_draining: bool) -> Self {
+        Self {
+            began,
+            sent_before,
+            paced_bytes: 0,
+            has_held_back: false,
+            is_draining,
+        }
+    }
+}
+
+impl Pace {
+    pub fn new(now: Instant, sent: u64) -> Self {
+        Self {
+            rate: FIRST_RATE,
+            credit: FIRST_RATE * LONGEST_BURST.as_secs_f64(),
+            counted: (now, sent),
+            step: Step::new(now, sent, false),
+            ceiling: 0.0,
+            rises: 2 * GENTLE_STEPS,
+        }
+    }
+
+    /// How long so many bytes take.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.rate)
+    }
+
+    /// Whether more may be sent now, given all that has been `sent`, and the length of the queue.
+    pub fn has_room(&mut self, now: Instant, sent: u64, queue: Duration) -> bool {
+        let (then, sent_before) = std::mem::replace(&mut self.counted, (now, sent));
+        let earned = self.rate * (now - then).as_secs_f64() - (sent - sent_before) as f64;
+        let [most, debt] = [LONGEST_BURST, LONGEST_DEBT].map(|it| self.rate * it.as_secs_f64());
+        self.credit = (self.credit + earned).clamp(-debt, most);
+        if now - self.step.began >= PACE_STEP {
+            self.end_step(now, sent, queue);
+        }
+        self.step.has_held_back |= self.credit <= 0.0;
+        self.credit > 0.0
+    }
+
+    /// Records that so many bytes, which had asked for room, are about to be sent.
+    pub fn let_pass(&mut self, bytes: usize) {
+        self.step.paced_bytes += bytes as u64;
+    }
+
+    fn end_step(&mut self, now: Instant, sent: u64, queue: Duration) {
+        let step = std::mem::replace(&mut self.step, Step::new(now, sent, false));
+        if now - step.began > 2 * PACE_STEP {
+            // Outcomes come too seldom to undo by steps a fall that busy processors caused.
+            self.rate = self
+                .rate
+                .max(FIRST_RATE.min(self.rate * RISE_AFTER_A_PAUSE));
+            return;
+        }
+        // A wave of votes can fill the link by itself, and the rate then has nothing to do with the queue.
+        let is_crowded_out = 4 * step.paced_bytes < sent - step.sent_before;
+        if !step.has_held_back || step.is_draining || is_crowded_out {
+            return;
+        }
+        if queue <= SHORT_QUEUE {
+            let doublings = (self.rises - GENTLE_STEPS).max(0);
+            self.rate *= 1.0 + STEEPEST_RISE.min(GENTLE_RISE * 2_f64.powi(doublings));
+            self.rises = (self.rises + i32::from(self.rate > self.ceiling)).min(2 * GENTLE_STEPS);
+        } else {
+            let fall = 1.0 / (1.0 + 2.0 * queue.div_duration_f64(PACE_STEP));
+            // A queue may take several falls to drain. The ceiling follows those only from afar.
+            self.ceiling = self.ceiling.clamp(self.rate, 1.6 * self.rate);
+            self.rate = LEAST_RATE.max(self.rate * fall.clamp(0.6, 0.9));
+            (self.rises, self.step.is_draining) = (0, true);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// A link with a queue of up to 100 ms, whose length is reported as smoothed round trips are.
+    struct Link {
+        pace: Pace,
+        now: Instant,
+        sent: u64,
+        queued: f64,
+        delays: VecDeque<f64>,
+        reported: Duration,
+    }
+
+    impl Link {
+        fn new() -> Self {
+            Self {
+                pace: Pace::new(Instant::now(), 0),
+                now: Instant::now(),
+                sent: 0,
+                queued: 0.0,
+                delays: [0.0; 500].into(),
+                reported: Duration::ZERO,
+            }
+        }
+
+        /// Plays some seconds in which readers take all that they may, beside urgent traffic. Returns the
+        /// readers' Mbit/s, and the longest queue in ms.
+        fn play(&mut self, seconds: u64, link_mbit: u64, urgent_mbit: u64) -> (u64, u64) {
+            let (mut read, mut longest, bytes_a_ms) = (0, 0.0, link_mbit as f64 * 125.0);
+            for ms in 0..1000 * seconds {
+                self.now += Duration::from_millis(1);
+                let before = self.sent;
+                self.sent += urgent_mbit * 125;
+                while self.pace.has_room(self.now, self.sent, self.reported) {
+                    self.pace.let_pass(16_000);
+                    (self.sent, read) = (self.sent + 16_000, read + 16_000);
+                }
+                self.queued += (self.sent - before) as f64 - bytes_a_ms;
+                self.queued = self.queued.clamp(0.0, 100.0 * bytes_a_ms);
+                longest = f64::max(longest, self.queued / bytes_a_ms);
+                self.delays.pop_front();
+                self.delays.push_back(self.queued / bytes_a_ms);
+                if ms % 400 == 0 {
+                    let late = self.delays.iter().take(400).sum::<f64>() / 400.0;
+                    self.reported = Duration::from_secs_f64(late / 1000.0);
+                }
+            }
+            (read / seconds / 125_000, longest as u64)
+        }
+    }
+
+    #[test]
+    fn readers_get_most_of_any_link_and_leave_its_queue_short() {
+        for link_mbit in [100, 200, 1000, 10_000] {
+            let mut link = Link::new();
+            link.play(20, link_mbit, 10);
+            let (read, longest_ms) = link.play(60, link_mbit, 10);
+            assert!(read > link_mbit * 7 / 10, "{read} of {link_mbit}");
+            assert!(longest_ms < 70, "{longest_ms} ms at {link_mbit}");
+        }
+    }
+
+    #[test]
+    fn they_give_way_at_once_to_a_wave_of_urgent_traffic() {
+        let mut link = Link::new();
+        link.play(20, 200, 10);
+        let (read, longest_ms) = link.play(2, 200, 150);
+        assert!(read < 60 && longest_ms < 80, "{read}, {longest_ms} ms");
+    }
+
+    #[test]
+    fn a_wave_that_fills_the_link_by_itself_does_not_slow_the_outcomes_after_it() {
+        let mut link = Link::new();
+        link.play(5, 200, 300);
+        assert_eq!(link.pace.rate, FIRST_RATE);
+    }
+
+    #[test]
+    fn the_rate_follows_a_link_that_changes() {
+        let mut link = Link::new();
+        link.play(20, 1000, 10);
+        link.play(10, 100, 10);
+        assert!(link.play(10, 100, 10).1 < 80);
+        link.play(40, 1000, 10);
+        assert!(link.play(10, 1000, 10).0 > 700);
+    }
+}
