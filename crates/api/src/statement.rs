@@ -62,18 +62,7 @@ async fn statement(
     format: Format,
     body: Bytes,
 ) -> Result<Response> {
-    let StatementRequest { epoch, submitters } = format.parse(&body)?;
-    drop(body);
-    let too_large = || {
-        let (most, rows) = (StatementRequest::MOST, StatementRequest::MOST_ROWS);
-        let advice = format!("Ask about at most {most} submitters, with {rows} votes in all.");
-        Problem::new(RefusalCode::TooLarge, advice)
-    };
-    if submitters.is_empty() {
-        return Err(malformed("it names no submitter").into());
-    } else if submitters.len() > StatementRequest::MOST {
-        return Err(too_large().into());
-    }
+    let StatementRequest { epoch, submitters } = read_statement_request(format, body)?;
     let outcomes = statements.outcomes(epoch).await?;
     if submitters.len() <= SMALL
         && let Some(proof) = outcomes.prove(&submitters, SMALL)
@@ -84,6 +73,16 @@ async fn statement(
     yield_now().await;
     let proof = outcomes.prove(&submitters, StatementRequest::MOST_ROWS);
     Ok(format.reply(&proof.ok_or_else(too_large)?))
+}
+
+/// Reads a request for a statement. The body is dropped, since a long wait may follow.
+pub fn read_statement_request(format: Format, body: Bytes) -> Result<StatementRequest> {
+    let request: StatementRequest = format.parse(&body)?;
+    match request.submitters.len() {
+        0 => Err(malformed("it names no submitter").into()),
+        1..=StatementRequest::MOST => Ok(request),
+        _ => Err(too_large().into()),
+    }
 }
 
 impl Statements {
@@ -159,6 +158,12 @@ impl Statements {
         let mut awaited = self.awaited.lock();
         awaited[&epoch].is_closed() && awaited.remove(&epoch).is_some()
     }
+}
+
+fn too_large() -> Problem {
+    let (most, rows) = (StatementRequest::MOST, StatementRequest::MOST_ROWS);
+    let advice = format!("Ask about at most {most} submitters, with {rows} votes in all.");
+    Problem::new(RefusalCode::TooLarge, advice)
 }
 
 fn no_statement() -> Problem {

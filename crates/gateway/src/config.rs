@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_http::TlsSettings;
 use tidemark_types::api::Url;
 
+/// Two gateways can then use all of an ordinary machine's four cores at the crest of a wave.
+const THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+
 /// Where a gateway finds its validator, and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -31,7 +34,7 @@ impl Default for Config {
             validator: "http://127.0.0.1:7401".into(),
             listen: ([127, 0, 0, 1], 7405).into(),
             metrics_listen: None,
-            threads: NonZeroUsize::MIN,
+            threads: THREADS,
             tls: None,
         }
     }

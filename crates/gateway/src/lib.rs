@@ -15,6 +15,7 @@ mod metrics;
 mod outcomes;
 mod reads;
 mod screening;
+mod statements;
 mod stream;
 mod timers;
 mod upstream;
@@ -96,6 +97,11 @@ fn site(
     let reads = Arc::new(Reads::new(validator.clone(), metrics.clone()));
     let outcomes = Outcomes::new(validator.clone(), following.clone(), metrics.clone());
     let routes = tidemark_api::submit_routes(Arc::new(votes), config.threads.get())
+        .merge(statements::routes(
+            validator.clone(),
+            following.genesis.clone(),
+            metrics,
+        ))
         .merge(outcomes.routes())
         .merge(stream::routes(reads.clone(), following));
     tidemark_http::finish_in_front_of(reads.routes(), routes)

@@ -1,4 +1,5 @@
-//! The route `/v1/outcomes`. Clients wait here for their batch, and then share requests for the proofs.
+//! The route `/v1/outcomes`, for older clients and older batches. Clients wait here for their batch, and
+//! then share requests for the proofs.
 
 use std::sync::Arc;
 

@@ -22,7 +22,7 @@ use tidemark_types::api::{BINARY, PREFER_MINIMAL, Problem, RequestCode};
 use tokio::sync::OnceCell;
 
 use crate::metrics::{Metrics, Traffic};
-use crate::upstream::{Validator, unreachable};
+use crate::upstream::{ReadQueue, Validator, successful, unreachable};
 
 /// The headers that can change a reply. Compression is done here, which spares the validator.
 static PASSED_ON: [HeaderName; 3] = [
@@ -38,6 +38,20 @@ struct Question {
     target: PathAndQuery,
     headers: [Option<HeaderValue>; PASSED_ON.len()],
     body: Bytes,
+}
+
+impl Question {
+    fn queue_at<'a>(&self, validator: &'a Validator) -> &'a ReadQueue {
+        let (path, query) = (self.target.path(), self.target.query().unwrap_or_default());
+        let is_read = self.method != Method::POST || path == "/v1/numbers";
+        if query.contains("wait_ms=") {
+            &validator.waits
+        } else if is_read && path.starts_with("/v1/") {
+            &validator.reads
+        } else {
+            &validator.errands
+        }
+    }
 }
 
 type Reply = Arc<Response<Bytes>>;
@@ -73,7 +87,7 @@ impl Reads {
             body: Bytes::new(),
         };
         let reply = self.ask(account, question).await?;
-        crate::upstream::successful(&reply).cloned()
+        successful(&reply).cloned()
     }
 
     async fn ask(&self, account: &Account, question: Question) -> Result<Reply> {
@@ -91,7 +105,7 @@ impl Reads {
         let is_binary = question.headers[0].as_ref().is_some_and(|it| it == BINARY);
         let fetch = async || {
             let reply = self.ask(account, question).await?;
-            crate::upstream::successful(&reply)?;
+            successful(&reply)?;
             Ok(reply)
         };
         let kept = self.genesis[usize::from(is_binary)].get_or_try_init(fetch);
@@ -123,7 +137,8 @@ async fn pass_on(
         let advice = "A gateway has no such route; see /openapi.json.";
         return Err(Error(Problem::new(RequestCode::NotFound, advice)));
     };
-    let is_genesis = method == Method::GET && target == "/v1/genesis";
+    let is_genesis =
+        method == Method::GET && target.as_str().trim_end_matches(['?', '&']) == "/v1/genesis";
     let question = Question {
         method,
         target: target.clone(),
@@ -163,10 +178,7 @@ impl Carrier for Asking {
         self.traffic.to_validator.inc();
         let (validator, question) = (self.validator.clone(), self.question.clone());
         Box::pin(async move {
-            let queue = match question.target.query() {
-                Some(query) if query.contains("wait_ms=") => &validator.waits,
-                _ => &validator.reads,
-            };
+            let queue = question.queue_at(&validator);
             let mut request = Request::new(question.body);
             *request.method_mut() = question.method;
             *request.uri_mut() = question.target.into();

@@ -7,3 +7,5 @@ pub const RECONNECT: Duration = Duration::from_millis(250);
 /// The longest that a read keeps others from their turns. One that takes longer is usually waiting for
 /// something, and costs the validator nothing meanwhile.
 pub const LONGEST_TURN: Duration = Duration::from_millis(250);
+/// How long requests for a statement wait for company, if its epoch has yet to end.
+pub const LONGEST_GATHERING: Duration = Duration::from_secs(1);

@@ -29,10 +29,13 @@ pub struct Validator {
     pub new_votes: Server,
     /// For all other submissions.
     pub doubtful_votes: Server,
+    pub statements: ReadQueue,
     pub outcomes: ReadQueue,
     /// For reads that ask the validator to wait.
     pub waits: ReadQueue,
     pub reads: ReadQueue,
+    /// For what no amount of reading may keep out, such as amendments and checks of health.
+    pub errands: ReadQueue,
     /// For the gateway's own questions.
     pub own: Server,
 }
@@ -48,16 +51,25 @@ impl Validator {
         Ok(Self {
             new_votes: Server::at(url)?,
             doubtful_votes: Server::at(url)?,
+            statements: queue(WAITING_CONNECTIONS)?,
             outcomes: queue(WAITING_CONNECTIONS)?,
             waits: queue(WAITING_CONNECTIONS)?,
             reads: queue(NonZeroUsize::MIN)?,
+            errands: queue(NonZeroUsize::MIN)?,
             own: Server::at(url)?,
         })
     }
 
     /// The newest era that any reply has named. A client that hears of it fetches the handovers.
     pub fn named_era(&self) -> u64 {
-        let queues = [&self.outcomes, &self.waits, &self.reads].map(|it| &it.server);
+        let queues = [
+            &self.statements,
+            &self.outcomes,
+            &self.waits,
+            &self.reads,
+            &self.errands,
+        ]
+        .map(|it| &it.server);
         let all = [&self.new_votes, &self.doubtful_votes, &self.own].into_iter();
         (all.chain(queues).map(Server::named_era).max()).unwrap_or(0)
     }
@@ -73,10 +85,12 @@ impl ReadQueue {
     /// Sends a request that these clients share, as soon as it is the turn of any of them.
     pub async fn ask(
         &self,
-        accounts: &[Account],
+        accounts: impl IntoIterator<Item = &Account>,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>> {
-        let turns = accounts.iter().map(|it| Box::pin(self.line.wait(it, 1)));
+        let turns = accounts
+            .into_iter()
+            .map(|it| Box::pin(self.line.wait(it, 1)));
         let turn = select_ok(turns).await?.0;
         let mut reply = pin!(self.server.forward(request));
         let prompt = timeout(LONGEST_TURN, &mut reply).await;

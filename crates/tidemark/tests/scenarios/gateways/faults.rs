@@ -72,10 +72,8 @@ struct Liar {
 
 impl Liar {
     fn replace_the_gateways_of(mesh: &Mesh, index: usize) -> Arc<Self> {
-        let gateways = Vec::from_iter(mesh.gateways(Node::Validator(index)));
-        let file = std::fs::read_to_string(mesh.network.gateway_config(gateways[0]));
-        let config: tidemark_gateway::Config = toml::from_str(&file.unwrap()).unwrap();
-        gateways.into_iter().for_each(|it| mesh.kill_gateway(it));
+        let config = super::settings(mesh, index);
+        (mesh.gateways(Node::Validator(index))).for_each(|it| mesh.kill_gateway(it));
         let liar = Arc::new(Self {
             validator: Server::at(&config.validator).unwrap(),
             lies: AtomicUsize::new(0),

@@ -1,6 +1,7 @@
 //! Validators that clients reach only through gateways.
 
 mod faults;
+mod outcomes;
 mod reading;
 mod submitting;
 
@@ -33,6 +34,13 @@ async fn start(name: &str, epochs: u64, gateways: usize) -> (Mesh, Trace) {
     };
     let mesh = Mesh::start(network, setup).await.unwrap();
     (mesh, Trace::generate(Workload::Quarry, spec, DEFAULT_SEED))
+}
+
+/// The settings of a validator's first gateway.
+fn settings(mesh: &Mesh, validator: usize) -> tidemark_gateway::Config {
+    let gateway = mesh.gateways(Node::Validator(validator)).next().unwrap();
+    let file = std::fs::read_to_string(mesh.network.gateway_config(gateway));
+    toml::from_str(&file.unwrap()).unwrap()
 }
 
 fn submitter(client: &Client, number: u32) -> Submitter {

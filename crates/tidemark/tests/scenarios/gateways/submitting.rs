@@ -16,7 +16,7 @@ use crate::registry::{apply, until_begun};
 type Answers = Vec<Result<Receipt, RefusalCode>>;
 
 /// Posts to the first validator's gateway, and verifies the receipts.
-async fn post(http: &reqwest::Client, mesh: &Mesh, sent: &[Submission]) -> Answers {
+pub async fn post(http: &reqwest::Client, mesh: &Mesh, sent: &[Submission]) -> Answers {
     let request = SubmitRequest {
         submissions: sent.into(),
         sole: true,
@@ -30,18 +30,18 @@ async fn post(http: &reqwest::Client, mesh: &Mesh, sent: &[Submission]) -> Answe
     (answers.map(|it| it.map(verified).map_err(|it| it.code))).collect()
 }
 
-fn bundle(client: &Client, number: u32, epoch: Epoch) -> Vec<Submission> {
+pub fn bundle(client: &Client, number: u32, epoch: Epoch) -> Vec<Submission> {
     let hashes = [0, 1, 2].map(|it| (ProjectId(it), Hash::ZERO));
     submitter(client, number).sign_others(epoch, &hashes)
 }
 
-async fn next_epoch(client: &Client) -> Epoch {
+pub async fn next_epoch(client: &Client) -> Epoch {
     let epoch = client.current_epoch().next();
     until_begun(client, epoch).await;
     epoch
 }
 
-fn are_receipts(answers: &Answers) -> bool {
+pub fn are_receipts(answers: &Answers) -> bool {
     answers.iter().all(Result::is_ok)
 }
 
