@@ -17,7 +17,7 @@ use tidemark_lab::mesh::{Mesh, Node};
 use tidemark_lab::record::{self, OutcomeWait, RunRecord, SendOutcome};
 use tidemark_lab::workload::{DEFAULT_SEED, Trace};
 use tidemark_lab::{audit, load};
-use tidemark_types::RefusalCode;
+use tidemark_types::{RefusalCode, ValidatorId, ValidatorSet};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -25,7 +25,13 @@ use super::{FIRST, start};
 use crate::harness::{Scenario, clear_away};
 
 /// Plays the trace beside `trouble`, and checks that no promise was broken and no client went without.
-async fn assert_all_are_served(mesh: &Mesh, trace: Trace, trouble: impl Future) {
+/// The audit asks each validator's URL for its batches, and is told at which of those a liar answers.
+async fn assert_all_are_served(
+    mesh: &Mesh,
+    trace: Trace,
+    liars: ValidatorSet,
+    trouble: impl Future,
+) -> RunRecord {
     let kept = mesh.network.folder.join("record");
     let plan = load::Plan {
         record: Some(kept.clone()),
@@ -36,7 +42,8 @@ async fn assert_all_are_served(mesh: &Mesh, trace: Trace, trouble: impl Future) 
     record::collect(&mesh.client().unwrap(), &kept)
         .await
         .unwrap();
-    let record = RunRecord::open(&[kept]).unwrap();
+    let mut record = RunRecord::open(&[kept]).unwrap();
+    record.conditions.liars = liars;
     assert_eq!(audit::violations(&record), []);
     assert_eq!(mesh.deaths(), [""; 0]);
     let mut genuine = record.sends.iter().filter(|it| !it.forged);
@@ -44,6 +51,7 @@ async fn assert_all_are_served(mesh: &Mesh, trace: Trace, trouble: impl Future) 
     assert_eq!(unserved, None);
     let is_held = |it: &OutcomeWait| matches!(it, OutcomeWait::Held { .. });
     assert!(!record.outcome_waits.is_empty() && record.outcome_waits.iter().all(is_held));
+    record
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -58,7 +66,7 @@ async fn killing_one_gateway_after_another_under_load_costs_no_receipt_and_no_ou
             sleep(Duration::from_millis(300)).await;
         }
     };
-    assert_all_are_served(&mesh, trace, killing).await;
+    assert_all_are_served(&mesh, trace, ValidatorSet::EMPTY, killing).await;
     clear_away(mesh);
 }
 
@@ -121,7 +129,17 @@ async fn a_gateway_that_refuses_stalls_swaps_and_garbles_only_sends_its_clients_
     let many_lies = async {
         super::until("it is asked", async || liar.lies.load(Relaxed) >= 100).await;
     };
-    assert_all_are_served(&mesh, trace, many_lies).await;
+    let liars = ValidatorSet::of(ValidatorId(0));
+    let record = assert_all_are_served(&mesh, trace, liars, many_lies).await;
+    assert!(!record.batches.is_empty());
+    for anchored in &record.batches {
+        let own = liar.validator.header(anchored.header.epoch).await;
+        let own = own
+            .unwrap()
+            .expect("the validator behind it has every batch");
+        assert_eq!(own.batch.header, anchored.header);
+        own.batch.verify(&mesh.network.genesis).unwrap();
+    }
     let packed = mesh.get(FIRST, "/metrics").await.unwrap();
     assert!(super::sum(&packed, "tidemark_receipts_total") > 0);
     clear_away(mesh);
