@@ -1,6 +1,6 @@
 # Clients that retry from a budget, and believe only f + 1
 
-[Spreading](spreading.md) has since changed whom clients ask, and when.
+[Spreading](spreading.md) has since changed whom clients ask, and when, and [one rule](one-rule.md) has replaced the budget.
 
 ## The problem
 

@@ -1,6 +1,5 @@
-// Gets a receipt by rules 1 and 2 of "Failing over" in docs/api.md, and starts at the validator that served last.
-// Validators that restart are soon back, but f may stay away. So unless the mesh is busy, a vote that can still count
-// comes back for further rounds of f + 1 tries. Once that has failed, later votes don't, until a receipt comes.
+// Gets a receipt by the rule of "Failing over" in docs/api.md: ask the next validator once the last has had its time,
+// and all f + 1 by the round's end. It starts at the validator that served last.
 
 import { type Era, faults } from "./eras.js";
 import { ensure, explained, type Reason, TidemarkError } from "./errors.js";
@@ -11,20 +10,26 @@ import { Race } from "./search.js";
 import { settle } from "./settled.js";
 import type { BatchHeader, Receipted, Submission } from "./types.js";
 
-const SECOND_AT_MS = 700;
-const ENOUGH_AT_MS = 1300;
-const FIRST_PAUSE_MS = 700;
-const MOST_RETRIES = 5;
-const RECEIPTS_PER_RETRY = 10;
+/** A validator's time in a healthy mesh, and the length of a round there. */
+const PROMPT_MS = 700;
+const ROUND_MS = 1300;
+/** The same in a large crowd. */
+const LONG_MS = 2000;
+const LONG_ROUND_MS = 3 * LONG_MS;
+/** However patient it is, a round ends this long before the cutoff. */
+const LAST_CALL_MS = 1000;
+const LARGE_CROWD = 50_000;
+/** The fewest tries that are spread over an outage's epoch. */
+const TRIES_IN_AN_OUTAGE = 9;
+/** An overload that has cost a vote is taken to last until this many have been served. */
+const PROOFS_OF_ROOM = 4;
 
 const jittered = (ms: number): number => ms * (0.75 + Math.random() / 2);
 
 export class Failover {
   readonly #mesh: Mesh;
-  /** The budget for retries, counted in receipts. */
-  #credit = MOST_RETRIES * RECEIPTS_PER_RETRY;
-  #served?: string;
-  #hasHope = true;
+  /** What has last cost a vote, by the word of f + 1 validators, and how many receipts it takes to end that. */
+  #trouble?: { kind: "outage" | "overload"; receipts: number };
 
   constructor(mesh: Mesh) {
     this.#mesh = mesh;
@@ -35,17 +40,19 @@ export class Failover {
     if (this.#mesh.validators().length === 0) await this.#mesh.hearNews();
     let outcome: Receipted | Era = this.#mesh.era;
     while ("council" in outcome) outcome = await this.#sendTo(outcome, submission, giveUpMs, signal);
-    this.#hasHope = true;
-    this.#credit = Math.min(this.#credit + 1, MOST_RETRIES * RECEIPTS_PER_RETRY);
+    if (this.#trouble && --this.#trouble.receipts === 0) this.#trouble = undefined;
     return outcome;
   }
 
   /** Gets a receipt from one era's validators, or else finds the later era to ask. */
   #sendTo(era: Era, submission: Submission, giveUpMs: number, signal?: AbortSignal): Promise<Receipted | Era> {
     const [mesh, race, enough] = [this.#mesh, new Race<Receipted | Era>(signal), faults(era) + 1];
-    const [waiting, hasHope] = [this.#inTurn(mesh.validators(era)), this.#hasHope];
+    const [waiting, trouble] = [this.#inTurn(mesh.validators(era)), this.#trouble?.kind];
+    const isPaced = trouble === "outage" || mesh.network.voters >= LARGE_CROWD;
     const [reasons, refusals] = [new Map<string, Reason>(), [] as string[]];
-    let [free, underWay, pauseMs, isEnding] = [enough, 0, FIRST_PAUSE_MS, false];
+    let [free, underWay, asks, rounds, endMs, isEnding] = [enough, 0, 0, 0, 0, false];
+    const count = (is: (code: string) => boolean) => [...reasons.values()].filter((it) => is(it.code)).length;
+    const isBusy = () => count((it) => it === "busy") >= (trouble === "overload" ? 1 : enough);
     const untilCutoff = () => mesh.network.cutoffMs(submission.claim.epoch) - Date.now();
     /** The receipts that promise only a later batch, earliest first. */
     const late: Receipted[] = [];
@@ -54,6 +61,9 @@ export class Failover {
       for (const url of waiting.splice(0, Math.min(count, free))) {
         free--;
         void ask(url);
+        const turn = ++asks;
+        const timeMs = isPaced ? Math.min(Math.max((endMs - Date.now()) / 3, PROMPT_MS), LONG_MS) : PROMPT_MS;
+        copyAfter(timeMs, () => +(turn === asks));
       }
     };
 
@@ -66,11 +76,11 @@ export class Failover {
 
     /** The longest that a copy has waited for its turn. That time was not the validators', so it uses up no patience. */
     let heldMs = 0;
-    const copyAfter = (ms: number, count: number) => {
+    const copyAfter = (ms: number, count: () => number) => {
       const dueMs = Date.now() + ms;
       unlessServedWithin(ms, () => {
         heldMs = Math.max(heldMs, Date.now() - dueMs);
-        askFreely(count);
+        askFreely(count());
       });
     };
     const losePatience = (extraMs: number): void =>
@@ -85,7 +95,7 @@ export class Failover {
         const receipted = await this.#receiptFrom(url, submission, race.signal);
         if (receipted.deadline > submission.claim.epoch) return tryToDoBetter(url, receipted);
         race.win(receipted);
-        this.#served = url;
+        mesh.served = url;
       } catch (error) {
         if (isEnding || race.signal.aborted) return;
         underWay--;
@@ -96,50 +106,56 @@ export class Failover {
           if (refusals.filter((it) => it === reason.code).length === enough) return end(reason);
           // That validator is not asked again, so another's turn cannot feed an overload.
           free++;
-        } else waiting.push(url);
-        askFreely(1);
+          return askFreely(1);
+        }
+        const hasTime = isPaced && Date.now() < endMs && (trouble === "outage" || error instanceof Problem);
+        // In an outage, a large crowd waits on the connections that it has, until time gets short.
+        const stays = trouble === "outage" && mesh.network.voters >= LARGE_CROWD && error instanceof Problem;
+        waiting.splice(stays && untilCutoff() > 3 * LONG_MS ? 0 : waiting.length, 0, url);
+        // A try at a validator that is down has added nothing to an overload, so another takes its place.
+        if (isBusy()) free = +(reason.code !== "busy" && count((it) => it !== "busy") < enough);
+        if (!hasTime) askFreely(1);
       }
     };
 
     /** A liar can put a timely vote off to a later batch, so that is believed only of f + 1. */
     const tryToDoBetter = (url: string, receipted: Receipted) => {
-      if (this.#served === url) this.#served = undefined;
+      if (mesh.served === url) mesh.served = undefined;
       late.push(receipted);
       late.sort((a, b) => a.deadline - b.deadline);
       if (late.length >= enough) return giveUp();
       if (untilCutoff() > 0) askFreely(1);
       else if (underWay === late.length) return giveUp();
-      giveUpAfter(Math.min(untilCutoff(), ENOUGH_AT_MS + FIRST_PAUSE_MS));
+      giveUpAfter(Math.min(untilCutoff(), LONG_MS));
     };
 
-    /** How much longer it is worth coming back. */
-    const leftMs = () => {
-      const isBusy = [...reasons.values()].filter((it) => it.code === "busy").length >= enough;
-      return hasHope && !isBusy ? untilCutoff() : 0;
-    };
+    const hearNews = () => void mesh.hearNews().then(() => mesh.era.number > era.number && race.win(mesh.era));
 
-    const round = () => {
+    const round = (tries: number) => {
+      const [leftMs, number] = [untilCutoff(), ++rounds];
+      const longestMs = trouble === "outage" ? leftMs : LONG_ROUND_MS;
+      const pacedMs = leftMs > 0 ? Math.min(longestMs, leftMs - LAST_CALL_MS) : longestMs;
+      const lengthMs = isPaced && tries > 1 ? Math.max(pacedMs, ROUND_MS) : ROUND_MS;
       // With more than f under way, an honest validator is at work.
-      free = underWay < enough ? enough : 0;
+      [free, endMs] = [underWay < enough ? tries : 0, Date.now() + lengthMs];
       askFreely(1);
-      copyAfter(SECOND_AT_MS, 1);
-      copyAfter(ENOUGH_AT_MS, enough);
+      copyAfter(lengthMs, () => (number === rounds ? tries : 0));
+      // A wave or a restart is soon over, so a vote that can still count waits only about half way.
+      const pauseMs = number === 1 ? PROMPT_MS : leftMs > LONG_MS ? (leftMs - PROMPT_MS) / 2 - lengthMs : 2 * LONG_MS;
+      unlessServedWithin(Math.max(lengthMs + jittered(pauseMs), PROMPT_MS), () => retry(leftMs > LONG_MS));
     };
 
-    const retry = () => {
+    /** Votes that an overload or an outage made late must not overload the next epoch too. */
+    const retry = (wasTimely: boolean) => {
       if (isEnding) return;
-      void mesh.hearNews().then(() => mesh.era.number > era.number && race.win(mesh.era));
-      if (leftMs() > FIRST_PAUSE_MS && waiting.length > 0) {
-        round();
-        return race.after(Math.max(FIRST_PAUSE_MS, jittered(leftMs() / 2)), retry);
-      }
-      const url = this.#credit >= RECEIPTS_PER_RETRY && waiting.shift();
-      if (url) {
-        this.#credit -= RECEIPTS_PER_RETRY;
-        pauseMs *= 2;
-        void ask(url);
-      } else if (underWay === 0) return end();
-      race.after(jittered(pauseMs), retry);
+      hearNews();
+      const canCount = wasTimely && untilCutoff() > 0;
+      const known = canCount ? trouble : this.#trouble?.kind;
+      const isInVain = isBusy() ? known === "overload" || (rounds > 1 && !canCount) : known === "outage";
+      if (rounds > 1 && !canCount) noteLoss();
+      if (!isInVain) return round(canCount && !isBusy() ? enough : 1);
+      if (underWay === 0) return end();
+      unlessServedWithin(LONG_MS, () => retry(false));
     };
 
     const end = async (refusal?: Reason) => {
@@ -156,22 +172,27 @@ export class Failover {
       race.fail(new TidemarkError("refused", message, details));
     };
 
+    const noteLoss = () => {
+      if (isBusy()) [this.#trouble, mesh.served] = [{ kind: "overload", receipts: PROOFS_OF_ROOM }, undefined];
+      else if (count((it) => it !== "silent") >= enough) this.#trouble = { kind: "outage", receipts: 1 };
+    };
+
     const giveUp = () => {
       if (late[0]) return race.win(late[0]);
-      this.#hasHope = false;
+      noteLoss();
       const message = "No validator gave a receipt. The submission may still be listed, and sending it again is safe.";
       race.fail(explained("unavailable", message, [...reasons.values()]));
     };
 
-    round();
-    unlessServedWithin(ENOUGH_AT_MS + FIRST_PAUSE_MS, retry);
+    round(trouble === "outage" ? Math.max(enough, TRIES_IN_AN_OUTAGE) : enough);
+    unlessServedWithin(LONG_MS, hearNews);
     losePatience(0);
     return race.outcome;
   }
 
   /** The validator that served last, and then the others in an order of their own for each submission. */
   #inTurn(urls: string[]): string[] {
-    const lots = urls.map((url) => ({ url, lot: url === this.#served ? -1 : Math.random() }));
+    const lots = urls.map((url) => ({ url, lot: url === this.#mesh.served ? -1 : Math.random() }));
     return lots.sort((a, b) => a.lot - b.lot).map((it) => it.url);
   }
 

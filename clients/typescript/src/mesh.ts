@@ -70,6 +70,8 @@ export class Mesh {
   readonly maxLagMs: number;
   /** What has lately been proved of headers, beyond their signatures. */
   readonly proved = new Set<string>();
+  /** The validator that gave the last receipt. The next vote and its fate go there, on the same connection. */
+  served?: string;
   /** The epoch of the newest header that was verified against each set of eras. */
   readonly #newestFinal = new WeakMap<Eras, number>();
   readonly #anchor?: string;
@@ -141,7 +143,7 @@ export class Mesh {
 
   /** Every server but the anchor log, which keeps no entries. */
   keepers(): string[] {
-    return this.urls().filter((url) => url !== this.#anchor);
+    return this.urls(this.served).filter((url) => url !== this.#anchor);
   }
 
   /** Spreads a burst of calls over turns of the event loop. If all began in one, our own work would make every server seem silent. */

@@ -9,6 +9,9 @@ import { parseHash, textOf } from "./input.js";
 import { lookUp, pagedRoot, proves, provesAll } from "./merkle.js";
 import type * as T from "./types.js";
 
+/** How many votes a voter is taken to cast in an epoch. */
+const USUAL_VOTES = 3;
+
 /**
  * A network's genesis, and the later committees that have been learned of.
  * Each `verify…` takes untrusted JSON, and returns only what that proves, or throws `invalid` or `replaced`.
@@ -18,6 +21,7 @@ export class Network {
   /** The genesis hash, which is the network's identity. */
   readonly hash: string;
   #eras: Eras;
+  #crowd: { voters: number; epoch: number };
 
   /** Takes the content of `genesis.json`: its text, its bytes or its parsed value. */
   constructor(genesis: string | object) {
@@ -28,6 +32,7 @@ export class Network {
       ensure(this.genesis.epoch_ms > 0, "Its epochs have no length.");
       this.hash = F.tagged("genesis", encoding);
       this.#eras = Eras.founding(this.genesis, this.hash);
+      this.#crowd = { voters: this.genesis.submitters.length, epoch: -1 };
     } catch (error) {
       // The parser would quote the text, which may be a key file that was given by mistake.
       const why = error instanceof SyntaxError ? "It is not JSON." : (error as Error).message;
@@ -37,6 +42,16 @@ export class Network {
 
   get eras(): Eras {
     return this.#eras;
+  }
+
+  /** Roughly how many vote in an epoch. Until a batch shows that, it is how many keys there are. */
+  get voters(): number {
+    return this.#crowd.voters;
+  }
+
+  /** An outage's empty batches do not show that the crowd has gone, so the number falls only by a quarter for each. */
+  #noteVoters(epoch: number, voters: number): void {
+    if (epoch > this.#crowd.epoch) this.#crowd = { epoch, voters: Math.max(voters, 0.75 * this.voters) };
   }
 
   /** What announced each later era. Keep it with a receipt, and `learn` it to check the receipt offline. */
@@ -77,6 +92,7 @@ export class Network {
   verifyHeader(json: unknown): T.SignedHeader {
     const signed = F.parse(F.signedHeader, json, "header");
     this.#eras.checkFinal(signed);
+    this.#noteVoters(signed.header.epoch, signed.header.entries.count / USUAL_VOTES);
     return signed;
   }
 
@@ -130,6 +146,7 @@ export class Network {
     for (const [offset, proof] of proofs.entries()) {
       ensure(offset > last || proof.batch.header.epoch === claim.epoch + offset, "The proofs skip a batch.");
       this.#eras.checkFinal(proof.batch);
+      this.#noteVoters(proof.batch.header.epoch, proof.batch.header.entries.count / USUAL_VOTES);
       const fate = fateIn(proof, claim) ?? (offset === last && !isRedeemable && "absent");
       if (fate) return { claim, fate, proofs: proofs.slice(0, offset + 1) };
       ensure(offset <= last, "A proof from after the late window must list the claim.");
@@ -143,6 +160,7 @@ export class Network {
     const leaves = proof.leaves.map(({ index, leaf }) => ({ index, value: F.leaf.encode(leaf) }));
     ensure(provesAll(proof.siblings, leaves, proof.statement.statement.leaves), "The leaves are not the statement's.");
     checkStated(this.#eras, proof.statement);
+    this.#noteVoters(proof.statement.statement.epoch, proof.statement.statement.voters);
     const fateOf = ({ project, epoch, submitter, hash }: T.Claim) => {
       const shown = proof.leaves.find(({ leaf }) => leaf.first <= submitter && submitter <= leaf.last);
       ensure(shown, `The proof leaves out submitter ${submitter}.`);

@@ -97,12 +97,14 @@ test.each([
   expect(await client.submitter(SEED).submit({ ...vote, time: new Date() })).toMatchObject({ deadline });
 });
 
-test("an overloaded mesh gets f + 1 requests for each vote, and five retries in all", async () => {
+test("an overloaded mesh gets f + 1 requests and one retry for each late vote, and then one request each", async () => {
   const { client, posted } = await meshThat(...Array(4).fill(refusing("busy", { retry_after_ms: 1 })));
   const submitter = client.submitter(SEED);
-  const outcomes = await Promise.all(Array.from({ length: 10 }, () => submitter.submit(vote).catch((it) => it.code)));
-  expect(outcomes).toEqual(Array(10).fill("unavailable"));
-  expect(posted()).toHaveLength(10 * 2 + 5);
+  for (const total of [10 * 3, 10 * 3 + 10]) {
+    const ends = await Promise.all(Array.from({ length: 10 }, () => submitter.submit(vote).catch((it) => it.code)));
+    expect(ends).toEqual(Array(10).fill("unavailable"));
+    expect(posted()).toHaveLength(total);
+  }
 });
 
 test("a vote for the next epoch waits for it, and a caller can give up", async () => {
@@ -147,7 +149,7 @@ test("votes at the same moment read the registry once, and one that gives up tak
 });
 
 /** Twenty-five validators on a clock that only the test moves. Each treats a vote as `fateAt` says at that time. */
-function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "hung" | "busy") {
+function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "hung" | "busy", keys = 1) {
   vi.useFakeTimers({ toFake: ["Date", "setTimeout", "clearTimeout"] });
   let lot = 1;
   vi.spyOn(Math, "random").mockImplementation(() => {
@@ -168,9 +170,10 @@ function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "h
   });
   onTestFinished(() => void vi.useRealTimers().restoreAllMocks());
   const client = new Client({ genesis, validators: genesis.validators.map((_, at) => `http://127.0.0.1:${at + 1}`) });
+  vi.spyOn(client.network, "voters", "get").mockReturnValue(keys);
   const cast = (submitter = client.submitter(SEED)) =>
     submitter.submit({ ...vote, time: new Date() }).then(
-      () => (Date.now() - startMs < 12_000 ? "timely" : "late"),
+      ({ claim }) => (Date.now() - startMs < 12_000 * (claim.epoch + 1) ? "timely" : "late"),
       (error) => error.code,
     );
   return { client, cast, postedAt };
@@ -204,24 +207,42 @@ test("votes come back only in the first epoch of a long outage", async () => {
   expect(postedAt.filter((ms) => ms >= 24_000)).toHaveLength(10 * 9);
 });
 
-// Open bug: journal/bugs/clients/ts-gives-up-as-an-outage-ends.md
-test("expected to fail: a vote counts if a long outage ends in its epoch", async () => {
-  const { client, cast } = modelMesh((_, ms) => (ms < 28_000 ? "down" : "up"));
+test.each([1, 50_000])("with %i keys, a vote counts if a long outage ends in its epoch", async (keys) => {
+  const { client, cast } = modelMesh((validator, ms) => (validator < 8 || ms < 39_000 ? "down" : "up"), keys);
   const [submitter, ends] = [client.submitter(SEED), []];
   for (let epoch = 0; epoch < 2; epoch++) {
     for (let turn = 0; turn < 10; turn++) ends.push(cast(submitter));
-    await vi.advanceTimersByTimeAsync(24_000);
+    await vi.advanceTimersByTimeAsync(36_000);
   }
-  const last = await ends.at(-1);
-  expect(() => expect(last, "it was given up").not.toBe("unavailable")).toThrow("it was given up");
+  expect(await Promise.all(ends.slice(10))).toEqual(Array(10).fill("timely"));
 });
 
-test("votes that could still count do not come back to a mesh that is busy", async () => {
+test("votes come back to a busy mesh only until it has cost one, and are then sent once", async () => {
   const { client, cast, postedAt } = modelMesh(() => "busy");
   const submitter = client.submitter(SEED);
-  for (let turn = 0; turn < 10; turn++) cast(submitter);
+  for (let epoch = 0; epoch < 2; epoch++) {
+    for (let turn = 0; turn < 10; turn++) cast(submitter);
+    await vi.advanceTimersByTimeAsync(24_000);
+  }
+  expect(postedAt.filter((ms) => ms < 12_000).length).toBeLessThanOrEqual(10 * (9 + 5));
+  expect(postedAt.filter((ms) => ms >= 12_000)).toHaveLength(10);
+});
+
+test("a vote that a wave turned away is counted once the wave has passed", async () => {
+  const { cast } = modelMesh((validator, ms) => (validator < 8 ? "down" : ms < 9000 ? "busy" : "up"));
+  const votes = Array.from({ length: 40 }, () => cast());
   await vi.advanceTimersByTimeAsync(30_000);
-  expect(postedAt).toHaveLength(10 * 9 + 5);
+  expect(await Promise.all(votes)).toEqual(Array(40).fill("timely"));
+});
+
+test.each([
+  [1, [0, 700, 1300, 1300, 1300, 1300, 1300, 1300, 1300]],
+  [50_000, [0, 2000, 3300, 4200, 4900, 5600, 6000, 6000, 6000]],
+])("with %i keys, silent validators are asked at %j ms", async (keys, times) => {
+  const { cast, postedAt } = modelMesh(() => "hung", keys);
+  cast();
+  await vi.advanceTimersByTimeAsync(11_000);
+  expect(postedAt.map((ms) => ms - (ms % 100))).toEqual(times);
 });
 
 test("no vote of a burst waits to be sent while the others' receipts are verified", async () => {

@@ -9,7 +9,7 @@
 //! before it believes anything that is not [fresh](FRESH).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -37,6 +37,8 @@ pub(crate) struct KnownEras {
     pub is_untried: AtomicBool,
     /// The newest era that was known when a header was last verified, and the epoch after the newest such header.
     pub final_before: watch::Sender<(u64, Epoch)>,
+    /// Roughly how many vote in an epoch. Until a batch shows that, it is how many keys there are.
+    pub voters: AtomicU32,
     /// The last epoch that no server could settle, and when. It is locked during a search.
     pub sought_in_vain: Mutex<Option<(Epoch, Instant)>>,
     /// The bytes that the client's [long replies](crate::room) may take together.
@@ -46,6 +48,7 @@ pub(crate) struct KnownEras {
 impl KnownEras {
     pub fn new(genesis: Arc<Genesis>, log: Server) -> Arc<Self> {
         Arc::new(Self {
+            voters: genesis.registry().submitter_count().into(),
             genesis: RwLock::new(genesis),
             log,
             asked_at: Arc::default(),
@@ -61,6 +64,13 @@ impl KnownEras {
 
     pub fn genesis(&self) -> Arc<Genesis> {
         self.genesis.read().clone()
+    }
+
+    /// Notes how many voted in a verified batch. An outage's empty batches do not show that the crowd
+    /// has gone, so the number falls only by a quarter for each.
+    pub fn note_voters(&self, count: u32) {
+        let kept = self.voters.load(Relaxed) / 4 * 3;
+        self.voters.store(count.max(kept), Relaxed);
     }
 
     /// The number of the newest era.

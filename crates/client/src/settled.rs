@@ -48,7 +48,7 @@ impl Client {
         if self.has_retired(epoch) {
             return Err(Error::Unvouched(epoch));
         }
-        self.note_final(era, epoch);
+        self.note_final(era, epoch, signed.statement.voters);
         self.note_proved("settled", batch);
         Ok(())
     }

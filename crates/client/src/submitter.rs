@@ -20,7 +20,7 @@ pub struct Submitter {
 }
 
 impl Client {
-    /// Looks up the submitter with this key. It asks one of the nearest validators first.
+    /// Looks up the submitter with this key. The library chooses whom it asks first.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
     }
@@ -61,6 +61,20 @@ impl Client {
     }
 }
 
+impl Client {
+    /// Like [`outcomes`](Self::outcomes), but first asks the validator that gave the last receipt, if
+    /// any has. That takes no other connection.
+    pub async fn outcomes_near(
+        &self,
+        claims: &[Claim],
+        otherwise: ValidatorId,
+    ) -> Result<Vec<Fate>, Error> {
+        let roster = self.roster();
+        let first = (roster.keeper.last()).unwrap_or_else(|| roster.successor(otherwise));
+        self.outcomes_from(claims, roster.server(first)).await
+    }
+}
+
 impl Submitter {
     /// Its index in the registry.
     pub fn id(&self) -> SubmitterId {
@@ -88,7 +102,7 @@ impl Submitter {
     /// The validator of this committee that the submitter tries first.
     pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
         let preferred = self.preferred.map(|founder| roster.successor(founder));
-        preferred.unwrap_or_else(|| self.client.suspects.choice(roster))
+        preferred.unwrap_or_else(|| self.client.suspects.choice(&self.client, roster))
     }
 
     /// Signs a snapshot's hash for an epoch, which should be [its block's](Client::epoch_at).
@@ -173,12 +187,11 @@ impl Submitter {
         answers
     }
 
-    /// Waits for the proved fate of each submission. See [`Client::outcomes`].
+    /// Waits for the proved fate of each submission, from the validator that gave the last receipt. See [`Client::outcomes`].
     pub async fn outcomes(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
         let roster = self.client.roster();
-        self.client
-            .outcomes_from(claims, roster.server(self.home_in(&roster)))
-            .await
+        let first = (roster.keeper.last()).unwrap_or_else(|| self.home_in(&roster));
+        (self.client.outcomes_from(claims, roster.server(first))).await
     }
 }
 

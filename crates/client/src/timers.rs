@@ -7,8 +7,11 @@ use std::time::Duration;
 pub(crate) const PROMPT: Duration = Duration::from_millis(700);
 /// How long after the second validator the rest of f + 1 are asked.
 pub(crate) const SECOND_HEDGE: Duration = Duration::from_millis(600);
-/// The longest that f liars can keep a client of a healthy mesh from its receipt.
+/// The longest that f liars can keep a client of a healthy mesh from its receipt. In a large crowd or
+/// an outage, it is each validator's time.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// However patient a client is, it has asked f + 1 validators this long before the cutoff.
+pub(crate) const LAST_CALL: Duration = Duration::from_secs(1);
 /// How long the requests to other validators may run on after one has answered. They are not
 /// cancelled at once, because servers treat many cancellations as an attack, and because their
 /// times show whether the whole mesh is slow.

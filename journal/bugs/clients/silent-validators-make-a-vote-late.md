@@ -19,7 +19,9 @@
 
 **Cost.** In a mesh with long queues, votes that are sent in a certain second or two send one copy early.
 
-**What is left.** The vote is still late if that copy's validator is silent or lies too, or if the wait is due to slow links. With less than two waits left, only a copy
+**Since then,** [each copy gets a third of the time that is left](../../one-rule.md), so a second frozen validator makes no vote late either.
+
+**What is left.** The vote is still late if the wait is due to slow links. With less than two waits left, only a copy
 that leaves before the first validator could have answered would help, and every honest wave would pay for those.
 
-**Tests.** `a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_for_the_cutoff`. `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` is expected to fail.
+**Tests.** `a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_for_the_cutoff` and `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen`.

@@ -288,7 +288,9 @@ impl Fleet {
 
     fn home(&self) -> Server {
         let (client, roster) = (&self.shared.client, self.shared.client.roster());
-        roster.server(client.suspects.choice(&roster)).clone()
+        roster
+            .server(client.suspects.choice(client, &roster))
+            .clone()
     }
 
     /// Deletes the votes and receipts before an epoch, so that their space is used again, and signs

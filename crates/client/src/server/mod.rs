@@ -163,6 +163,11 @@ impl Server {
         self.0.lines.open()
     }
 
+    /// Closes its connections, once the requests that are under way have ended.
+    pub(crate) fn hang_up(&self) {
+        self.0.lines.renew();
+    }
+
     /// Whether one is a clone of the other.
     pub(crate) fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

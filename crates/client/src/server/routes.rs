@@ -294,7 +294,7 @@ impl Server {
     }
 
     /// Whether the server answers on a new connection, which is then closed.
-    pub(crate) async fn greet(&self) -> bool {
+    pub async fn greet(&self) -> bool {
         let Ok(request) = Request::get(format!("{}/livez", self.0.url)).body(Bytes::new()) else {
             return false;
         };

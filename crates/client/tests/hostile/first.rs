@@ -1,11 +1,14 @@
 //! Whom a request asks first, and how its tries are counted.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidemark_client::{Answers, First, Suspects};
+use tidemark_types::RefusalCode::Recovering;
 use tidemark_types::{Hash, ProjectId, ValidatorId};
+use tokio::time::timeout;
 
-use crate::mesh::{Mesh, NOW, Network, Reply};
+use crate::mesh::{ANCHOR, Mesh, NOW, Network, Reply};
 
 /// Four validators, which give receipts unless they are dead.
 fn mesh(dead: &[usize]) -> Mesh {
@@ -66,22 +69,44 @@ async fn the_library_chooses_differently_for_different_submitters() {
 }
 
 #[tokio::test]
-async fn after_a_survey_submitters_begin_at_nine_of_the_validators_that_answered_it() {
-    let dead = Vec::from_iter(0..8);
-    let mesh = Mesh::start(Network::new(25, 300_000), &dead, |_, asked| {
-        assert_eq!(asked.route, "/livez");
-        Reply::Body(200, "live".into())
-    });
-    mesh.client.survey().await;
+async fn submitters_that_know_their_distances_begin_at_the_nearest_nine() {
+    let mesh = Mesh::start(Network::new(25, 300_000), &[], |_, _| Reply::Hang);
+    let distance = |index: u8| {
+        (
+            ValidatorId(index),
+            Duration::from_millis(100 - index as u64),
+        )
+    };
+    let distances = Vec::from_iter((0..25).map(distance));
     let mut chosen = BTreeSet::new();
     for _ in 0..1_000 {
-        let suspects = Suspects::default();
-        let ended = mesh
-            .client
-            .submit_to(None, &[], First::Any, &suspects)
-            .await;
-        chosen.insert(ended.preferred.unwrap().index());
+        let suspects = Suspects::knowing(0, &distances);
+        let ended = mesh.client.submit_to(None, &[], First::Any, &suspects);
+        chosen.insert(ended.await.preferred.unwrap().index());
     }
-    assert_eq!((chosen.len(), mesh.log().len()), (9, 17));
-    assert!(chosen.iter().all(|it| !dead.contains(it)), "{chosen:?}");
+    assert!(chosen.iter().copied().eq(16..25), "{chosen:?}");
+}
+
+#[tokio::test]
+async fn a_client_that_had_to_ask_nine_keeps_one_connection_and_asks_there_for_its_outcome() {
+    let mesh = Mesh::start(Network::new(25, 400), &[], |network, asked| {
+        match (asked.turn, &asked.submit.submissions[..]) {
+            (_, []) => Reply::Hang,
+            (0..8, all) => Reply::answers(all.iter().map(|_| Err(Recovering.retry_after(100)))),
+            (_, all) => Reply::answers(network.receipts(all, NOW).into_iter().map(Ok)),
+        }
+    });
+    let submitter = mesh.submitter();
+    let signed = submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap();
+    assert!(submitter.submit(&[signed]).await[0].is_ok());
+    assert_eq!(mesh.client.open_connections(), 1);
+
+    _ = timeout(Duration::from_secs(1), submitter.outcomes(&[signed.claim])).await;
+    let asked = mesh.log().into_iter().filter(|it| it.server != ANCHOR);
+    let servers = Vec::from_iter(asked.map(|it| it.server));
+    assert!(
+        servers.len() == 10 && servers[8] == servers[9],
+        "{servers:?}"
+    );
+    assert_eq!(mesh.client.open_connections(), 1);
 }

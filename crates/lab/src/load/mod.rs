@@ -19,6 +19,7 @@
 
 mod args;
 mod crew;
+mod distances;
 mod outcomes;
 mod pipe;
 mod plan;
@@ -39,6 +40,8 @@ use std::sync::Arc;
 use anyhow::Result;
 pub use args::Args;
 pub(crate) use crew::Crew;
+use distances::Distances;
+use futures_util::future::join_all;
 pub(crate) use pipe::WorkerSetup;
 pub use plan::Plan;
 pub use reader::Progress;
@@ -46,7 +49,7 @@ pub use shard::Shard;
 pub(crate) use sockets::workers_needed;
 use tidemark_client::{Client, Options, unix_ms};
 use tokio::sync::{mpsc, watch};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use self::planner::{AHEAD_MS, FLOOD_BEHIND_MS};
 use self::pool::ClientPool;
@@ -132,17 +135,15 @@ pub(crate) async fn run_with(
     manifest.save(folder, plan.shard.index())
 }
 
-/// A client for each region. Its siblings share its survey, as if each had made its own before the run.
-async fn regional_clients(plan: &Plan, client: &Client) -> Result<Vec<Client>> {
+/// A client for each region, and its distances if the library is to choose the validators.
+async fn regions(plan: &Plan, client: &Client) -> Result<(Vec<Client>, Arc<[Distances]>)> {
     let regions = plan.directories.iter().map(|it| client.sibling(it));
     let regions = regions.collect::<Result<Vec<_>, _>>()?;
-    if plan.manners.spread || plan.manners.fleets > 0.0 {
-        let survey = |client: Client| async move { client.survey().await };
-        JoinSet::from_iter(regions.iter().cloned().map(survey))
-            .join_all()
-            .await;
-    }
-    Ok(regions)
+    let distances = match plan.manners.spread || plan.manners.fleets > 0.0 {
+        true => join_all(regions.iter().map(Distances::from)).await,
+        false => vec![Distances::default(); regions.len()],
+    };
+    Ok((regions, distances.into()))
 }
 
 /// Runs the threads until every request has had its answer.
@@ -163,11 +164,11 @@ async fn send_all(
 
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
-    let regions = regional_clients(plan, client).await?;
+    let (regions, distances) = regions(plan, client).await?;
     let collector = |collector: Collector| {
         let region = collector.beside.index() % plan.directories.len();
         let client = regions[region].sibling(&plan.directories[region])?;
-        Ok((Arc::new(client), Arc::default()))
+        Ok((Arc::new(client), Arc::new(distances[region].suspects())))
     };
     let collectors: Arc<[_]> = plan.collectors().map(collector).collect::<Result<_>>()?;
     // A client may have a connection to every validator.
@@ -191,6 +192,7 @@ async fn send_all(
                     .map(pool)
                     .collect::<Result<_>>()?,
                 collectors: collectors.clone(),
+                distances: distances.clone(),
                 manners: plan.manners,
                 await_outcomes: plan.trace.spec.await_outcomes,
                 end_ms,

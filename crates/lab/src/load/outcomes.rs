@@ -26,7 +26,7 @@ pub(super) async fn wait(client: &Client, sends: &[Sent]) -> Option<OutcomeWait>
 
     let insist = async {
         loop {
-            match client.outcomes(&claims, first).await {
+            match client.outcomes_near(&claims, first).await {
                 Ok(fates) => return fates,
                 Err(_) => sleep(PAUSE).await,
             }

@@ -16,6 +16,7 @@ use tokio::runtime::Builder;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use super::distances::Distances;
 use super::outcomes;
 use super::pool::ClientPool;
 use super::recorder::Finished;
@@ -53,6 +54,8 @@ pub(super) struct Sender {
     /// The connections of each region's clients.
     pub pools: Vec<ClientPool>,
     pub collectors: Collectors,
+    /// What the lone clients of each region know of their distances.
+    pub distances: Arc<[Distances]>,
     pub manners: Manners,
     /// Whether submitters wait for their outcomes, and each lone one has its own connections.
     pub await_outcomes: bool,
@@ -76,7 +79,7 @@ struct Prepared {
 async fn prepare(
     signer: Arc<Signer>,
     singles: bool,
-    collectors: Collectors,
+    (collectors, distances): (Collectors, Arc<[Distances]>),
     own_clients: Option<Arc<OwnClients>>,
     mut slices: mpsc::Receiver<Vec<PlannedRequest>>,
     prepared: mpsc::Sender<Vec<Prepared>>,
@@ -98,7 +101,11 @@ async fn prepare(
             signer: signer.clone(),
             suspects: match request.collector {
                 Some(collector) => collectors[collector.index()].1.clone(),
-                None => suspects.entry(request.submitter).or_default().clone(),
+                None => {
+                    let known = &distances[request.first.index() % distances.len()];
+                    let own = suspects.entry(request.submitter);
+                    own.or_insert_with(|| Arc::new(known.suspects())).clone()
+                }
             },
             client: match request.collector {
                 Some(collector) => Some(collectors[collector.index()].0.clone()),
@@ -141,7 +148,7 @@ impl Sender {
         tokio::spawn(prepare(
             self.signer.clone(),
             self.manners.singles,
-            self.collectors.clone(),
+            (self.collectors.clone(), self.distances.clone()),
             self.await_outcomes.then(|| own_clients.clone()),
             slices,
             queue,

@@ -46,6 +46,7 @@ pub(super) fn run(setup: &WorkerSetup) -> Result<()> {
             signer: signer.clone(),
             pools: pools.collect::<Result<_>>()?,
             collectors: [].into(),
+            distances: [Default::default()].into(),
             manners: setup.manners,
             await_outcomes: true,
             end_ms,

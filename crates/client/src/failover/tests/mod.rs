@@ -1,6 +1,7 @@
 //! The failover against a model of the mesh, in paused time and with seeded draws.
 
 mod crests;
+mod crowds;
 mod liars;
 mod many_clients;
 mod mesh;

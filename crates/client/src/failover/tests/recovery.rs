@@ -1,5 +1,7 @@
 //! One submitter, which must return to its usual habits once trouble has passed.
 
+use tokio::time::Instant;
+
 use super::liars::{HOME, newcomer, requests};
 use super::mesh::{EPOCH, Mesh, Record, Response, committee, ms, round_trip};
 use crate::timers::PROMPT;
@@ -64,12 +66,17 @@ async fn a_slow_mesh_gets_copies_only_once_and_is_soon_forgotten() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_outage_leaves_no_retries_waiting_and_receipts_earn_the_budget_back() {
+async fn a_long_outage_gets_one_round_of_each_vote_and_leaves_no_retry_for_the_next_epoch() {
     let (outage, experience) = (Mesh::new(|_| Response::Refusal(ms(1_000))), newcomer(0));
     let asked = counts(&requests(&outage, &experience, 5).await);
-    assert!(asked[0] > 9 && asked[2..] == [9, 9, 9], "{asked:?}");
+    assert!(asked[0] > 9 && asked[1..] == [9, 9, 9, 9], "{asked:?}");
+    let (outage, began_at) = (Mesh::new(|_| Response::Refusal(ms(1_000))), Instant::now());
+    assert_eq!(outage.request(HOME, &experience).await.asked.len(), 9);
+    assert!(began_at.elapsed() < EPOCH);
+
     requests(&sound(), &experience, 10).await;
-    assert_eq!(counts(&requests(&outage, &experience, 2).await), [10, 9]);
+    let asked = counts(&requests(&outage, &experience, 2).await);
+    assert!(asked[0] > 9 && asked[1] == 9, "{asked:?}");
 }
 
 /// As in an upgrade: 17 validators restart together, and 8 stay behind without a quorum.

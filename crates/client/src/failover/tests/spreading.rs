@@ -22,7 +22,10 @@ fn located(seed: u64) -> Arc<Mutex<Experience>> {
     let mut nearest = Vec::from_iter(committee().members());
     nearest.sort_by_key(|&it| round_trip(HOME, it));
     let experience = newcomer(seed);
-    experience.lock().locate(0, nearest.into());
+    for (rank, validator) in (0..).zip(nearest) {
+        let distance = round_trip(HOME, validator) + Duration::from_micros(rank);
+        experience.lock().note_distance(validator, distance);
+    }
     experience
 }
 
@@ -279,9 +282,7 @@ async fn a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_fo
     assert_none_is_late(|| frozen_beside_queues(1)).await;
 }
 
-// Open bug: journal/bugs/clients/silent-validators-make-a-vote-late.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "votes were late")]
 async fn it_does_so_too_if_its_copy_goes_to_another_that_is_frozen() {
     assert_none_is_late(|| frozen_beside_queues(2)).await;
 }
