@@ -10,7 +10,7 @@ COPY Cargo.toml Cargo.lock ./
 COPY .cargo .cargo
 COPY crates crates
 ARG TIDEMARK_COMMIT
-RUN cargo build --release --locked --no-default-features
+RUN cargo build --release --locked --no-default-features --features relay
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 999 tidemark && install -d -o tidemark -m 700 /var/lib/tidemark

@@ -293,3 +293,55 @@ tests:
           - exp_labels: { severity: warning, instance: birch }
             exp_annotations:
               summary: "The disk of birch is filling up, and has 470GB left."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_entries_total{instance="ash"}', values: 0+1000x60 }
+      - { series: 'tidemark_late_entries_total{instance="ash"}', values: 0+10x19 690+500x40 }
+    alert_rule_test:
+      - { alertname: TidemarkVotesLate, eval_time: 19m }
+      - alertname: TidemarkVotesLate
+        eval_time: 24m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "According to ash, 50% of the votes are late, and do not count."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_entries_total{instance="ash"}', values: 0+1000x19 19010+10x40 }
+      - { series: 'tidemark_late_entries_total{instance="ash"}', values: 0x60 }
+    alert_rule_test:
+      - { alertname: TidemarkTurnoutFell, eval_time: 19m }
+      - alertname: TidemarkTurnoutFell
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "According to ash, under half as many timely votes arrive as in the hour before."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_results_total{instance="ash"}', values: 0+1000x19 19000x40 }
+      - { series: 'tidemark_batches_without_results_total{instance="ash"}', values: 0x19 5+5x40 }
+    alert_rule_test:
+      - { alertname: TidemarkResultsMissing, eval_time: 19m }
+      - alertname: TidemarkResultsMissing
+        eval_time: 24m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "According to ash, many epochs end with no result for any project."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_results_total{instance="ash"}', values: 0+1000x60 }
+      - { series: 'tidemark_no_consensus_results_total{instance="ash"}', values: 0+10x19 690+500x40 }
+    alert_rule_test:
+      - { alertname: TidemarkNoConsensus, eval_time: 19m }
+      - alertname: TidemarkNoConsensus
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "According to ash, 50% of the results have no majority."

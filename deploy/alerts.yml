@@ -122,6 +122,36 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is overloaded, and refuses {{ $value | humanize }} submissions a second as busy."
 
+      - alert: TidemarkVotesLate
+        expr: increase(tidemark_late_entries_total[2m]) / increase(tidemark_entries_total[2m]) > 0.1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "According to {{ $labels.instance }}, {{ $value | humanizePercentage }} of the votes are late, and do not count."
+
+      - alert: TidemarkTurnoutFell
+        expr: >-
+          (rate(tidemark_entries_total[5m]) - rate(tidemark_late_entries_total[5m]))
+          / (rate(tidemark_entries_total[1h] offset 5m) - rate(tidemark_late_entries_total[1h] offset 5m)) < 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "According to {{ $labels.instance }}, under half as many timely votes arrive as in the hour before."
+
+      - alert: TidemarkResultsMissing
+        expr: increase(tidemark_batches_without_results_total[2m]) > 4 and increase(tidemark_results_total[1d]) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "According to {{ $labels.instance }}, many epochs end with no result for any project."
+
+      - alert: TidemarkNoConsensus
+        expr: increase(tidemark_no_consensus_results_total[5m]) / increase(tidemark_results_total[5m]) > 0.25
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "According to {{ $labels.instance }}, {{ $value | humanizePercentage }} of the results have no majority."
+
       - alert: TidemarkAnchorBehind
         expr: tidemark_next_epoch - tidemark_anchor_next_epoch > 2
         for: 2m

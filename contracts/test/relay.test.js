@@ -189,9 +189,15 @@ test("it posts only the batches that it is told to", async (context) => {
 test("an empty account is named, and works once it is funded", async (context) => {
   const { client, contract, relay } = await setUp(context);
   await client.setBalance({ address: ash.address, value: 1n });
-  await relay().says(`${ash.address} needs more ether`);
+  const address = "127.0.0.1:7406";
+  const shows = (line) =>
+    eventually(`${line}`, async () => line.test(await (await fetch(`http://${address}/metrics`)).text()));
+  await relay(`--metrics-listen ${address}`).says(`${ash.address} needs more ether`);
+  await shows(/^tidemark_relay_failing{side="chain"} 1$/m);
   await client.setBalance({ address: ash.address, value: parseEther("1") });
   await untilPosted(contract, await soFar());
+  await shows(/^tidemark_relay_failing{side="chain"} 0$/m);
+  await shows(/^tidemark_relay_postings_total [1-9]/m);
 });
 
 test("it gets past an endpoint that loses replies and quotes its URL, and shows no secret", async (context) => {

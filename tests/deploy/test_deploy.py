@@ -133,7 +133,7 @@ def test_prometheus_accepts_its_settings_and_the_alerts(tmp_path: Path) -> None:
 
 
 def test_each_alert_fires_when_it_should_and_not_before() -> None:
-    succeeds("promtool", "test", "rules", "deploy/alerts.test.yml")
+    succeeds("promtool", "test", "rules", "deploy/alerts.test.yml", "deploy/relay-alerts.test.yml")
 
 
 def test_every_query_of_the_dashboard_is_valid(tmp_path: Path) -> None:

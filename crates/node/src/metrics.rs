@@ -10,7 +10,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tidemark_http::Uplink;
 pub use tidemark_http::metrics::labelled;
 use tidemark_http::metrics::{ByLabel, render};
-use tidemark_types::Era;
+use tidemark_types::{BatchHeader, Era};
 
 type Seconds = Gauge<f64, std::sync::atomic::AtomicU64>;
 
@@ -39,6 +39,14 @@ tidemark_http::declare_metrics! {
     stage_seconds: ByLabel<Seconds>,
     /// Submissions listed in the batches that became final here.
     entries: Counter,
+    /// Those of them that were listed as late, and so did not count.
+    late_entries: Counter,
+    /// Projects' results in those batches.
+    results: Counter,
+    /// Those of them that have no consensus.
+    no_consensus_results: Counter,
+    /// Those batches that have no result at all: gaps, void epochs, and epochs with no timely vote.
+    batches_without_results: Counter,
 
     /// Receipts given.
     receipts: Counter,
@@ -145,6 +153,16 @@ impl Metrics {
             labelled(&self.forks, "lane", &member.name);
             labelled(&self.peer_faults, "peer", &member.name);
         }
+    }
+
+    /// Counts what became of an epoch's votes.
+    pub fn count_batch(&self, header: &BatchHeader) {
+        let (results, totals) = (header.results.count, header.totals);
+        self.entries.inc_by(header.entries.count.into());
+        self.late_entries.inc_by(totals.late.into());
+        self.results.inc_by(results.into());
+        self.no_consensus_results.inc_by(totals.no_consensus.into());
+        self.batches_without_results.inc_by((results == 0).into());
     }
 
     /// Drops the gauges that are copied from the peers' status, so that none is left for a peer

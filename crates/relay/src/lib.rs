@@ -8,16 +8,21 @@ mod backlog;
 mod contract;
 mod endpoint;
 mod fees;
+mod metrics;
 mod origin;
 mod wallet;
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use alloy::primitives::{Address, B256, Bytes};
 use anyhow::{Context, Result, bail, ensure};
+use prometheus_client::metrics::gauge::Gauge;
 use tidemark_client::Client;
+use tidemark_http::metrics::labelled;
 use tidemark_types::Epoch;
 use tidemark_types::attestation::Statement;
 use tokio::time::sleep;
@@ -26,6 +31,7 @@ use tracing::{info, warn};
 use self::backlog::Backlog;
 use self::contract::Contract;
 use self::endpoint::{Block, Endpoint};
+use self::metrics::Metrics;
 pub use self::origin::{Creation, Origin};
 pub use self::wallet::Chain;
 use self::wallet::Wallet;
@@ -79,11 +85,14 @@ pub async fn run(
     address: Address,
     origin: &Origin,
     choice: &Choice,
+    metrics_listen: Option<SocketAddr>,
 ) -> Result<Infallible> {
     ensure!(
         choice.delay < choice.catch_up as u64,
         "--catch-up must be more than --delay, or every batch is too old before it is due"
     );
+    let metrics = &Arc::<Metrics>::default();
+    metrics_listen.map_or(Ok(()), |it| metrics.clone().serve(it))?;
     let (endpoint, eras) = (&Endpoint::new(&chain.rpc)?, client.eras());
     let mut relay = Relay {
         wallet: Wallet::open(endpoint, chain, &eras).await?,
@@ -92,9 +101,13 @@ pub async fn run(
         client,
         endpoint,
         choice,
+        metrics,
     };
     info!(account = %relay.wallet.address(), contract = %address, "relaying");
-    let (mut of_mesh, mut of_chain) = (Trouble::default(), Trouble::default());
+    let [mut of_mesh, mut of_chain] = ["mesh", "chain"].map(|side| Trouble {
+        last: None,
+        failing: labelled(&metrics.relay_failing, "side", side),
+    });
     loop {
         let read = relay
             .backlog
@@ -115,6 +128,7 @@ struct Relay<'a> {
     client: &'a Client,
     endpoint: &'a Endpoint,
     choice: &'a Choice,
+    metrics: &'a Metrics,
     backlog: Backlog,
     contract: Contract<'a>,
     wallet: Wallet<'a>,
@@ -173,6 +187,7 @@ impl Relay<'_> {
                     let posting = self.contract.posting(&attestation);
                     let sent = self.wallet.send(block, posting).await;
                     sent.with_context(|| format!("cannot post epoch {epoch} yet"))?;
+                    self.metrics.relay_postings.inc();
                 }
                 Some(_) => break,
                 None => unattested = unattested.or(Some(epoch)),
@@ -183,18 +198,21 @@ impl Relay<'_> {
 }
 
 /// The last round's error, so that one which lasts is logged only once.
-#[derive(Default)]
-struct Trouble(Option<String>);
+struct Trouble {
+    last: Option<String>,
+    failing: Gauge,
+}
 
 impl Trouble {
     fn note(&mut self, outcome: Result<()>) {
         let now = outcome.err().map(|error| format!("{error:#}"));
         match &now {
-            _ if now == self.0 => {}
+            _ if now == self.last => {}
             Some(error) => warn!("{error}"),
             None => info!("working again"),
         }
-        self.0 = now;
+        self.failing.set(now.is_some().into());
+        self.last = now;
     }
 }
 

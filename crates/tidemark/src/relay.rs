@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{Write, stdout};
+use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
@@ -62,6 +63,9 @@ pub struct RelayCommand {
     /// Leave each batch to other relays for this many epochs.
     #[arg(long, value_name = "EPOCHS", default_value_t = 0)]
     delay: u64,
+    /// Serve Prometheus metrics at this address, such as 127.0.0.1:7406.
+    #[arg(long, value_name = "ADDRESS")]
+    metrics_listen: Option<SocketAddr>,
     #[command(flatten)]
     logs: Logs,
 }
@@ -107,7 +111,7 @@ impl RelayCommand {
         };
         let origin = &Origin { bytecode, creation };
         tokio::select! {
-            Err(error) = tidemark_relay::run(&client, &chain, contract, origin, &choice) => Err(error),
+            Err(error) = tidemark_relay::run(&client, &chain, contract, origin, &choice, self.metrics_listen) => Err(error),
             () = tidemark_node::terminated() => Ok(()),
         }
     }

@@ -1,6 +1,7 @@
 //! `tidemark status`: asks every validator and the anchor log for its status, and prints a table.
 
 mod copies;
+mod votes;
 
 use std::process::ExitCode;
 
@@ -115,6 +116,11 @@ impl StatusCommand {
                  no validator has ever been ready."
             ));
         }
+        let accounts = validators.iter().filter_map(|answer| match answer {
+            StatusOrError::Given(status) => Some(&status.recent[..]),
+            StatusOrError::Failed { .. } => None,
+        });
+        lines.extend(votes::summary(&Vec::from_iter(accounts), faults));
         lines.extend(link_troubles(members, &validators));
         for (Member { name, .. }, answer) in members.iter().zip(&validators) {
             if let StatusOrError::Given(status) = answer {
