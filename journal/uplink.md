@@ -27,9 +27,23 @@ We tuned it on a model of a link with a 100 ms queue, whose reports come every 4
 | rise 2% a step, and faster after 16 quiet steps | | 100 ms |
 | the same, after 32 | 158 of 200 | 86 ms |
 | rise 1%, and faster after 32 | 146 of 200 | 100 ms |
-| **rise 1%, and faster only beyond the rate that last met a queue** | 169 of 200; 8,899 of 10,000 | 53 to 60 ms |
+| rise 1%, and up to 50% beyond the rate that last met a queue | 169 of 200 | 53 to 60 ms |
+| **rise 1% near that rate, and 5% elsewhere** | 172 of 200; 9,144 of 10,000 | 53 to 59 ms |
 
 *Wrong guess:* that a count of quiet steps shows that the link has room. After a deep fall the count ran out just below the link's rate, and the steep rise then caused the next deep fall.
+
+*A second:* the model dropped what overflowed the queue, so the fourth rule looked good. On a real link TCP sends it again. Each steep rise left a backlog that took the rate to its floor, and then rose steeply again. The model now keeps the excess.
+The price of the last rule is that readers need about 20 s of steady demand to be given 1 Gbit/s.
+
+## On a real queue
+
+Four validators had 200 Mbit/s each, with a kernel queue of 100 ms, and 3,000 followers each, who asked for more than the link carries. The load was
+`bench --workload quarry --scale 0.5 --spread --validators 4 --epochs 4 --uplink-mbit 200`. Each row is one run of a development build, on a busy machine.
+
+| | receipt p50, p99 | receipted | worst lag | followers' Mbit/s |
+|---|---|---|---|---|
+| no order | 640, 6,958 ms | 98.4% | 860 ms | 185 |
+| the fourth rule | 38, 921 ms | all | 50 ms | 70 to 189 |
 
 **Outcomes wait only on a link that has lately been full.** Their bursts are over before the rate can rise, so on a fast link they would stay at the first rate. With pacing always on, 2,500 clients' outcomes of 7.8 kB took 253 ms at the median on loopback, against 185, in one run each.
 

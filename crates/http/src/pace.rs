@@ -3,6 +3,7 @@
 //! Nobody states the link's rate. A queue there lengthens the round trip to every peer, so the rate
 //! falls when they all grow, and rises while it is what holds replies back. See journal/uplink.md.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -13,11 +14,11 @@ use crate::timers::{LONGEST_BURST, LONGEST_DEBT, PACE_STEP, SHORT_QUEUE};
 const FIRST_RATE: f64 = 180e6 / 8.0;
 /// Round trips also grow when processors are full, which must not stop the replies.
 const LEAST_RATE: f64 = 80e6 / 8.0;
-/// The rate rises by this part at each step. Once it is so many steps past the rate that last met a queue,
-/// the rise doubles each time.
-const GENTLE_RISE: f64 = 0.01;
-const GENTLE_STEPS: i32 = 6;
-const STEEPEST_RISE: f64 = 0.5;
+/// The rate rises by one of these factors at each step. It is gentle near the *ceiling*, which is the rate
+/// that last met a queue. What overshoots is sent again and again, so even the other is small.
+const GENTLE_RISE: f64 = 1.01;
+const STEEP_RISE: f64 = 1.05;
+const NEAR_THE_CEILING: Range<f64> = 0.75..1.15;
 const RISE_AFTER_A_PAUSE: f64 = 1.1;
 
 /// A token bucket that everything which is sent draws on, and the control of its rate.
@@ -28,9 +29,9 @@ pub(crate) struct Pace {
     /// When the credit was brought up to date, and how much had been sent in all by then.
     counted: (Instant, u64),
     step: Step,
-    /// The rate that last met a queue, and how many steps have raised it beyond that.
     ceiling: f64,
-    rises: i32,
+    /// Whether the last step that changed the rate lowered it.
+    has_fallen: bool,
 }
 
 struct Step {
@@ -62,8 +63,8 @@ impl Pace {
             credit: FIRST_RATE * LONGEST_BURST.as_secs_f64(),
             counted: (now, sent),
             step: Step::new(now, sent, false),
-            ceiling: 0.0,
-            rises: 2 * GENTLE_STEPS,
+            ceiling: FIRST_RATE / 0.9,
+            has_fallen: false,
         }
     }
 
@@ -104,16 +105,19 @@ impl Pace {
         if !step.has_held_back || step.is_draining || is_crowded_out {
             return;
         }
-        if queue <= SHORT_QUEUE {
-            let doublings = (self.rises - GENTLE_STEPS).max(0);
-            self.rate *= 1.0 + STEEPEST_RISE.min(GENTLE_RISE * 2_f64.powi(doublings));
-            self.rises = (self.rises + i32::from(self.rate > self.ceiling)).min(2 * GENTLE_STEPS);
-        } else {
+        let had_fallen = std::mem::replace(&mut self.has_fallen, queue > SHORT_QUEUE);
+        if self.has_fallen {
+            // One queue may take several falls to drain.
+            if !had_fallen {
+                self.ceiling = self.rate;
+            }
             let fall = 1.0 / (1.0 + 2.0 * queue.div_duration_f64(PACE_STEP));
-            // A queue may take several falls to drain. The ceiling follows those only from afar.
-            self.ceiling = self.ceiling.clamp(self.rate, 1.6 * self.rate);
             self.rate = LEAST_RATE.max(self.rate * fall.clamp(0.6, 0.9));
-            (self.rises, self.step.is_draining) = (0, true);
+            self.step.is_draining = true;
+        } else if NEAR_THE_CEILING.contains(&(self.rate / self.ceiling)) {
+            self.rate *= GENTLE_RISE;
+        } else {
+            self.rate *= STEEP_RISE;
         }
     }
 }
@@ -124,7 +128,8 @@ mod tests {
 
     use super::*;
 
-    /// A link with a queue of up to 100 ms, whose length is reported as smoothed round trips are.
+    /// A link with a queue of up to 100 ms, whose length is reported as smoothed round trips are. What does
+    /// not fit is sent again.
     struct Link {
         pace: Pace,
         now: Instant,
@@ -159,10 +164,10 @@ mod tests {
                     (self.sent, read) = (self.sent + 16_000, read + 16_000);
                 }
                 self.queued += (self.sent - before) as f64 - bytes_a_ms;
-                self.queued = self.queued.clamp(0.0, 100.0 * bytes_a_ms);
+                self.queued = self.queued.max(0.0);
                 longest = f64::max(longest, self.queued / bytes_a_ms);
                 self.delays.pop_front();
-                self.delays.push_back(self.queued / bytes_a_ms);
+                self.delays.push_back(100_f64.min(self.queued / bytes_a_ms));
                 if ms % 400 == 0 {
                     let late = self.delays.iter().take(400).sum::<f64>() / 400.0;
                     self.reported = Duration::from_secs_f64(late / 1000.0);
@@ -176,11 +181,16 @@ mod tests {
     fn readers_get_most_of_any_link_and_leave_its_queue_short() {
         for link_mbit in [100, 200, 1000, 10_000] {
             let mut link = Link::new();
-            link.play(20, link_mbit, 10);
+            link.play(60, link_mbit, 10);
             let (read, longest_ms) = link.play(60, link_mbit, 10);
             assert!(read > link_mbit * 7 / 10, "{read} of {link_mbit}");
             assert!(longest_ms < 70, "{longest_ms} ms at {link_mbit}");
         }
+    }
+
+    #[test]
+    fn the_first_readers_do_not_overflow_a_link_of_200_mbit() {
+        assert!(Link::new().play(60, 200, 10).1 < 70);
     }
 
     #[test]
@@ -201,8 +211,8 @@ mod tests {
     #[test]
     fn the_rate_follows_a_link_that_changes() {
         let mut link = Link::new();
-        link.play(20, 1000, 10);
-        link.play(10, 100, 10);
+        link.play(40, 1000, 10);
+        link.play(120, 100, 10);
         assert!(link.play(10, 100, 10).1 < 80);
         link.play(40, 1000, 10);
         assert!(link.play(10, 1000, 10).0 > 700);
