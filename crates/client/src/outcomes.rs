@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 use tidemark_types::api::{
     MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, Settlement, StatementRequest,
 };
+use tidemark_types::outcome::Excerpt;
 use tidemark_types::{
-    Claim, Epoch, Fate, Hash, Invalid, SignedHeader, ValidatorId, decode, encode,
+    Claim, Epoch, Fate, Hash, Invalid, SignedHeader, SubmitterId, ValidatorId, decode, encode,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -253,15 +254,26 @@ impl Client {
     ) -> Result<Vec<Proved>, Error> {
         let mut submitters = Vec::from_iter(claims.iter().map(|it| it.submitter));
         submitters.dedup();
+        let excerpt = self.excerpt_from(server, epoch, submitters).await?;
+        let eras = self.eras();
+        let read = |claim| Ok(Proved::by(&eras, claim, epoch, excerpt.read(claim)?));
+        claims.iter().map(read).collect()
+    }
+
+    /// Waits for one server's statement of an epoch, and verifies it with the leaves that come with it.
+    pub(crate) async fn excerpt_from(
+        &self,
+        server: &Server,
+        epoch: Epoch,
+        submitters: Vec<SubmitterId>,
+    ) -> Result<Excerpt, Error> {
         let request = StatementRequest { epoch, submitters };
         let excerpt = server.statement(&request, LONGEST_WAIT).await?.unfold()?;
         if excerpt.statement().statement.epoch != epoch {
             return Err(Invalid::Coverage.into());
         }
         Box::pin(self.verify_statement(excerpt.statement())).await?;
-        let eras = self.eras();
-        let read = |claim| Ok(Proved::by(&eras, claim, epoch, excerpt.read(claim)?));
-        claims.iter().map(read).collect()
+        Ok(excerpt)
     }
 
     /// What one reply proves, if it includes the batch of `wait_for`, and the newest of its headers.

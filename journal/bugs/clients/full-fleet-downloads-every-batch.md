@@ -1,10 +1,10 @@
-# A fleet with a full store downloads 4 GB a day, however few keys it has
+# A fleet with a full store downloaded 4 GB a day, however few keys it had
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed for fleets of up to 256 keys.  **Found by:** a review.
 
-**Cause.** It deletes a receipt only after it has read the whole batch that honoured it.
+**Cause.** It deleted a receipt only after it had read the whole batch that honoured it.
 
-**What would fix it.** A small fleet could ask for a proof of each vote, which [costs a large one ten times the bytes](../../building-on-it.md#a-store-that-stops-growing).
-No vote or answer depends on that, and we had no time for it.
+**Fix.** A small fleet checks each epoch's receipts against the batch's [statement](../../statements.md#fleets), and its store keeps the verdict until the receipts are deleted.
+For a large fleet the batch is the shorter proof, so that still reads it.
 
-**Test.** `a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch` is expected to fail.
+**Test.** `a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch`, and those beside it in `client/tests/many_keys/confirming.rs`.

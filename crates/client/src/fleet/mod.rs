@@ -5,6 +5,7 @@
 //! the fleet knows all that it may have signed, and takes up each vote in the outbox as if it were new.
 //! Saving a vote that can still be listed waits for no server.
 
+mod confirming;
 mod expiry;
 mod keys;
 mod redeeming;
@@ -278,19 +279,17 @@ impl Fleet {
 
     /// The same for any claims.
     pub async fn fates(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
-        (self.shared.client.outcomes_from(claims, &self.home())).await
+        (self
+            .shared
+            .client
+            .outcomes_from(claims, &self.shared.home()))
+        .await
     }
 
     /// The same, but a fate that cannot be proved fails alone.
     pub async fn each_fate(&self, claims: &[Claim]) -> Vec<Result<Fate, Arc<Error>>> {
-        (self.shared.client.each_outcome_from(claims, &self.home())).await
-    }
-
-    fn home(&self) -> Server {
-        let (client, roster) = (&self.shared.client, self.shared.client.roster());
-        roster
-            .server(client.suspects.choice(client, &roster))
-            .clone()
+        let shared = &self.shared;
+        (shared.client.each_outcome_from(claims, &shared.home())).await
     }
 
     /// Deletes the votes and receipts before an epoch, so that their space is used again, and signs
@@ -366,6 +365,13 @@ impl Shared {
         let allowed = self.save(Vec::new(), numbered).await?;
         self.look_up_later(unnumbered);
         Ok((allowed, voting))
+    }
+
+    fn home(&self) -> Server {
+        let roster = self.client.roster();
+        roster
+            .server(self.client.suspects.choice(&self.client, &roster))
+            .clone()
     }
 
     /// The oldest epoch whose votes a batch may still list, by this machine's clock.

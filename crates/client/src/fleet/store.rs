@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -59,6 +59,8 @@ const RECEIPTS: TableDefinition<Place, (bool, &[u8])> = TableDefinition::new("re
 const PARCELS: TableDefinition<ParcelPlace, &[u8]> = TableDefinition::new("parcels");
 /// The epochs whose receipts have all been found honoured, ahead of their deletion.
 const HONOURED: TableDefinition<u64, ()> = TableDefinition::new("honoured");
+/// For each epoch, the fingerprint of the receipts that statements have shown to be honoured.
+const CONFIRMED: TableDefinition<u64, [u8; 32]> = TableDefinition::new("confirmed");
 const CACHE_BYTES: usize = 32 << 20;
 pub(super) const CLOSED: &str = "it is closed";
 const START_AFRESH: &str = "Move it away to begin a new one, and give that no other hash for an epoch that these keys have voted in";
@@ -405,6 +407,37 @@ impl Store {
         .await
     }
 
+    pub async fn note_confirmed(&self, epoch: Epoch, fingerprint: Hash) -> Result<(), StoreError> {
+        self.write(move |it| {
+            it.open_table(CONFIRMED)?.insert(epoch.0, fingerprint.0)?;
+            Ok(())
+        })
+        .await
+    }
+
+    /// What was last [noted](Self::note_confirmed) for an epoch.
+    pub async fn confirmed(&self, epoch: Epoch) -> Result<Option<Hash>, StoreError> {
+        self.with_database(move |database| {
+            let table = database.begin_read()?.open_table(CONFIRMED)?;
+            Ok(table.get(epoch.0)?.map(|it| Hash(it.value())))
+        })
+        .await
+    }
+
+    /// The last of these epochs that has votes.
+    pub async fn last_voted_in(&self, epochs: Range<Epoch>) -> Result<Option<Epoch>, StoreError> {
+        self.with_database(move |database| {
+            let votes = database.begin_read()?.open_table(VOTES)?;
+            let last = votes
+                .range(..(epochs.end.0, 0, 0))?
+                .next_back()
+                .transpose()?;
+            let last = last.map(|it| Epoch(it.0.value().0));
+            Ok(last.filter(|it| *it >= epochs.start))
+        })
+        .await
+    }
+
     pub async fn forget_before(&self, epoch: Epoch) -> Result<(), StoreError> {
         self.write(move |it| forget_before(it, epoch)).await
     }
@@ -527,6 +560,7 @@ fn prepare(transaction: &WriteTransaction, network: Hash) -> Fallible<Row> {
     }
     transaction.open_table(FLOOR)?;
     transaction.open_table(HONOURED)?;
+    transaction.open_table(CONFIRMED)?;
     transaction.open_table(RECEIPTS)?;
     transaction.open_table(PARCELS)?;
     let votes = transaction.open_table(VOTES)?;
@@ -574,6 +608,7 @@ fn thin_out(
 ) -> Fallible<u64> {
     raise_floor(transaction, epoch.next())?;
     transaction.open_table(HONOURED)?.remove(epoch.0)?;
+    transaction.open_table(CONFIRMED)?.remove(epoch.0)?;
     let mut votes = transaction.open_table(VOTES)?;
     let mut receipts = transaction.open_table(RECEIPTS)?;
     let (mut spent, mut remaining) = (Vec::new(), 0);
@@ -600,6 +635,7 @@ fn thin_out(
 fn forget_before(transaction: &WriteTransaction, epoch: Epoch) -> Fallible<()> {
     raise_floor(transaction, epoch)?;
     (transaction.open_table(HONOURED)?).retain_in(..epoch.0, |_, ()| false)?;
+    (transaction.open_table(CONFIRMED)?).retain_in(..epoch.0, |_, _| false)?;
     (transaction.open_table(VOTES)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
     (transaction.open_table(RECEIPTS)?).retain_in(..(epoch.0, 0, 0), |_, _| false)?;
     (transaction.open_table(PARCELS)?).retain_in(..(epoch.0, [0; 32]), |_, _| false)?;

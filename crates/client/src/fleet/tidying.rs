@@ -2,7 +2,8 @@
 //!
 //! A receipt is the only proof against a mesh that has dropped a vote. So it is deleted only once a
 //! verified batch shows that its promise was kept, and the anchor log has that batch, so that no rescue
-//! can replace it. No vote waits for that check.
+//! can replace it. No vote waits for that check. A small fleet reads the batch only if it has missed the
+//! batch's [statement](super::confirming).
 //!
 //! If the servers keep fewer epochs than the store does, that batch is gone by then. A fleet that has met
 //! with this checks each epoch ahead of time, and notes the verdict.
@@ -22,13 +23,18 @@ impl Shared {
     pub(super) async fn keep_tidying(self: Arc<Self>, most: u64) {
         // So many votes are left before that epoch. The next run checks them again.
         let (mut left, mut next) = (0, Epoch(0));
-        let mut unsettled = Epoch(0);
+        let (mut unsettled, mut unconfirmed) = (Epoch(0), Epoch(0));
         // The first epoch that is still to be checked ahead, if any is.
         let last_noted = self.store.last_honoured(Epoch(u64::MAX)).await;
         let mut unchecked = last_noted.ok().flatten().map(Epoch::next);
         loop {
-            self.has_delivered.notified().await;
+            tokio::select! {
+                biased;
+                () = self.has_delivered.notified() => {}
+                () = self.until_confirmable(unconfirmed) => {}
+            }
             // A store that fails is reported by the next vote.
+            _ = Box::pin(self.confirm_recent(&mut unconfirmed)).await;
             while let Ok(Some(epoch)) = self.store.excess(next, most.saturating_add(left)).await
                 && epoch < self.oldest_open()
             {
@@ -78,14 +84,6 @@ impl Shared {
         Ok(())
     }
 
-    /// An epoch's receipted claims, each after its deadline.
-    async fn promises(&self, epoch: Epoch) -> Result<Vec<(Epoch, Claim)>, Error> {
-        let votes = self.store.votes(epoch).await?.into_iter();
-        Ok(Vec::from_iter(
-            votes.filter_map(|it| Some((it.receipt?.deadline(), it.claim))),
-        ))
-    }
-
     /// The oldest epoch whose late window is not known to be in the anchor log. Only older ones may be
     /// forgotten: a clock that is ahead would have the store forget the present, and refuse it later.
     pub(super) async fn oldest_unsettled(&self) -> Epoch {
@@ -101,7 +99,9 @@ impl Shared {
     /// An epoch's votes that a final batch lists by their receipt's deadline.
     pub(super) async fn honoured(&self, epoch: Epoch) -> Result<BTreeSet<Claim>, Error> {
         let promises = self.promises(epoch).await?;
-        if self.store.last_honoured(epoch).await? == Some(epoch) {
+        if self.store.last_honoured(epoch).await? == Some(epoch)
+            || self.is_confirmed(epoch, &promises).await?
+        {
             return Ok(promises.iter().map(|it| it.1).collect());
         }
         let mut honoured = BTreeSet::new();

@@ -1,40 +1,20 @@
 //! Outcomes from statements, which servers forge, swap and withhold.
 
-use std::sync::Arc;
-
 use tidemark_types::api::{Problem, RequestCode, StatementRequest};
-use tidemark_types::attestation::{Attesters, SignaturePart};
-use tidemark_types::outcome::{OutcomeProof, OutcomeTree, Outcomes, SignedStatement};
+use tidemark_types::outcome::{OutcomeProof, Outcomes};
 use tidemark_types::*;
 
 use crate::mesh::{ANCHOR, Asked, Mesh, Network, Reply};
 use crate::reading::CLAIM;
 
-/// A network with a coin, and the coin's shares.
-fn network() -> (Network, Vec<Vec<u8>>) {
-    let mut network = Network::new(4, 300_000);
-    let coin = tidemark_ceremony::in_memory(&network.keys);
-    let mut charter = network.genesis.charter().clone();
-    charter.coin = coin.public;
-    network.genesis = Genesis::new(charter).unwrap().into();
-    (network, coin.shares)
+fn network() -> Network {
+    Network::new(4, 300_000).with_coin()
 }
 
-/// The outcomes of each batch of a chain, as this network's committee would sign them.
-fn signed(network: &Network, shares: &[Vec<u8>], listed: &[&[Claim]]) -> Vec<Outcomes> {
-    let attesters = Attesters::of(&network.genesis).unwrap();
-    let sign = |batch: FinalBatch| {
-        let tree = Arc::new(OutcomeTree::new(batch.into()));
-        let signable = tree.statement().signed_by(&network.genesis);
-        let share = |it: &Vec<u8>| attesters.attester(it).unwrap().sign(&signable);
-        let parts: Vec<SignaturePart> = shares.iter().map(share).collect();
-        let statement = SignedStatement {
-            statement: tree.statement(),
-            signature: attesters.combine(&signable, &parts).signature.unwrap(),
-        };
-        Outcomes { statement, tree }
-    };
-    network.chain(listed).into_iter().map(sign).collect()
+/// The outcomes of each batch of a chain.
+fn signed(network: &Network, listed: &[&[Claim]]) -> Vec<Outcomes> {
+    let batches = network.chain(listed).into_iter();
+    batches.map(|it| network.outcomes(it)).collect()
 }
 
 /// A server that has only this route, and gives what `prove` makes of a request.
@@ -57,9 +37,9 @@ async fn one_statement_after_another_settles_timely_late_and_absent_claims() {
         submitter: SubmitterId(it),
         ..CLAIM
     });
-    let (network, shares) = network();
+    let network = network();
     let listed = [&claims[..1], &[], &claims[1..2], &[], &[]];
-    let all = signed(&network, &shares, &listed);
+    let all = signed(&network, &listed);
     let mesh = Mesh::start(network, &[ANCHOR], move |_, asked| {
         serve(asked, |it| honestly(&all, &it))
     });
@@ -93,10 +73,10 @@ async fn no_false_proof_makes_a_listed_claim_seem_absent_or_late() {
         |_, other, it| honestly(other, &it),
     ];
     for lie in lies {
-        let (network, shares) = network();
-        let real = signed(&network, &shares, &[&[], &[CLAIM], &[], &[], &[], &[]]);
+        let network = network();
+        let real = signed(&network, &[&[], &[CLAIM], &[], &[], &[], &[]]);
         let rescued = network.rescued(network.chain(&[&[]])[0].header().clone()).1;
-        let other = signed(&rescued, &shares, &[&[], &[], &[CLAIM]]);
+        let other = signed(&rescued, &[&[], &[], &[CLAIM]]);
         let mesh = Mesh::start(network, &[ANCHOR], move |_, asked| {
             serve(asked, |it| match asked.server {
                 0 => lie(&real, &other, it),
@@ -111,8 +91,8 @@ async fn no_false_proof_makes_a_listed_claim_seem_absent_or_late() {
 
 #[tokio::test]
 async fn a_statement_of_a_replaced_batch_or_by_retired_keys_is_not_believed() {
-    let (network, shares) = network();
-    let statement = signed(&network, &shares, &[&[], &[CLAIM]])[1].statement;
+    let network = network();
+    let statement = signed(&network, &[&[], &[CLAIM]])[1].statement;
     let rescued = network.rescued(network.chain(&[&[]])[0].header().clone()).1;
     assert_eq!(statement.verify(&network.genesis), Ok(()));
     assert_eq!(statement.verify(&rescued.genesis), Err(Invalid::Replaced));

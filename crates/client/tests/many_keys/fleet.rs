@@ -236,18 +236,18 @@ fn mesh_that_lists(entries: fn(u64) -> Option<Vec<Entry>>) -> Mesh {
     })
 }
 
-fn both_listed(epoch: u64) -> Vec<Entry> {
+pub fn both_listed(epoch: u64) -> Vec<Entry> {
     Vec::from([0, 1].map(|project| entry(0, project, epoch, 1, Listing::Counted)))
 }
 
-async fn keeping(mesh: &Mesh, folder: &TempDir, most: u64) -> Fleet {
+pub async fn keeping(mesh: &Mesh, folder: &TempDir, most: u64) -> Fleet {
     let store = folder.path().join("store");
     let opening = Fleet::open_keeping(&mesh.client, &store, [submitter_key()], most);
     opening.await.unwrap().0
 }
 
 /// The projects of each epoch's saved receipts, once epoch `gone` has none.
-async fn left_after(fleet: &Fleet, mesh: &Mesh, gone: u64, epochs: &[u64]) -> Vec<Vec<u32>> {
+pub async fn left_after(fleet: &Fleet, mesh: &Mesh, gone: u64, epochs: &[u64]) -> Vec<Vec<u32>> {
     let deletion = async {
         while !fleet.saved(Epoch(gone)).await.unwrap().is_empty() {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -268,7 +268,7 @@ async fn left_after(fleet: &Fleet, mesh: &Mesh, gone: u64, epochs: &[u64]) -> Ve
 }
 
 /// A fleet tries a vote only once after its late window, which a starved machine may not allow for.
-async fn get_receipt(fleet: &Fleet, epoch: u64, project: u32) {
+pub async fn get_receipt(fleet: &Fleet, epoch: u64, project: u32) {
     while let Err(why) = cast(fleet, Epoch(epoch), vote(project, 1)).await {
         assert!(matches!(why, VoteError::Undecided(_)), "{why}");
     }
@@ -463,22 +463,6 @@ async fn a_run_that_ends_at_once_can_first_wait_for_its_store_to_be_tidied() {
         }
     }
     panic!("no run has deleted the vote");
-}
-
-// Open bug: journal/bugs/clients/full-fleet-downloads-every-batch.md
-#[tokio::test]
-#[should_panic(expected = "it downloaded a whole batch")]
-async fn a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch() {
-    let (mesh, folder) = (anchored_up_to(8, &[]), tempdir().unwrap());
-    let fleet = keeping(&mesh, &folder, u64::MAX).await;
-    get_receipt(&fleet, 4, 0).await;
-    drop(fleet);
-    left_after(&keeping(&mesh, &folder, 0).await, &mesh, 4, &[]).await;
-    let is_whole = |it: &Asked| it.route.contains("/binary");
-    assert!(
-        !mesh.log().iter().any(is_whole),
-        "it downloaded a whole batch"
-    );
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! One client that sends for many keys, against real HTTP servers.
 
+mod confirming;
 mod fates;
 mod fleet;
 mod history;
