@@ -184,7 +184,7 @@ export class Client {
     return submitterOf(key, this.#mesh, this.#registry, this.#signed);
   }
 
-  /** If the latest batch is not settled, as while the anchor log is down, this gives the last that is. */
+  /** If the latest batch is not settled yet, this gives the last that is. */
   async #readBatch<V extends { epoch: number; batch: SignedHeader }>(
     epoch: number | "latest",
     part: string,

@@ -227,8 +227,9 @@ export const leaf: Format<T.Leaf> = struct({
   rows: list(struct({ project: u32, epoch: u64, hash, fate })),
 });
 export const outcomeStatement = struct({ epoch: u64, batch: hash, voters: u32, leaves: commitment });
+export const signedStatement = struct({ statement: outcomeStatement, signature: hex(48) });
 export const outcomeProof: Format<T.OutcomeProof> = struct({
-  statement: struct({ statement: outcomeStatement, signature: hex(48) }),
+  statement: signedStatement,
   leaves: list(struct({ index: u32, leaf }), 1024),
   siblings: list(hash, 32 * 1024),
 });

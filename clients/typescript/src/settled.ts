@@ -1,9 +1,9 @@
 // A quorum's signatures are not enough for a reader. A retired committee's keys may be in anyone's hands, and a
-// rescue can replace the last batch, until that is *settled* by its attestation or by a later header.
+// rescue can replace the last batch, until that is *settled* by its attestation, its statement or a later header.
 
-import { checkAttested } from "./attestation.js";
+import { checkAttested, checkStated } from "./attestation.js";
 import { ensure, type Reason, TidemarkError } from "./errors.js";
-import { batchHash, field } from "./formats.js";
+import { batchHash, field, parse, signedStatement } from "./formats.js";
 import { Problem } from "./http.js";
 import { type Mesh, QUICK_LOOK_MS, type Read } from "./mesh.js";
 import type { Network } from "./network.js";
@@ -48,7 +48,7 @@ function firstSuccessor({ epoch, digests, schedule }: BatchHeader): number {
 export async function settle(mesh: Mesh, batch: SignedHeader, options: Read): Promise<void> {
   if (options.wait === false) return seek(mesh, batch, ATTESTED_MS, options);
   if (await isSettled(mesh, batch, options.signal)) return;
-  // If the log is down, every client now waits for the next batch. So each asks one server, until that is overdue.
+  // Every client may now be waiting for the next batch. So each asks one server, until that is overdue.
   const headStartMs = Math.max(0, mesh.network.cutoffMs(firstSuccessor(batch.header)) + QUICK_LOOK_MS - Date.now());
   const patienceMs = headStartMs + (options.patienceMs ?? mesh.patienceMs);
   return seek(mesh, batch, LONGEST_WAIT_MS, { signal: options.signal, headStartMs, patienceMs });
@@ -89,8 +89,13 @@ async function seek(mesh: Mesh, batch: SignedHeader, waitMs: number, options: Re
   const askForSettlement = async (url: string, signal: AbortSignal) => {
     const json = await mesh.get(url, `batches/${successor - 1}/settlement?wait_ms=${waitMs}`, signal);
     if (isKnown()) return;
-    if (field(json, "attested") === undefined) return void (await mesh.verifyHeader(field(json, "followed")));
-    checkAttested(mesh.network, header, field(json, "attested"));
+    if (field(json, "stated") !== undefined) {
+      const signed = parse(signedStatement, field(json, "stated"), "statement");
+      const { epoch, batch } = signed.statement;
+      ensure(epoch === header.epoch && batch === batchHash(header), "The statement is of another batch.");
+      checkStated(mesh.network.eras, signed);
+    } else if (field(json, "attested") !== undefined) checkAttested(mesh.network, header, field(json, "attested"));
+    else return void (await mesh.verifyHeader(field(json, "followed")));
     remember(mesh, fact);
   };
   const ask = async (url: string, signal: AbortSignal) => {

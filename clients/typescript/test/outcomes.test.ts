@@ -52,3 +52,17 @@ test.each([
   const client = new Client({ genesis, validators: urls(await serveAll(...Array(4).fill(server))) });
   expect(await client.outcomes([claim])).toEqual(["backed"]);
 });
+
+test.each([
+  ["its own statement settles", proof(2, []), 2],
+  ["another batch's statement does not settle", proof(1, []), 1],
+  ["a forged statement does not settle", proof(2, [], new Uint8Array(32).fill(8)), 1],
+])("without an attestation, %s the latest batch", async (_, { statement: stated }, latest) => {
+  const stopped = Object.assign(new History(genesis).agree(HASH, HASH, HASH), { hasStopped: true });
+  const server: Handler = (request, response) =>
+    request.path.startsWith("batches/2/settlement")
+      ? response.end(JSON.stringify({ stated }))
+      : telling(stopped)(request, response);
+  const client = new Client({ genesis, validators: urls(await serveAll(...Array(4).fill(server))) });
+  expect((await client.batch()).epoch).toBe(latest);
+});

@@ -12,7 +12,7 @@ use super::backend::Backend;
 use super::state::Api;
 
 /// Proof that no rescue will replace a batch: this server's last header if that is a later one, and
-/// otherwise the signature of the batch's attestation.
+/// otherwise the signature of the batch's attestation or, if that is overdue, its statement of outcomes.
 #[utoipa::path(get, path = "/v1/batches/{epoch}/settlement", params(("epoch" = Epoch, Path), SettlementWait), responses(
     (status = 200, description = "The proof.", body = Settlement),
     (status = "default", description = "`not_attested`, `malformed` or `busy`.", body = Problem),
@@ -38,7 +38,11 @@ pub(super) async fn settled_within(
     wait: Duration,
 ) -> Option<Settlement> {
     let attested = validator.history().attestations.newest.whole.subscribe();
-    wait_for_settlement(epoch, validator.next(), attested, wait).await;
+    let mut stated = validator.history().outcomes.settling.subscribe();
+    tokio::select! {
+        () = wait_for_settlement(epoch, validator.next(), attested, wait) => {}
+        _ = stated.wait_for(|it| it.is_some_and(|it| it.statement.epoch == epoch)) => {}
+    }
     settlement_of(validator, epoch)
 }
 
@@ -52,7 +56,9 @@ pub(super) fn settlement_of(validator: &dyn Backend, epoch: Epoch) -> Option<Set
         .whole
         .borrow()
         .filter(|it| it.0 == epoch);
+    let stated = (*history.outcomes.settling.borrow()).filter(|it| it.statement.epoch == epoch);
     later
         .map(|it| Settlement::Followed(it.signed.clone()))
         .or(attested.map(|it| Settlement::Attested(it.1)))
+        .or(stated.map(Settlement::Stated))
 }

@@ -146,8 +146,8 @@ impl Client {
         self.ask_about(Some(epoch), ask).await
     }
 
-    /// Waits until a verified header is settled, for as long as any server answers. That takes until the
-    /// next batch if the anchor log is down, and every client waits at once. So `source`, which gave the
+    /// Waits until a verified header is settled, for as long as any server answers. That may take until
+    /// the next batch, and every client waits at once. So `source`, which gave the
     /// header, is asked first, and one more server only after `hedge`, which then doubles.
     pub(crate) async fn until_settled(
         &self,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_types::Epoch;
 use tidemark_types::api::Status;
 
 use crate::history::History;
@@ -18,6 +19,9 @@ pub trait Host: Sync {
 
     /// Whether it has heard lately that its history is up to date.
     fn is_current(&self) -> bool;
+
+    /// Has the protocol make the statement of one of the last batches.
+    fn want_statement(&self, epoch: Epoch);
 
     /// How far it has got with refilling a new disk.
     fn refill(&self) -> &Mutex<Refill>;

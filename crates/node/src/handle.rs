@@ -205,6 +205,10 @@ impl Handle {
 }
 
 impl Host for Handle {
+    fn want_statement(&self, epoch: Epoch) {
+        (self.inbox).news(tidemark_protocol::ShellInput::WantStatement(epoch));
+    }
+
     fn history(&self) -> &Arc<History> {
         &self.history
     }

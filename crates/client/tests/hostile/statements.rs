@@ -1,6 +1,6 @@
 //! Outcomes from statements, which servers forge, swap and withhold.
 
-use tidemark_types::api::{Problem, RequestCode, StatementRequest};
+use tidemark_types::api::{Problem, RequestCode, Settlement, StatementRequest};
 use tidemark_types::outcome::{OutcomeProof, Outcomes};
 use tidemark_types::*;
 
@@ -103,4 +103,16 @@ async fn a_statement_of_a_replaced_batch_or_by_retired_keys_is_not_believed() {
     let mesh = Mesh::start(network, &[ANCHOR], |_, _| Reply::Hang);
     let verdict = mesh.client.verify_statement(&statement).await;
     assert!(matches!(verdict, Err(tidemark_client::Error::Unvouched(_))));
+}
+
+#[test]
+fn a_statement_settles_only_its_own_batch() {
+    let network = network();
+    let stated = Settlement::Stated(signed(&network, &[&[], &[CLAIM]])[1].statement);
+    let settles = |listed: &[&[Claim]]| {
+        let last = network.chain(listed).pop().unwrap();
+        stated.verify(&network.genesis, last.header()).is_ok()
+    };
+    assert!(settles(&[&[], &[CLAIM]]));
+    assert!(!settles(&[&[], &[]]) && !settles(&[&[], &[CLAIM], &[]]));
 }

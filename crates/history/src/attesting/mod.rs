@@ -4,9 +4,9 @@
 //! Two chores share one file of [`Slots`](crate::Slots). `signing` stores our share for each anchored batch, and
 //! `gathering` asks the validators' APIs for theirs, and stores the whole signature in its place.
 //! Readers wait for the newest batch's, so `prompt` makes that one at once, over the peers' links.
+//! If it does not come, `standing_in` gives them the batch's statement of outcomes.
 //! When a key retires, `retiring` keeps our share of it until enough others hold its attestations,
-//! and `inheriting` copies them to a new disk. The protocol knows of none of these, and no request
-//! makes them do any work.
+//! and `inheriting` copies them to a new disk. No request makes them do any work.
 
 mod gathering;
 mod headers;
@@ -18,6 +18,7 @@ mod retiring;
 mod rules;
 mod servers;
 mod signing;
+mod standing_in;
 mod successor;
 mod sweep;
 #[cfg(test)]
@@ -56,6 +57,7 @@ pub async fn attest(
             inheriting::inherit(handle, us, &founders, without_entries),
             retiring::keep_retiring(handle, (us, key_folder), &founders),
             prompt::keep_telling_the_log(history, &log).map(Ok::<Infallible, _>),
+            standing_in::keep_standing_in(handle).map(Ok::<Infallible, _>),
             retiring::keep_reminding(history, key_folder).map(Ok::<Infallible, _>),
         );
         Err(error)

@@ -249,7 +249,7 @@ async fn the_log_alone_settles_its_last_batch_and_takes_no_other_batchs_attestat
         let epoch = log.latest_header().await.ok()??.epoch;
         match log.settlement(epoch, wait).await.unwrap()? {
             Settlement::Attested(signature) => Some((epoch, signature)),
-            Settlement::Followed(_) => None,
+            Settlement::Followed(_) | Settlement::Stated(_) => None,
         }
     };
     let (earlier, earlier_signature) = until("an attestation in the log", attested).await;

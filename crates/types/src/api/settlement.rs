@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use crate::attestation::{Attesters, ShortSignature, SignaturePart, Statement};
+use crate::outcome::SignedStatement;
 use crate::{BatchHeader, Epoch, Genesis, Invalid, SignedHeader, data};
 
 /// The header, and its value, that ask for a binary reply with outcomes to be followed by the
@@ -21,6 +22,9 @@ data! {
         /// includes an honest one of them.
         #[schema(value_type = SignedHeader)]
         Followed(Arc<SignedHeader>),
+        /// The batch's statement of outcomes, whose signers hold the batch too. Validators give this
+        /// when the attestation is overdue.
+        Stated(SignedStatement),
     }
 }
 
@@ -45,7 +49,13 @@ impl Settlement {
             Self::Followed(later) if later.header.epoch >= Self::first_successor(header) => {
                 later.verify(eras)
             }
-            Self::Followed(_) => Err(Invalid::Coverage),
+            Self::Stated(signed)
+                if signed.statement.batch == header.hash()
+                    && signed.statement.epoch == header.epoch =>
+            {
+                signed.verify(eras)
+            }
+            Self::Followed(_) | Self::Stated(_) => Err(Invalid::Coverage),
         }
     }
 }
