@@ -14,6 +14,8 @@ use crate::clients::{Charge, OpenConnection};
 
 /// The most that is gathered for one write.
 const MOST_BYTES: usize = 32 << 10;
+/// Room for a usual reply and its head, so that the buffer need not grow between them.
+const FIRST_BYTES: usize = 2 << 10;
 /// A longer write than this is not gathered. Otherwise each of a batch's readers would hold a copy of
 /// a part of it, whenever its link is slower than the server.
 pub(crate) const LONGEST_GATHERED: usize = 4 << 10;
@@ -121,7 +123,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Corked<S> {
         }
         let (before, unsent) = (state.unsent.len(), &mut state.unsent);
         let after = (before + offered).min(MOST_BYTES);
-        unsent.reserve_exact(after.next_power_of_two() - before);
+        unsent.reserve_exact(after.next_power_of_two().max(FIRST_BYTES) - before);
         for slice in slices {
             unsent.extend_from_slice(&slice[..slice.len().min(after - unsent.len())]);
         }

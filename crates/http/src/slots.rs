@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::timers::{GRACE, SQUATTING};
+use crate::timers::{GRACE, SHORTEST_LIFE, SQUATTING};
 
 /// The part of a slot for TLS: keys, a record that is being read, and what waits to be sent.
 pub(crate) const TLS_BYTES: usize = 16 << 10;
@@ -27,6 +27,8 @@ pub(crate) const REQUESTS_BYTES: usize = 16 << 10;
 const MOST_KEPT_BYTES: usize = 2 << 20;
 /// How many requests may be open at once for each slot.
 const REQUESTS_A_SLOT: usize = 32;
+/// A stranger is not asked to reconnect until it has had this many answers.
+const FEWEST_REQUESTS: usize = 16;
 
 pub(crate) struct Slot {
     /// The parts that it has taken so far. A silent connection has taken none.
@@ -35,6 +37,7 @@ pub(crate) struct Slot {
     /// The most that its cached headers can keep alive.
     kept_bytes: usize,
     open_requests: usize,
+    ended_requests: usize,
     cut_off_requests: usize,
     most_requests: usize,
     /// Whether its last request was for a stream, and there was no place for that.
@@ -66,6 +69,7 @@ impl Slot {
             http_bytes: 0,
             kept_bytes: 0,
             open_requests: 0,
+            ended_requests: 0,
             cut_off_requests: 0,
             most_requests: 0,
             found_no_place: false,
@@ -117,6 +121,16 @@ impl Slot {
     pub fn request_ended(&mut self) {
         // Requests may outlive their connection, whose slot is then reset.
         self.open_requests = self.open_requests.saturating_sub(1);
+        self.ended_requests += 1;
+    }
+
+    /// Whether it is too new to be asked to reconnect. A fleet takes its extra slots at once, even before its
+    /// first receipt, and would otherwise do nothing but reconnect.
+    pub fn is_young(&self) -> bool {
+        match self.is_submitter() {
+            true => self.opened.elapsed() < SHORTEST_LIFE,
+            false => self.ended_requests < FEWEST_REQUESTS,
+        }
     }
 
     pub fn has_requests(&self) -> bool {
