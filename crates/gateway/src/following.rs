@@ -113,13 +113,15 @@ impl Follower {
 
     /// Follows through any outage, and ends only if it never can again.
     pub async fn run(self) -> anyhow::Error {
+        let mut is_first_try = true;
         loop {
             let Err(error) = self.follow().await;
             if error.is::<OtherNetwork>() {
                 return error;
             }
-            if self.view.send_if_modified(|it| it.tip.take().is_some()) {
-                warn!("no longer following the validator: {error:#}");
+            let was_following = self.view.send_if_modified(|it| it.tip.take().is_some());
+            if std::mem::take(&mut is_first_try) || was_following {
+                warn!("cannot follow the validator for now: {error:#}");
                 self.metrics.gateway_following.set(0);
             }
             sleep(RECONNECT).await;

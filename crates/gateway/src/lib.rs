@@ -13,6 +13,7 @@ mod config;
 mod following;
 mod metrics;
 mod outcomes;
+mod pressure;
 mod reads;
 mod screening;
 mod statements;
@@ -104,6 +105,6 @@ fn site(
         ))
         .merge(outcomes.routes())
         .merge(stream::routes(reads.clone(), following));
-    tidemark_http::finish_in_front_of(reads.routes(), routes)
-        .naming_the_era_by(move || validator.named_era())
+    let site = tidemark_http::finish_in_front_of(reads.routes(), routes);
+    pressure::heed(&validator.own, site).naming_the_era_by(move || validator.named_era())
 }

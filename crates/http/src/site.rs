@@ -14,6 +14,11 @@ use crate::tls::KeyProof;
 use crate::uplink::Uplink;
 use crate::{BatchReader, conventions};
 
+/// In a reply from `/livez`: how many milliseconds the admitted submissions will take to clear.
+pub const BACKLOG_HEADER: &str = "tidemark-backlog-ms";
+/// The same for the queue in front of the uplink. A gateway paces its own clients by both.
+pub const UPLINK_QUEUE_HEADER: &str = "tidemark-uplink-queue-ms";
+
 /// A service's routes, and what is done around all of them. That is not left to the router's layers,
 /// each of which costs every request several allocations.
 #[derive(Clone)]
@@ -79,7 +84,11 @@ impl Site {
 
     /// How long the work that has been admitted will take to clear, and its replies to leave.
     pub(crate) fn backlog(&self) -> Duration {
-        (self.backlog)().max(self.uplink.as_ref().map_or(Duration::ZERO, |it| it.queue()))
+        (self.backlog)().max(self.uplink_queue())
+    }
+
+    fn uplink_queue(&self) -> Duration {
+        self.uplink.as_ref().map_or(Duration::ZERO, |it| it.queue())
     }
 
     /// Answers a request whose body has been read, within the server's own limit.
@@ -90,11 +99,22 @@ impl Site {
         } else {
             &self.bare
         };
+        let is_health_check = request.uri().path() == "/livez";
         let handling = Box::pin(router.clone().call(request));
         async move {
             let Ok(mut response) = handling.await;
             if let Some(era @ 1..) = self.era.as_ref().map(|newest| newest()) {
                 response.headers_mut().insert(ERA_HEADER, era.into());
+            }
+            if is_health_check {
+                let [backlog, queue] =
+                    [(self.backlog)(), self.uplink_queue()].map(|it| it.as_millis() as u64);
+                response
+                    .headers_mut()
+                    .insert(BACKLOG_HEADER, backlog.into());
+                response
+                    .headers_mut()
+                    .insert(UPLINK_QUEUE_HEADER, queue.into());
             }
             response
         }
