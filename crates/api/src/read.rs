@@ -95,7 +95,12 @@ async fn fate_before(api: &Api, account: &Account, claim: Claim, next: Epoch) ->
     let window = claim.window(api.validator.genesis());
     let unlisted = Fate::of_unlisted(&api.validator.history().genesis(), &claim);
     let redeemed_in = api.validator.history().listings().redeemed_in(&claim);
+    let validator = api.validator.clone();
     let write = move |batches: ArchivedBatches| {
+        let from_index = |epoch| {
+            let is_old = validator.may_show(epoch) && validator.history().recent(epoch).is_none();
+            is_old.then(|| validator.history().prove_from_index(epoch, &claim))?
+        };
         let mut proofs = Vec::new();
         let mut epoch = claim.epoch;
         let fate = loop {
@@ -109,7 +114,7 @@ async fn fate_before(api: &Api, account: &Account, claim: Claim, next: Epoch) ->
             if epoch >= next {
                 break Fate::Pending;
             }
-            let proof = batches(epoch).and_then(|batch| FateProof::new(&batch, &claim));
+            let proof = from_index(epoch).or_else(|| FateProof::new(&*batches(epoch)?, &claim));
             let Some(proof) = proof else {
                 break Fate::Unknown;
             };

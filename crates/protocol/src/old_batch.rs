@@ -14,6 +14,8 @@ pub struct OldBatch {
     pub is_hollow: bool,
     /// Its [compact form](FinalBatch::to_bytes).
     pub bytes: Vec<u8>,
+    /// The [index](FinalBatch::to_indexed_bytes) to store before that.
+    pub index: Vec<u8>,
 }
 
 impl OldBatch {
@@ -30,10 +32,12 @@ impl OldBatch {
 
 impl From<&FinalBatch> for OldBatch {
     fn from(batch: &FinalBatch) -> Self {
+        let (index, bytes) = batch.to_indexed_bytes();
         Self {
             signed: batch.signed.clone(),
             is_hollow: batch.is_hollow(),
-            bytes: batch.to_bytes(),
+            bytes,
+            index,
         }
     }
 }

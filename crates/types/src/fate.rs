@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchHeader, Claim, Entry, Epoch, FinalBatch, Genesis, Hash, Invalid, Listing, ProjectResult,
-    RangeProof, SignedHeader, data,
+    RangeProof, ReadPart, SignedHeader, data,
 };
 
 /// What became of a submission.
@@ -65,6 +65,17 @@ impl FateProof {
             batch: SignedHeader::clone(&batch.signed),
             entries: batch.prove_entry(claim)?,
             results: batch.prove_result(claim.project),
+        })
+    }
+
+    /// The same for a batch that is stored [with an index](FinalBatch::to_indexed_bytes). Returns `None`
+    /// if the record has no index, or if what was read of it is damaged.
+    pub fn from_record(read: ReadPart, claim: &Claim) -> Option<Self> {
+        let (batch, entries, results) = crate::batch::prove_from_record(read, claim)?;
+        Some(Self {
+            batch,
+            entries,
+            results,
         })
     }
 

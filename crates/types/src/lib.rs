@@ -50,7 +50,8 @@ pub use amendment::{
 pub use amendment_log::{AmendmentLog, MissingAmendments};
 pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, EntryRow, FinalBatch,
-    Listing, PAGE, Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
+    Listing, PAGE, Page, Paged, ProjectResult, RangeProof, ReadPart, Schedule, SignedHeader, Terms,
+    Totals,
 };
 pub use bundle::{
     Bundle, MAX_BUNDLE, UnsignedBundle, bundles, sign_bundles, spacer, unsigned_bundles,

@@ -164,7 +164,8 @@ impl History {
                 }
             } else {
                 self.hollows.note_run(part);
-                let records = Vec::from_iter(part.iter().map(|batch| &batch.bytes));
+                let records =
+                    Vec::from_iter(part.iter().map(|it| self.record(&it.index, &it.bytes)));
                 self.archive.write(part[0].epoch().0, &records)?;
             }
         }

@@ -30,9 +30,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_http::{Handovers, Library};
-use tidemark_store::{Continued, Error, Folder, Volumes};
+use tidemark_store::{Continued, Error, Folder, LabelWatch, Volumes};
 use tidemark_types::api::Offer;
-use tidemark_types::{BatchHeader, Epoch, FinalBatch, Genesis, Invalid};
+use tidemark_types::{BatchHeader, Claim, Epoch, FateProof, FinalBatch, Genesis, Invalid};
 use tokio::sync::{Notify, watch};
 use tracing::error;
 
@@ -48,12 +48,13 @@ use self::standing_mark::Standing;
 use self::volumes::volume_epochs;
 
 /// A validator's or observer's archive of final batches, with its amendments and handovers. Each
-/// epoch's record in the archive is its batch in the compact form.
+/// epoch's record in the archive is its batch in the compact form, after its index if it is large.
 ///
 /// The archive may have *gaps*: epochs that were skipped, and those that the operator does not want
 /// kept. These are not the protocol's gaps, which are epochs whose batches are empty.
 pub struct History {
     archive: Volumes,
+    label: LabelWatch,
     /// The first epoch whose batch the protocol wants kept.
     keep_from: AtomicU64,
     /// Batches before this epoch are not missed, even if it is too soon to delete any.
@@ -147,6 +148,7 @@ impl History {
         let library = Library::open(folder, genesis)?;
         let mut history = Self {
             archive: Volumes::open(folder, "batches", volume_epochs(keep_epochs))?,
+            label: folder.watch_label(),
             keep_from: AtomicU64::new(0),
             spared_before: AtomicU64::new(0),
             may_lack_signatures: AtomicBool::new(library.log().iter().next().is_some()),
@@ -293,10 +295,9 @@ impl History {
         assert!(first >= next, "batches become final in order");
         // A rescue may have replaced hollow batches of these epochs.
         (self.hollows).note(first.0..first.0 + run.len() as u64, false);
-        self.archive.write(
-            first.0,
-            &Vec::from_iter(run.iter().map(|batch| batch.to_bytes())),
-        )?;
+        let forms = run.iter().map(|batch| batch.to_indexed_bytes());
+        let records = Vec::from_iter(forms.map(|(index, bytes)| self.record(&index, &bytes)));
+        self.archive.write(first.0, &records)?;
         self.archive.seal()?;
         await_copy()?;
 
@@ -314,6 +315,14 @@ impl History {
         // waiting for the new one.
         drop((old, self.outcomes.take_old(self.next())));
         Ok(())
+    }
+
+    /// A batch's record in the archive. Earlier formats know no index, and the folder may yet go back to one.
+    fn record(&self, index: &[u8], compact: &[u8]) -> Vec<u8> {
+        match self.label.is_earlier() {
+            true => compact.to_vec(),
+            false => [index, compact].concat(),
+        }
     }
 
     /// The genesis, with every era that is known here.
@@ -382,6 +391,14 @@ impl History {
         })
     }
 
+    /// What a batch says about a claim, if that can be read without the whole [batch](Self::batch). It cannot
+    /// if the batch is small, damaged, or was stored by an earlier release. This blocks.
+    pub fn prove_from_index(&self, epoch: Epoch, claim: &Claim) -> Option<FateProof> {
+        let proof = (self.archive).read_parts(epoch.0, |read| FateProof::from_record(read, claim));
+        // A damaged length can lead to another record.
+        proof.filter(|it| it.batch.header.epoch == epoch && epoch < self.next())
+    }
+
     /// A batch's header and results, without the cost of expanding its entries. A validator has these
     /// even if it has deleted the batch.
     pub fn outline(&self, epoch: Epoch) -> Option<Offer> {
@@ -418,7 +435,7 @@ impl History {
             None => Err(error),
         };
         let ours = self.archive.read(epoch.0).or_else(patch)?;
-        Ok(ours.map(|it| self.with_entries(epoch, it)))
+        Ok(ours.map(|it| self.with_entries(epoch, FinalBatch::without_index(it))))
     }
 
     fn note_damage(&self, epoch: Epoch, error: &dyn std::error::Error) {

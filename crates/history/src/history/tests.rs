@@ -11,6 +11,7 @@ use super::fixtures::{Shelf, chain};
 use super::*;
 
 mod hollow;
+mod indexes;
 mod outlines;
 mod replaced;
 

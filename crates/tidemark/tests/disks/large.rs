@@ -52,7 +52,12 @@ async fn a_batch_of_over_64_mib_reaches_a_validator_that_catches_up_and_one_that
     let late = VALIDATORS[3];
     let holds_it = || {
         let archive = Archive::open(&rig.data(3), "batches").unwrap();
-        archive.read(0).unwrap().as_ref() == Some(&bytes)
+        archive
+            .read(0)
+            .unwrap()
+            .map(FinalBatch::without_index)
+            .as_ref()
+            == Some(&bytes)
     };
     rig.save().await;
     rig.mesh.kill(&[late]);

@@ -6,6 +6,7 @@
 mod compact;
 mod entries;
 mod header;
+mod index;
 mod paged;
 mod parts;
 mod rows;
@@ -17,6 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use compact::MOST_ENTRY_BYTES;
 pub use entries::{Entries, EntriesBuilder, EntryRow};
 pub use header::{Bar, BatchHeader, Schedule, SignedHeader, Terms, Totals};
+pub use index::ReadPart;
+pub(crate) use index::prove_from_record;
 pub use paged::{Commitment, PAGE, Page, Paged, RangeProof};
 pub use rows::{Entry, Listing, ProjectResult};
 
@@ -127,9 +130,7 @@ impl FinalBatch {
 
     /// The compact form: the signed header, the results, and the entries at about three bytes each.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = crate::encode(&(&self.signed, &*self.results));
-        compact::write(&self.entries, &mut bytes);
-        bytes
+        self.to_indexed_bytes().1
     }
 
     /// Reads just the epoch from the compact form, checking nothing.

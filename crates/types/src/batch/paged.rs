@@ -63,7 +63,7 @@ impl Commitment {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Paged<T> {
     items: Vec<T>,
-    tree: Tree,
+    pub(super) tree: Tree,
 }
 
 impl<T: BorshSerialize + Clone> Paged<T> {

@@ -354,3 +354,20 @@ async fn a_read_that_finds_its_batch_gone_when_its_turn_comes_is_told_not_kept()
         Problem::new(tidemark_types::api::RequestCode::NotKept, "").status
     );
 }
+
+/// The damage would stop a read of the whole batch.
+#[tokio::test]
+async fn a_fate_in_a_large_old_batch_is_proved_without_reading_the_rest() {
+    let api = Fixture::start();
+    let entries = Vec::from_iter((0..20_000).map(|it| (claim(0, it, 1), Listing::Late)));
+    api.archive(api.batch(&entries, &[]));
+    let path = api._folder.0.path().join("batches.records");
+    let near_its_end = std::fs::metadata(&path).unwrap().len() - 100;
+    (0..5).for_each(|_| api.archive(api.batch(&[], &[])));
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[0xff; 8], near_its_end).unwrap();
+
+    assert_eq!(api.fate(claim(0, 5, 1)).await, Fate::Late);
+    assert_eq!(api.fate(claim(0, 5, 2)).await, Fate::Absent);
+    assert_eq!(api.fate(claim(0, 19_999, 1)).await, Fate::Unknown);
+}
