@@ -47,12 +47,16 @@ impl From<&Claim> for Snapshot {
     }
 }
 
+const SLOTS: usize = 1 << 18;
+
 /// Numbers distinct snapshots from 0, in the order in which it first meets them.
 #[derive(Default)]
 pub struct Catalogue {
     list: SnapshotList,
     numbers: HashTable<u32>,
     hasher: RandomState,
+    /// For each project, the number that was last given for it. Projects with high numbers share slots.
+    latest: Vec<u32>,
 }
 
 /// A catalogue's snapshots, by number. Any thread can read this while the catalogue grows.
@@ -65,8 +69,35 @@ impl Catalogue {
         &self.list
     }
 
-    /// The snapshot's number, which is a new one if it had none.
-    pub fn number(&mut self, snapshot: &Snapshot) -> u32 {
+    /// Each snapshot's number, which is a new one if it had none.
+    ///
+    /// A search of the table misses the processor's cache three times in a row. So we first guess that
+    /// each snapshot is its project's latest, and fetch the guesses in a loop that lets misses overlap.
+    pub(crate) fn numbers<'a>(
+        &mut self,
+        snapshots: impl Iterator<Item = &'a Snapshot> + Clone,
+    ) -> Box<[u32]> {
+        let slot = |it: &Snapshot| it.project.0 as usize % SLOTS;
+        let guess = |it| self.latest.get(slot(it)).copied().unwrap_or(0);
+        let mut numbers = Box::from_iter(snapshots.clone().map(guess));
+        for guessed in numbers
+            .iter()
+            .filter_map(|it| self.list.0.get(*it as usize))
+        {
+            std::hint::black_box(*guessed);
+        }
+        for (number, snapshot) in numbers.iter_mut().zip(snapshots) {
+            if self.list.0.get(*number as usize) != Some(snapshot) {
+                *number = self.search(snapshot);
+                self.latest
+                    .resize(self.latest.len().max(slot(snapshot) + 1), 0);
+                self.latest[slot(snapshot)] = *number;
+            }
+        }
+        numbers
+    }
+
+    fn search(&mut self, snapshot: &Snapshot) -> u32 {
         let (list, hasher) = (&self.list, &self.hasher);
         let entry = self.numbers.entry(
             hasher.hash_one(snapshot),

@@ -118,8 +118,7 @@ impl Submissions {
 
     /// An equal list, whose snapshots are stored in the catalogue. The two share their signatures.
     pub fn numbered(&self, catalogue: &mut Catalogue) -> Self {
-        let numbers = (0..self.len() as u32).map(|index| catalogue.number(self.snapshot(index)));
-        let numbers = numbers.collect();
+        let numbers = catalogue.numbers((0..self.len() as u32).map(|it| self.snapshot(it)));
         Self {
             heads: self.heads.clone(),
             snapshots: Snapshots::Numbered(catalogue.list().clone(), numbers),
