@@ -29,6 +29,28 @@ Each honest signer has stored the batch, so the statement also [settles](readers
 - **The simulator makes statements only if `awaits_outcomes` is set.** It computes real pairings, and all its earlier seeds stay the same. `sim/tests/sim/statements.rs` plays forgers, withholders,
   restarts between the batch and the share, and 120 drawn storms. It checks that no share leaves before its batch is held beside the key.
 
+## Measured
+
+These are development builds, on 32 cores with AVX-512 that had over three times as many busy threads. So the bytes are exact, and the times are upper bounds.
+
+`tidemark bench --workload crowd --spread --validators 7 --scale 0.1 --epochs 4` has 4,000 lone clients on loopback. The two runs were side by side, one each, and both loads ran late.
+
+| | egress for each client and epoch | validators' cores | outcome p50, p99, ms |
+|---|---|---|---|
+| before | 10,252 bytes | 0.61 | 524, 818 |
+| with statements, and with the parcels in columns that came meanwhile | 3,689 bytes | 0.54 | 337, 740 |
+
+`cargo bench -p tidemark-types --bench outcomes` gives the parts, on one thread. Each figure is the worse of two runs.
+
+| voters, with three votes each | the tree | the same, first version | a proof: bytes, µs | from the batch's trees: bytes, µs | 340 keys together, bytes each |
+|---|---|---|---|---|---|
+| 40,000 | 18 ms | 27 ms | 787, 0.8 | 7,808, 7.6 | 362 |
+| 400,000 | 208 ms | 345 ms | 892, 2.1 | 8,519, 15 | 464 |
+| 400,000, of 4 million numbers | 422 ms | 519 ms | 924, 2.4 | 8,519, 14 | 496 |
+
+*Wrong guess:* that hashing would be the tree's cost. The first version sorted the entries' indexes, and read each row back from the batch, and those cache misses cost more than the hashes.
+The tree now keeps the few different rows, already encoded, and sorts by radix. With sparse numbers there are twice the leaves, and their lengths alternate, so they cannot be hashed 16 at a time.
+
 ## Readers
 
 Without the log there is no attestation, so readers were one batch behind. We could have had each request for a settlement ask for the statement, but then one follower would make the whole mesh build every tree.

@@ -14,7 +14,7 @@ use tidemark_types::api::{
     Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
-use tidemark_types::outcome::OutcomeProof;
+use tidemark_types::outcome::{OutcomeProof, Row};
 use tidemark_types::{
     BatchHeader, Entries, EntriesBuilder, Epoch, Evidence, Handover, Hash, Invalid,
     MissingAmendments, Parcel, RefusalCode, SignedAmendment, SignedHeader, SignedRescue,
@@ -318,7 +318,7 @@ impl Server {
         asked: &StatementRequest,
         patience: Duration,
     ) -> Result<OutcomeProof, Error> {
-        let most_bytes = 45 * StatementRequest::MOST_ROWS + 1200 * asked.submitters.len();
+        let most_bytes = Row::BYTES * StatementRequest::MOST_ROWS + 1200 * asked.submitters.len();
         let mut request = self.get_request("statement")?;
         *request.body_mut() = encode(asked).into();
         Ok(decode(

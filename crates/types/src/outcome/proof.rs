@@ -59,6 +59,11 @@ pub struct Excerpt {
     branches: Branches,
 }
 
+impl Row {
+    /// The size of its encoding.
+    pub const BYTES: usize = 45;
+}
+
 impl Leaf {
     /// The claim of each row, with its fate.
     pub fn claims(&self) -> impl Iterator<Item = (Claim, Fate)> {

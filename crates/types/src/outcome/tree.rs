@@ -6,15 +6,19 @@ use std::sync::Arc;
 use super::proof::{Leaf, OutcomeProof, PlacedLeaf, Row, ascending};
 use super::statement::{SignedStatement, Statement};
 use crate::merkle::{Tree, TreeBuilder};
-use crate::{Commitment, Entry, Fate, FinalBatch, SubmitterId};
+use crate::{Claim, Commitment, Entry, Fate, FinalBatch, SubmitterId, encode};
 
-/// A final batch's entries by submitter, with the Merkle tree over their [leaves](Leaf). The rows stay in
-/// the batch, so it takes 72 bytes for each leaf, and 5 for each entry.
+/// How many of the latest rows an entry's is compared with. An older match is stored again.
+const RECENT_ROWS: usize = 8;
+/// How many bits of the submitters' numbers are sorted in one pass.
+const DIGIT: u32 = 11;
+
+/// A final batch's entries by submitter, with the Merkle tree over their [leaves](Leaf). It takes 72 bytes
+/// for each leaf, and 4 for each entry.
 pub struct OutcomeTree {
-    batch: Arc<FinalBatch>,
-    /// Each entry's fate, in the batch's order.
-    fates: Vec<Fate>,
-    /// The entries' indexes, in the order of their submitters.
+    /// The different rows. Most submitters of a project have the same one.
+    rows: Vec<Row>,
+    /// The index of each entry's row, in the order of their submitters.
     order: Vec<u32>,
     /// Each leaf's first submitter, and where its rows begin in `order`.
     starts: Vec<(SubmitterId, u32)>,
@@ -38,25 +42,28 @@ impl OutcomeTree {
     /// If the batch is hollow.
     pub fn new(batch: Arc<FinalBatch>) -> Self {
         assert!(!batch.is_hollow(), "it would prove every vote absent");
-        let (fates, sorted) = by_submitter(&batch);
+        let (rows, entries) = tabulate(&batch);
+        let sorted = by_submitter(entries);
+        let encode = |row| <[u8; Row::BYTES]>::try_from(encode(row)).expect("that is its size");
+        let encoded = Vec::from_iter(rows.iter().map(encode));
         let (mut starts, mut builder) = (Vec::new(), TreeBuilder::default());
-        let order = Vec::from_iter(sorted.iter().map(|it| *it as u32));
-        let (mut rows, mut voters, mut start) = (Vec::new(), 0, 0);
+        let order = Vec::from_iter(sorted.iter().map(|it| it.1));
+        let (mut own_rows, mut voters, mut start) = (Vec::new(), 0, 0);
         // The first number that no leaf has yet, unless they all have one.
         let mut next = Some(0);
-        let mut push = |first, last, start: usize, rows: &[Row]| {
+        let mut push = |first, last, start: usize, rows: &[[u8; Row::BYTES]]| {
             starts.push((SubmitterId(first), start as u32));
             // This is how a `Leaf` is encoded.
             builder.push(&(first, last, rows));
         };
-        for own in sorted.chunk_by(|a, b| a >> 32 == b >> 32) {
-            let submitter = (own[0] >> 32) as u32;
+        for own in sorted.chunk_by(|a, b| a.0 == b.0) {
+            let submitter = own[0].0;
             if let Some(first) = next.filter(|it| *it < submitter) {
                 push(first, submitter - 1, start, &[]);
             }
-            rows.clear();
-            rows.extend(own.iter().map(|it| row(&batch, &fates, *it as u32)));
-            push(submitter, submitter, start, &rows);
+            own_rows.clear();
+            own_rows.extend(own.iter().map(|it| encoded[it.1 as usize]));
+            push(submitter, submitter, start, &own_rows);
             (next, voters, start) = (submitter.checked_add(1), voters + 1, start + own.len());
         }
         if let Some(first) = next {
@@ -73,8 +80,7 @@ impl OutcomeTree {
             },
         };
         Self {
-            batch,
-            fates,
+            rows,
             order,
             starts,
             tree,
@@ -87,7 +93,7 @@ impl OutcomeTree {
         self.statement
     }
 
-    /// The indexes of the entries in a leaf.
+    /// The indexes of the rows in a leaf.
     fn entries_in(&self, leaf: usize) -> &[u32] {
         let end = (self.starts.get(leaf + 1)).map_or(self.order.len(), |it| it.1 as usize);
         &self.order[self.starts[leaf].1 as usize..end]
@@ -99,7 +105,7 @@ impl OutcomeTree {
         let leaf = Leaf {
             first: self.starts[index].0,
             last: SubmitterId(last),
-            rows: rows.map(|it| row(&self.batch, &self.fates, *it)).collect(),
+            rows: rows.map(|it| self.rows[*it as usize]).collect(),
         };
         let index = index as u32;
         PlacedLeaf { index, leaf }
@@ -121,33 +127,57 @@ impl Outcomes {
     }
 }
 
-/// Each entry's fate, and the entries as sorted numbers: the submitter in the upper half, and the entry's
-/// index in the lower.
-fn by_submitter(batch: &FinalBatch) -> (Vec<Fate>, Vec<u64>) {
-    let count = batch.entries.len();
-    let (mut fates, mut sorted) = (Vec::with_capacity(count), Vec::with_capacity(count));
-    let mut results = batch.results.iter().peekable();
-    for (index, entry) in (0..).zip(batch.entries.iter()) {
-        let project = entry.claim.project;
+/// The batch's different rows, and each entry as its submitter and the index of its row.
+fn tabulate(batch: &FinalBatch) -> (Vec<Row>, Vec<(u32, u32)>) {
+    let (mut rows, mut results) = (Vec::new(), batch.results.iter().peekable());
+    let place = |entry: Entry| {
+        let Claim {
+            project,
+            epoch,
+            submitter,
+            hash,
+        } = entry.claim;
         while results.next_if(|it| it.project < project).is_some() {}
         let result = results.peek().filter(|it| it.project == project);
-        fates.push(Fate::of(&entry, result.and_then(|it| it.hash)));
-        sorted.push(u64::from(entry.claim.submitter.0) << 32 | index);
-    }
-    sorted.sort_unstable();
-    (fates, sorted)
+        let fate = Fate::of(&entry, result.and_then(|it| it.hash));
+        let row = Row {
+            project,
+            epoch,
+            hash,
+            fate,
+        };
+        let age = rows
+            .iter()
+            .rev()
+            .take(RECENT_ROWS)
+            .position(|it| *it == row);
+        if age.is_none() {
+            rows.push(row);
+        }
+        (submitter.0, (rows.len() - 1 - age.unwrap_or(0)) as u32)
+    };
+    let entries = batch.entries.iter().map(place).collect();
+    (rows, entries)
 }
 
-fn row(batch: &FinalBatch, fates: &[Fate], index: u32) -> Row {
-    let index = index as usize;
-    let entry = batch.entries.range(index..index + 1).next();
-    let Entry { claim, .. } = entry.expect("the index is the batch's own");
-    Row {
-        project: claim.project,
-        epoch: claim.epoch,
-        hash: claim.hash,
-        fate: fates[index],
+/// A radix sort by submitter. It is stable, so each submitter's entries stay in the batch's order.
+fn by_submitter(mut entries: Vec<(u32, u32)>) -> Vec<(u32, u32)> {
+    let highest = entries.iter().map(|it| it.0).max().unwrap_or(0);
+    let mut sorted = vec![(0, 0); entries.len()];
+    for shift in (0..u32::BITS - highest.leading_zeros()).step_by(DIGIT as usize) {
+        let digit = |entry: &(u32, u32)| (entry.0 >> shift) as usize % (1 << DIGIT);
+        let (mut places, mut start) = ([0; 1 << DIGIT], 0);
+        entries.iter().for_each(|it| places[digit(it)] += 1);
+        for place in &mut places {
+            start += std::mem::replace(place, start);
+        }
+        for entry in &entries {
+            sorted[places[digit(entry)]] = *entry;
+            places[digit(entry)] += 1;
+        }
+        std::mem::swap(&mut entries, &mut sorted);
     }
+    entries
 }
 
 impl fmt::Debug for OutcomeTree {
