@@ -345,3 +345,15 @@ tests:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
               summary: "According to ash, 50% of the results have no majority."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_evicted_connections_total{instance="ash"}', values: 0x19 600+600x40 }
+    alert_rule_test:
+      - { alertname: TidemarkEvictingClients, eval_time: 19m }
+      - alertname: TidemarkEvictingClients
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "ash is full, and closes 10 connections a second to make room."

@@ -152,6 +152,13 @@ groups:
         annotations:
           summary: "According to {{ $labels.instance }}, {{ $value | humanizePercentage }} of the results have no majority."
 
+      - alert: TidemarkEvictingClients
+        expr: rate(tidemark_evicted_connections_total[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is full, and closes {{ $value | humanize }} connections a second to make room."
+
       - alert: TidemarkAnchorBehind
         expr: tidemark_next_epoch - tidemark_anchor_next_epoch > 2
         for: 2m
