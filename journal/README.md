@@ -56,8 +56,12 @@ won, and our wrong guesses.
 | [review-of-admission.md](review-of-admission.md) | what a hostile review of admission and bundles found |
 | [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
 | [unread-overload.md](unread-overload.md) | an overload that the API cannot even read |
-| [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
+| [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1. The budget has since gone |
 | [spreading.md](spreading.md) | clients that spread, and share what they learn |
+| [one-rule.md](one-rule.md) | one rule of failover in the client, in place of the budget and the survey |
+| [gateways.md](gateways.md) | a keyless front that the validator need not know of or trust |
+| [serving.md](serving.md) | what a lone client costs a server: wake-ups, slots, handshakes and a small certificate |
+| [uplink.md](uplink.md) | one order for the uplink, with no stated rate |
 | [slowest-of-seventeen.md](slowest-of-seventeen.md) | why eight failures slowed a wave and lost votes |
 | [merging.md](merging.md) | joining many callers' requests |
 | [rushes.md](rushes.md) | where a rush at the cutoff lost its votes, and how they are counted now |
@@ -188,14 +192,13 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
 | [A change of committee that only some validators hold back keeps out another](bugs/handovers/half-held-change-still-blocks.md) | not tried | `a_change_of_committee_that_only_some_withhold_keeps_out_no_other` |
-| [A connection that always has a request open is charged more and more memory, until the server closes it](bugs/bounds/pollers-age.md) | partial | `nor_does_one_that_always_has_a_request_open` |
 
 ### Timely votes that do not count
 
 | bug | a fix | expected failure |
 |---|---|---|
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
-| [Frozen or lying validators can make a vote late that was sent 5 s early, if queues are long or links slow](bugs/clients/silent-validators-make-a-vote-late.md) | tried | `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` |
+| [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | none |
 | [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
 | [Votes for the epochs that a rescue reopens are late](bugs/rescues/votes-for-reopened-epochs-are-late.md) | not tried | `a_vote_for_an_epoch_that_a_rescue_has_reopened_is_on_time` |
 | [With short epochs, a slow disk that starts with the rest of a rescue misses its receipts' deadline](bugs/rescues/slow-starter-loses-its-receipts.md) | partial | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
@@ -211,7 +214,6 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [After an outage, a key's timely vote is refused if its late ones use its allowance at every live validator at once](bugs/load/late-votes-fill-every-lane.md) | partial | `so_do_those_that_go_to_them_all_at_once` |
 | [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | `votes_that_were_saved_under_swapped_numbers_get_their_receipts` |
 | [A client's first vote can be late on a slow link](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
-| [A TypeScript submitter loses the votes of the epoch in which a long outage ends](bugs/clients/ts-gives-up-as-an-outage-ends.md) | not tried | "a vote counts if a long outage ends in its epoch" |
 | [A vote that is signed by mistake for an epoch two ahead bars the true one](bugs/clients/early-vote-bars-its-epoch.md) | tried | `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early` |
 
 ### The rest
@@ -221,7 +223,6 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [A flood of the peer port drops peers' packets](bugs/bounds/flood-of-the-peer-port.md) | not tried | `strangers_packets_leave_room_for_a_peers` |
 | [A flood from many addresses can delay a newcomer's introduction](bugs/bounds/newcomers-wait-behind-strangers.md) | not tried | `nor_does_a_newcomer_wait_behind_strangers` |
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
-| [Submitters' connections take memory outside the budget](bugs/bounds/submitters-pass-the-budget.md) | not tried | `submitters_connections_count_in_the_budget` |
 | [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
 | [A full server can end an address's only stream](bugs/bounds/a-full-server-refuses-followers.md) | tried | `an_address_keeps_its_only_stream_however_long_the_server_is_full` |
 | [Over plain HTTP, two tabs can use up a browser's connections to a server](bugs/clients/followers-block-a-pages-reads.md) | partial | "two tabs leave one of a server's six connections free" |
@@ -231,7 +232,6 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [A restarted validator, or a newcomer, knows of no submitter's debt](bugs/bounds/restart-forgives-debts.md) | not tried | `nor_does_a_restart` |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
-| [In a lasting overload, a new client's first vote asks more often than it once did](bugs/load/new-client-asks-too-often.md) | tried | `in_a_lasting_overload_a_new_client_comes_back_no_more_often` |
 | [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | `that_liar_cannot_have_every_lane_pack_its_replays`, `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace` |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
 | [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
