@@ -1,14 +1,16 @@
 //! Gets receipts for submissions that some parcel already holds, from that parcel's certificate.
 //! Packing them again would let anyone fill our lane with replays.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidemark_types::{BusyReason, Epoch};
 
 use super::{Desk, DeskInputs, Detour, ParcelWaiters, Placement, Waiter};
 use crate::context::Context;
-use crate::epoch::{OpenEpoch, SubmissionPlace};
+use crate::epoch::{OpenEpoch, SubmissionPlace, closing_tail};
 use crate::event::Mark;
+use crate::lane::bundle_bytes;
 
 /// The most certificates of other lanes' old parcels that we ask for in one beat. Each must be
 /// verified on the state machine's thread, and anyone can replay a submission from every parcel of
@@ -62,6 +64,40 @@ impl Desk {
             && height < open.lanes[lane].certified_height()
             && open.certified(lane, height).is_none()
             && !self.parties.contains_key(&(open.epoch, lane, height))
+    }
+
+    /// At the cutoff, queues for our own lane the bundles that depend on us and are waiting on another
+    /// lane's copy, unless that copy is known to have a certificate. A liar may have shown it only to us.
+    ///
+    /// But anyone can replay what every lane has just carried, and the batch would wait while all the lanes
+    /// sent it round again. So we take only as much as peers accept of any lane. The lanes take turns
+    /// at that, so that replays of honest lanes cannot hide the votes that a liar holds.
+    pub(super) fn stop_borrowing(&mut self, cx: &Context, space: &DeskInputs, ended: Epoch) {
+        let patience_ms = self.patience_ms(cx, space.peers);
+        let (mut turns, mut doubtful) = (BTreeMap::<_, u32>::new(), Vec::new());
+        for (&(epoch, lane, height), party) in &self.parties {
+            let Some(open) = space.epochs.get(&epoch).filter(|_| epoch <= ended) else {
+                continue;
+            };
+            if lane == cx.me || party.hedged || height < open.lanes[lane].certified_height() {
+                continue;
+            }
+            let waiters = party.waiters.iter().map(|it| &it.waiter);
+            for waiter in waiters.filter(|it| it.depends_on_us(cx, patience_ms)) {
+                let turn = turns.entry((lane, waiter.since)).or_default();
+                *turn += waiter.size();
+                doubtful.push((*turn, epoch, waiter));
+            }
+        }
+        doubtful.sort_by_key(|(turn, ..)| *turn);
+        let mut left = closing_tail(cx, 0);
+        for (_, epoch, waiter) in doubtful {
+            let Some(rest) = left.checked_sub(bundle_bytes(waiter.bundle.len())) else {
+                return;
+            };
+            left = rest;
+            (self.queue).extend(waiter.on(Detour::OwnLane(epoch), &mut self.requests));
+        }
     }
 
     /// Finds a copy that `serves` for each of a bundle's unanswered submissions, in the first of
