@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use tidemark_history::History;
-use tidemark_http::{BatchSource, Loan};
+use tidemark_http::BatchSource;
 use tidemark_protocol::{Queues, ShellInput};
 use tidemark_types::api::{RedeemRequest, State, Status};
 use tidemark_types::{
     Epoch, Evidence, Genesis, Receipt, Refusal, RefusalCode, SignedAmendment, Submission,
     ValidatorSet,
 };
+
+use crate::deposits::Deposit;
 
 /// Whatever takes submissions, and answers them.
 pub trait Intake: Send + Sync {
@@ -21,14 +23,15 @@ pub trait Intake: Send + Sync {
     /// How long a submission that came now would queue.
     fn queues(&self) -> Queues;
 
-    /// A receipt or a refusal for each submission, in order. The `loan` is repaid as they are packed.
+    /// A receipt or a refusal for each submission, in order. The deposit must be repaid as they
+    /// prove genuine and new, and settled with the answers.
     fn submit(
         &self,
         submissions: Vec<Submission>,
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
-        loan: Option<Arc<Loan>>,
+        deposit: Deposit,
     ) -> BoxFuture<'_, Vec<Result<Receipt, Refusal>>>;
 
     /// Counts a refusal that did not come from [`submit`](Self::submit).

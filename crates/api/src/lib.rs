@@ -11,6 +11,7 @@
 mod amend;
 mod attestations;
 mod backend;
+mod deposits;
 mod numbers;
 mod offers;
 mod operate;
@@ -27,7 +28,6 @@ mod submit;
 pub mod timers;
 mod uploads;
 mod wanted;
-mod worth;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::backend::{Backend, Intake};
+pub use self::deposits::{Deposit, Deposits};
 pub use self::outcomes::read_outcomes_request;
 pub use self::read::unreadable;
 use self::shelf::BatchLender;
@@ -46,7 +47,6 @@ use self::state::Api;
 pub use self::statement::read_statement_request;
 pub use self::submit::submit_routes;
 pub use self::uploads::Uploads;
-pub use self::worth::{RecentReceipts, Usefulness};
 
 /// Every route of a validator, or of an observer, which has no `intake` and no `key`.
 pub fn router(

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const STALE_STATUS: Duration = Duration::from_millis(1500);
 /// How long the protocol may take to judge an amendment and write it down.
 pub const AMENDMENT_PATIENCE: Duration = Duration::from_secs(3);
+/// How often the requests that the rate limit holds are looked at.
+pub const RELEASE_GAP: Duration = Duration::from_millis(4);
 /// The longest that a request for outcomes waits for their batch.
 pub const OUTCOME_WAIT: Duration = Duration::from_secs(30);
 /// How long it waits for the batch's statement once the batch is final. Its client then asks for the longer proof.

@@ -76,6 +76,15 @@ impl Seen {
             is_past_first_few: total > FIRST_FEW,
         }
     }
+
+    /// Forgets a new bundle that the validator could not take, so that its client may send it again.
+    pub fn forget(&mut self, bundle: &[Submission]) {
+        for Submission { claim, .. } in bundle {
+            if self.claims.remove(claim) {
+                (self.counts.entry(claim.submitter)).and_modify(|it| *it -= 1);
+            }
+        }
+    }
 }
 
 #[cfg(test)]

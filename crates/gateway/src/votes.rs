@@ -12,9 +12,10 @@ use futures_util::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::sync::Cache;
-use tidemark_api::Intake;
+use tidemark_admission::is_blameless;
+use tidemark_api::{Deposit, Intake};
 use tidemark_client::{Carrier, Gatherer, SubmissionCarrier, unix_ms};
-use tidemark_http::{Loan, RETRY_MS};
+use tidemark_http::RETRY_MS;
 use tidemark_protocol::Queues;
 use tidemark_types::api::DEFAULT_WAIT_MS;
 use tidemark_types::{
@@ -104,7 +105,13 @@ impl Votes {
         match verdict {
             Verdict::New { .. } => {
                 self.new.inc_by(bundle.len() as u64);
-                self.pass_on(verdict, bundle, terms).boxed()
+                let answers = self.pass_on(verdict, bundle.clone(), terms);
+                let forget = move |answers: &Answers| {
+                    if answers.iter().all(is_blameless) {
+                        self.seen.lock().forget(&bundle);
+                    }
+                };
+                answers.inspect(forget).boxed()
             }
             Verdict::Doubtful => self.pass_on_once(bundle, terms).boxed(),
             Verdict::Forged => {
@@ -193,13 +200,13 @@ impl Intake for Votes {
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
-        loan: Option<Arc<Loan>>,
+        mut deposit: Deposit,
     ) -> BoxFuture<'_, Answers> {
         let (began, screened) = (Instant::now(), self.screen(&submissions));
         self.traffic.from_clients.inc();
         let new = (screened.iter()).filter(|it| matches!(it.0, Verdict::New { .. }));
-        if let (Some(loan), new @ 1..) = (loan, new.map(|it| it.1.len()).sum()) {
-            loan.repay(new);
+        if let new @ 1.. = new.map(|it| it.1.len()).sum() {
+            deposit.repay(new);
         }
         let terms = Terms {
             sole,
@@ -208,7 +215,8 @@ impl Intake for Votes {
         };
         let answers = join_all(screened.into_iter().map(|it| self.answer(it, terms)));
         Box::pin(async move {
-            let answers = answers.await.into_iter().flatten().collect();
+            let answers: Answers = answers.await.into_iter().flatten().collect();
+            deposit.settle(&answers);
             self.count(&answers, began);
             answers
         })

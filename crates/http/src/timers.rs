@@ -46,10 +46,6 @@ pub const POLL_MS: u64 = 250;
 
 /// How long a request may wait for its turn in a [`Line`](crate::Line).
 pub const LINE_PATIENCE: Duration = Duration::from_secs(5);
-/// How long a request may queue for a [`Ration`](crate::Ration). The wait also slows down a flood.
-pub const RATION_PATIENCE: Duration = Duration::from_secs(1);
-/// How often the first request in that queue checks whether the fund has refilled.
-pub const RATION_POLL: Duration = Duration::from_millis(2);
 
 /// How long a read waits for the server to learn that no rescue has replaced the batch. One that has
 /// just started or woken needs a second or two.
@@ -70,7 +66,6 @@ const _: () = {
     // A reader that has lost its place learns so by its next heartbeat, and cannot take another's at once.
     assert!(HEARTBEAT.as_millis() + BEFORE_TURNS.as_millis() < BETWEEN_TURNS.as_millis());
     // Whoever polls looks many times before giving up.
-    assert!(10 * RATION_POLL.as_millis() < RATION_PATIENCE.as_millis());
     assert!(10 * DOUBT_POLL.as_millis() < LONGEST_DOUBT.as_millis());
     // A read that meets both waits is answered before its connection would count as idle.
     assert!(LONGEST_DOUBT.as_millis() + LINE_PATIENCE.as_millis() < USUAL_IDLE.as_millis());

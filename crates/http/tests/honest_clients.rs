@@ -10,7 +10,7 @@ use axum::routing::post;
 use axum::{Extension, Router};
 use h2::client::{ResponseFuture, SendRequest};
 use hyper::Request;
-use tidemark_http::{Account, Ration, ServerLimits, Site, Uplink, listen, serve};
+use tidemark_http::{Account, ServerLimits, Site, Uplink, listen, serve};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -54,17 +54,16 @@ async fn callers_that_cancel_at_once_do_not_close_the_connection_that_they_share
 
 /// How many of 100 new connections get their answers, if none is given until all have asked.
 async fn served_of_a_hundred(held_bytes: usize, prove_useful: bool) -> usize {
-    let shared = Arc::new((Ration::new(0), Semaphore::new(0), Semaphore::new(0)));
-    let (_, asked, answers) = &*shared.clone();
+    let shared = Arc::new((Semaphore::new(0), Semaphore::new(0)));
+    let (asked, answers) = &*shared.clone();
     let handler = async move |Extension(account): Extension<Account>| {
-        let (ration, asked, answers) = &*shared;
-        let bond = ration.admit(&account, 5).await.unwrap();
+        let (asked, answers) = &*shared;
         if prove_useful {
-            bond.loan().unwrap().repay(5);
+            account.earned();
         }
         asked.add_permits(1);
         let _answer = answers.acquire().await;
-        bond.settle(5, 5, 0);
+        account.earned();
     };
     let limits = ServerLimits {
         held_bytes,

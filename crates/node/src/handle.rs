@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidemark_api::Deposit;
 use tidemark_history::{History, Host, Refill};
-use tidemark_http::{BatchSource, Library, Loan};
+use tidemark_http::{BatchSource, Library};
 use tidemark_protocol::{Machine, Seats, Tuning};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
@@ -53,14 +54,14 @@ impl Handle {
         &self.history.library
     }
 
-    /// A receipt or a refusal for each submission, in order. The `loan` is repaid as they are packed.
+    /// A receipt or a refusal for each submission, in order. The deposit is repaid as they prove useful.
     pub async fn submit(
         &self,
         submissions: Vec<Submission>,
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
-        loan: Option<Arc<Loan>>,
+        deposit: Option<Deposit>,
     ) -> Vec<Result<Receipt, Refusal>> {
         let (count, start) = (submissions.len(), Instant::now());
         let (answer, answers) = oneshot::channel();
@@ -69,7 +70,7 @@ impl Handle {
             sole,
             crowd,
             wait_ms,
-            loan,
+            deposit,
             answer,
         });
         let answers = in_time(answers)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidemark_http::Loan;
+use tidemark_api::Deposit;
 use tidemark_protocol::{Done, Machine, Message, Packet, Seats, ShellInput};
 use tidemark_types::{
     News, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
@@ -38,8 +38,8 @@ pub struct Call {
     pub sole: bool,
     pub crowd: ValidatorSet,
     pub wait_ms: Option<u64>,
-    /// What the request has borrowed from the ration. It is repaid as the submissions are packed.
-    pub loan: Option<Arc<Loan>>,
+    /// It is repaid as the submissions prove genuine and new.
+    pub deposit: Option<Deposit>,
     pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
 }
 
@@ -162,6 +162,8 @@ impl Inbox {
             if !state.wakes_within(CALL_DELAY) {
                 self.wake(state);
             }
+        } else if let Some(deposit) = call.deposit {
+            deposit.refund();
         }
     }
 
@@ -283,7 +285,7 @@ mod tests {
             sole: true,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
-            loan: None,
+            deposit: None,
             answer,
         });
         matches!(answers.try_recv(), Err(TryRecvError::Empty))

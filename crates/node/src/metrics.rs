@@ -58,7 +58,7 @@ tidemark_http::declare_metrics! {
     receipt_seconds: Histogram = Histogram::new(exponential_buckets(0.005, 2.0, 12)),
     /// Clients' submissions that await an answer.
     waiting_submissions: Gauge,
-    /// How long a new submission would stay in the waiting room.
+    /// How long a new submission would queue.
     queue_seconds: Seconds,
     /// Submissions whose signatures were checked here, for clients or in peers' parcels.
     checked_submissions: Counter,

@@ -38,7 +38,7 @@ pub(crate) struct Effects {
     pub writes: Writes,
     pub messages: Vec<(ValidatorSet, Message)>,
     pub replies: Vec<Reply>,
-    pub packed: Vec<(Ticket, usize)>,
+    pub useful: Vec<(Ticket, usize)>,
     pub serves: Vec<Serve>,
     pub outcomes: Vec<Outcomes>,
     pub jobs: Vec<Job>,

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+pub use tidemark_admission::{Queues, Reply, Ticket};
 use tidemark_types::outcome::Outcomes;
 use tidemark_types::{
     Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, Receipt, Refusal, SignedAmendment,
@@ -124,16 +125,6 @@ pub enum Input {
     UpgradeComplete,
 }
 
-/// A number that matches a reply to its request. The shell never uses the same one twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
-
-impl Ticket {
-    /// The ticket with which the process submits again what its disk kept through a rescue. One such
-    /// request is out at a time. A shell's tickets never reach this number.
-    pub(crate) const ORPHANS: Self = Self(u64::MAX - 1);
-}
-
 /// A client's submissions.
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -148,36 +139,6 @@ pub struct Request {
     /// The longest queue that the client will join, if it says. The round trip to a quorum comes on
     /// top of that.
     pub wait_ms: Option<u64>,
-}
-
-/// How long a request that came now would stay in the waiting room.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Queues {
-    /// If it states how long it will wait.
-    pub stated_ms: u64,
-    /// If it does not.
-    pub unstated_ms: u64,
-}
-
-impl Queues {
-    /// The queue for a request with this [`wait_ms`](Request::wait_ms).
-    pub fn ms_for(self, wait_ms: Option<u64>) -> u64 {
-        wait_ms.map_or(self.unstated_ms, |_| self.stated_ms)
-    }
-
-    /// How long the whole room takes to clear.
-    pub fn longest_ms(self) -> u64 {
-        self.stated_ms.max(self.unstated_ms)
-    }
-}
-
-/// The answer to a request.
-#[derive(Clone, Debug)]
-pub struct Reply {
-    /// The request's ticket.
-    pub ticket: Ticket,
-    /// A receipt or a refusal for each submission, in the order of the request.
-    pub answers: Vec<Result<Receipt, Refusal>>,
 }
 
 /// What the shell must do next.
@@ -242,9 +203,9 @@ impl Unsynced {
             .collect()
     }
 
-    /// Takes out [`Output::packed`], which promises nothing, and so need not wait for the disk.
-    pub fn take_packed(&mut self) -> Vec<(Ticket, usize)> {
-        std::mem::take(&mut self.output.packed)
+    /// Takes out [`Output::useful`], which promises nothing, and so need not wait for the disk.
+    pub fn take_useful(&mut self) -> Vec<(Ticket, usize)> {
+        std::mem::take(&mut self.output.useful)
     }
 
     /// Merges the next step into this one, so that one sync serves both. Returns that step if the
@@ -271,7 +232,7 @@ impl Unsynced {
         let Output {
             packets,
             replies,
-            packed,
+            useful,
             serves,
             outcomes,
             old_batches,
@@ -291,7 +252,7 @@ impl Unsynced {
         self.writes.final_before = self.writes.final_before.max(later.writes.final_before);
         self.output.packets.extend(packets);
         self.output.replies.extend(replies);
-        self.output.packed.extend(packed);
+        self.output.useful.extend(useful);
         self.output.serves.extend(serves);
         self.output.outcomes.extend(outcomes);
         None
@@ -402,9 +363,9 @@ pub struct Output {
     pub packets: Vec<Envelope>,
     /// Replies for clients.
     pub replies: Vec<Reply>,
-    /// How many more of each request's submissions are now in our lane. They were genuine, new and
-    /// within their quota, so the shell knows before the reply that they wasted no work.
-    pub packed: Vec<(Ticket, usize)>,
+    /// How many more of each request's submissions have proved genuine, new and within their quota. So
+    /// the shell knows that they wasted no work, long before the reply.
+    pub useful: Vec<(Ticket, usize)>,
     /// Peers' requests for batches, which the shell answers from the archive.
     pub serves: Vec<Serve>,
     /// The statements that were [wanted](crate::ShellInput::WantStatement) and are now signed, with their trees.
@@ -533,7 +494,7 @@ pub struct MachineStatus {
     pub open: Vec<Terms>,
     /// How many clients' submissions await an answer.
     pub waiting: usize,
-    /// The queues in its waiting room.
+    /// How long a submission that came now would queue.
     pub queues: Queues,
     /// Every other validator.
     pub peers: Vec<MachinePeerStatus>,

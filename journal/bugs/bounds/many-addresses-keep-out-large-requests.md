@@ -13,4 +13,4 @@ since a stranger's first request looks like anyone's. A validator or a client co
 vain. We have not built that. In the validator, it would let a flood of large forgeries into the place that small honest requests now have to themselves.
 By arithmetic it would only raise the bar: that place serves about 300 requests a second, so a few hundred addresses would still fill it.
 
-**Test.** `nor_does_a_flood_from_two_hundred_addresses`, in `crates/http/tests/ration.rs`.
+**Test.** `nor_does_a_flood_from_two_hundred_addresses`, in `crates/api/tests/rate_limit.rs`.

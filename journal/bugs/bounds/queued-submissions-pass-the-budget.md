@@ -10,4 +10,4 @@
 
 **Cost.** In a flood, connections with many queued requests are closed a little sooner.
 
-**Test.** `requests_that_queue_count_against_the_budget_of_memory`, in `crates/http/src/ration.rs`.
+**Test.** `requests_that_queue_count_against_the_budget_of_memory`, in `crates/api/tests/rate_limit.rs`.

@@ -13,4 +13,4 @@ mixed in the largest requests, and had 124 of 150 honest ones refused. So the tu
 
 **Cost.** None. [Each further address that floods](many-addresses-keep-out-large-requests.md) still takes a share.
 
-**Test.** `nor_does_it_keep_out_many_clients_that_share_an_address` and the test after it, in `crates/http/tests/ration.rs`.
+**Test.** `nor_does_it_keep_out_many_clients_that_share_an_address` and the test after it, in `crates/api/tests/rate_limit.rs`.

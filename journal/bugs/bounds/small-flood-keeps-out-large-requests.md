@@ -17,4 +17,4 @@ With all of four real validators flooded, none of 96 submissions in requests of 
 flood of large ones can count on half of the refill, and no longer on all of it.
 [A flood from many addresses](many-addresses-keep-out-large-requests.md) can still keep large requests out.
 
-**Test.** `a_flood_of_small_requests_does_not_keep_out_a_larger_one_from_another_address`, in `crates/http/tests/ration.rs`.
+**Test.** `a_flood_of_small_requests_does_not_keep_out_a_larger_one_from_another_address`, in `crates/api/tests/rate_limit.rs`.

@@ -11,4 +11,4 @@ fund into debt.
 
 **Cost.** A JSON request is split into items before it is admitted.
 
-**Test.** All of `crates/tidemark/tests/strangers/waste.rs` and `crates/http/tests/ration.rs`.
+**Test.** All of `crates/tidemark/tests/strangers/waste.rs` and `crates/api/tests/rate_limit.rs`.

@@ -13,5 +13,5 @@ counted in three runs, and every submission had a receipt. On 25 validators it t
 
 **Cost.** Up to 50,000 submissions may wait at a desk, and not 25,000. No more work can be wasted than before.
 
-**Test.** `a_wave_of_useful_requests_on_new_connections_is_not_refused`, in `crates/http/src/ration.rs`, and
-`half_an_epochs_load_at_one_desk_is_taken_whole_if_receipts_stay_prompt`, in `crates/protocol/src/desk/window/tests.rs`.
+**Test.** `a_wave_of_useful_requests_on_new_connections_is_not_refused`, in `crates/api/tests/rate_limit.rs`, and
+`half_an_epochs_load_at_one_desk_is_taken_whole_if_receipts_stay_prompt`, in `crates/admission/src/window/tests.rs`.

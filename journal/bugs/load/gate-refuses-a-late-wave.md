@@ -32,5 +32,5 @@ not shed until the cutoff, and what was queued then slows the next epoch. In the
 [A wave that cannot even be read in time](late-wave-loses-votes.md) still loses votes.
 
 **Test.** `a_late_wave_is_all_counted_if_its_validators_can_read_it_before_the_cutoff`, in `crates/sim/tests/sim/intake.rs`, and
-`a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end`, in `crates/protocol/src/desk/window/tests.rs`.
+`a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end`, in `crates/admission/src/window/tests.rs`.
 The door's test went [with the door](../../waiting-room.md).

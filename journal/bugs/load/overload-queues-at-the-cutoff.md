@@ -11,4 +11,4 @@
 
 **The gate's other tests.** Those of a shut gate, of links that slow down, and the two of lasting overloads have successors again, which pass. One of the door's leftovers has none, since the door is gone.
 
-**Tests.** `in_an_overload_little_is_left_queueing_at_the_cutoff` and `it_is_gone_although_cutoffs_pass_meanwhile`, in `crates/protocol/src/desk/window/tests.rs`, are expected failures.
+**Tests.** `in_an_overload_little_is_left_queueing_at_the_cutoff` and `it_is_gone_although_cutoffs_pass_meanwhile`, in `crates/admission/src/window/tests.rs`, are expected failures.

@@ -12,4 +12,4 @@
 
 **Cost.** Long queues get a little less of the bottleneck. Five seeds of a wave with f frozen and one slow validator counted 99.76% on average, against 99.81%. Single seeds differ by more than that.
 
-**Test.** `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue`, in `crates/protocol/src/desk/window/tests.rs`.
+**Test.** `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue`, in `crates/admission/src/window/tests.rs`.

@@ -34,4 +34,4 @@ Three pairs counted 1.3% fewer votes between them, and in the fourth the mesh to
 On one core the clients ran a minute late, and both programs collapsed alike.
 
 **Tests.** `once_clients_know_that_the_links_are_slow_every_timely_vote_is_counted`, in `crates/sim/tests/sim/slow_links.rs`. `on_very_slow_links_a_small_delay_makes_no_queue` and
-`what_an_open_window_holds_beyond_the_lead_is_a_queue_even_before_any_certificate`, in `crates/protocol/src/desk/window/tests.rs`.
+`what_an_open_window_holds_beyond_the_lead_is_a_queue_even_before_any_certificate`, in `crates/admission/src/window/tests.rs`.

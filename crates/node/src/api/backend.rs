@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::BoxFuture;
-use tidemark_api::{Backend, Intake};
+use tidemark_api::{Backend, Deposit, Intake};
 use tidemark_history::History;
-use tidemark_http::Loan;
 use tidemark_protocol::{Queues, ShellInput};
 use tidemark_types::api::{RedeemRequest, State, Status};
 use tidemark_types::{
@@ -32,9 +31,9 @@ impl Intake for Handle {
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
-        loan: Option<Arc<Loan>>,
+        deposit: Deposit,
     ) -> BoxFuture<'_, Vec<Result<Receipt, Refusal>>> {
-        Box::pin(self.submit(submissions, sole, crowd, wait_ms, loan))
+        Box::pin(self.submit(submissions, sole, crowd, wait_ms, Some(deposit)))
     }
 
     fn count_refusal(&self, code: RefusalCode, submissions: usize) {

@@ -43,9 +43,10 @@ impl Desk {
                 *old_certificates = left;
                 self.join(cx, open, copies, waiter);
             } else {
-                let slots = (waiter.slot.plus(copies.members.start), copies.members.len());
                 let refusal = BusyReason::OldReceipts.retry_after(self.retry_ms(cx));
-                self.requests.refuse(cx, slots, refusal);
+                for slot in copies.members.map(|it| waiter.slot.plus(it)) {
+                    (cx.out.replies).extend(self.answers.give(slot, || Err(refusal)));
+                }
             }
         }
     }
@@ -91,12 +92,13 @@ impl Desk {
         }
         doubtful.sort_by_key(|(turn, ..)| *turn);
         let mut left = closing_tail(cx, 0);
-        for (_, epoch, waiter) in doubtful {
-            let Some(rest) = left.checked_sub(bundle_bytes(waiter.bundle.len())) else {
-                return;
-            };
-            left = rest;
-            (self.queue).extend(waiter.on(Detour::OwnLane(epoch), &mut self.requests));
+        let fits = |(.., waiter): &(_, _, &Waiter)| {
+            let rest = left.checked_sub(bundle_bytes(waiter.bundle.len()));
+            rest.map(|it| left = it).is_some()
+        };
+        let chosen = doubtful.into_iter().take_while(fits);
+        for (epoch, waiter) in Vec::from_iter(chosen.map(|(_, epoch, it)| (epoch, it.clone()))) {
+            self.divert(waiter, Detour::OwnLane(epoch));
         }
     }
 
@@ -110,7 +112,7 @@ impl Desk {
     ) -> Option<Vec<Copies>> {
         let mut found = Vec::<Copies>::new();
         for (member, (slot, submission)) in waiter.members().enumerate() {
-            if !self.requests.awaits(slot) {
+            if !self.answers.awaits(slot) {
                 continue;
             }
             let (epoch, first) = epochs.clone().find_map(|open| {
@@ -136,13 +138,7 @@ impl Desk {
     }
 
     /// Has submissions wait for the certificate of the parcel that holds their copies.
-    pub(super) fn join(
-        &mut self,
-        cx: &mut Context,
-        open: &mut OpenEpoch,
-        copies: Copies,
-        waiter: &Waiter,
-    ) {
+    fn join(&mut self, cx: &mut Context, open: &mut OpenEpoch, copies: Copies, waiter: &Waiter) {
         let SubmissionPlace {
             lane,
             height,
@@ -162,8 +158,7 @@ impl Desk {
         open.seek_certificate(cx, lane, height);
         let new = ParcelWaiters {
             since: cx.now,
-            waiters: Vec::new(),
-            hedged: false,
+            ..ParcelWaiters::default()
         };
         let party = self
             .parties
@@ -177,11 +172,9 @@ impl Desk {
                 true => Detour::After(open.epoch),
                 false => Detour::OwnLane(open.epoch),
             };
-            let copy = waiter.on(detour, &mut self.requests);
-            self.queue.extend(copy.map(|it| Waiter {
-                own_lane_only: true,
-                ..it
-            }));
+            let mut copy = waiter.clone();
+            copy.own_lane_only = true;
+            self.divert(copy, detour);
         }
     }
 }

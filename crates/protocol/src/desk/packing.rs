@@ -1,14 +1,20 @@
-//! Packs a beat's submissions into our lane, and chooses which must wait for a later beat.
+//! Packs our lane from its queue.
 //!
 //! A parcel is acked only after those before it, so a vote that is packed behind a flood waits for the
-//! whole flood. A flood is therefore better kept at the desk, where later votes can pass it. So a
+//! whole flood. A flood is therefore better kept in the queue, where later votes can pass it. So a
 //! submitter's submissions beyond its [first few](FIRST_FEW) wait while our tail is long, and near the
-//! cutoff everything is held to a [pace]. Otherwise a wave is packed at once, as far as the lead allows.
+//! cutoff everything is held to a [pace]. Otherwise a wave is packed at once, as far as the window and
+//! the lead allow.
 
-use foldhash::{HashMap, HashSet};
-use tidemark_types::{BusyReason, RefusalCode, Signature, Submission, SubmitterId, ValidatorSet};
+use foldhash::HashMap;
+use tidemark_admission::{Budget, Class, Entry, Queue};
+use tidemark_types::{
+    BusyReason, Epoch, Refusal, RefusalCode, Signature, Submission, SubmitterId, ValidatorSet,
+};
 
-use super::{Desk, ParcelWaiters, Placement, Waiter};
+use super::route::RoutingFacts;
+use super::{Desk, DeskInputs, ParcelWaiters, Placement, Waiter, ring};
+use crate::beat::beat_ms;
 use crate::context::Context;
 use crate::epoch::{OpenEpoch, closing_tail, is_near_cutoff, largest_parcel, pace};
 use crate::lane::{Lane, bundle_bytes};
@@ -22,6 +28,8 @@ const FIRST_FEW: u32 = 5;
 #[derive(Default)]
 struct NextParcel {
     submissions: Vec<Submission>,
+    /// How many submissions the lane has room for in it, once that has been needed.
+    room: Option<u32>,
     bytes: u64,
     /// The index at which each bundle begins. A genuine bundle is identified by its signature.
     places: HashMap<Signature, u32>,
@@ -30,160 +38,198 @@ struct NextParcel {
 }
 
 impl Desk {
-    /// Packs as many of the waiters as our lane should take in a beat. The rest go back in the queue,
-    /// unless they must be refused. `allowance` is the tail that our peers accept, in bytes.
-    pub(super) fn fill_lane(
-        &mut self,
-        cx: &mut Context,
-        open: &mut OpenEpoch,
-        (mut going, mut greedy): (Vec<Waiter>, Vec<Waiter>),
-        (allowance, beat_ms): (u64, u64),
-        closes: bool,
-    ) {
-        // Until the lane closes, half of its allowance is kept for the votes that may come later.
-        let limit = match closes {
-            true => closing_tail(cx, allowance),
-            false => allowance / 2,
-        };
-        let spare = open.spare_room(cx, limit);
-        let spare = spare.saturating_sub(going.iter().map(bytes).sum());
-        self.queue.extend(take_turns(cx, &mut greedy, spare));
-        if !closes {
-            going.append(&mut greedy);
-        }
-        let later = match is_near_cutoff(cx, open.epoch) {
-            true => take_turns(cx, &mut going, pace(cx, allowance, beat_ms)),
-            false => Vec::new(),
-        };
-        if closes {
-            // No later vote can pass them now. They get parcels of their own, since peers may accept
-            // only the first.
-            for next in [later, greedy].into_iter().filter(|it| !it.is_empty()) {
-                self.pack(
-                    cx,
-                    open,
-                    std::mem::replace(&mut going, next),
-                    u64::MAX,
-                    false,
-                );
-            }
-            self.pack(cx, open, going, u64::MAX, true);
-        } else {
-            self.queue.extend(later);
-            let most_bytes = largest_parcel(cx, open.epoch, allowance);
-            self.pack(cx, open, going, most_bytes, false);
-            open.release_tail(cx);
-        }
-    }
-
-    /// Splits the waiters into those within their submitters' [first few](FIRST_FEW), and the rest.
-    /// Those beyond a submitter's quota are refused, which bounds how many can wait.
-    ///
-    /// Half a quota is enough for a submitter's timely votes. So late ones do not get that half, if none
-    /// of the `living` peers' lanes has it left. Those that may have receipts already are exempt.
-    pub(super) fn set_aside_the_greedy(
+    /// Queues a bundle for our lane in this epoch, unless it is beyond its submitter's quota. That bounds
+    /// how many can wait.
+    pub(super) fn enqueue(
         &mut self,
         cx: &mut Context,
         open: &OpenEpoch,
         living: ValidatorSet,
-        waiters: Vec<Waiter>,
-    ) -> (Vec<Waiter>, Vec<Waiter>) {
-        let lane = &open.lanes[cx.me];
-        let (mut modest, mut greedy) = (Vec::with_capacity(waiters.len()), Vec::new());
-        let (mut usage, mut seen) = (HashMap::default(), HashSet::default());
-        for waiter in waiters {
-            let (submitter, signature) = (waiter.bundle.submitter(), *waiter.bundle.signature());
-            let packed = || lane.usage(submitter);
-            let used = usage.entry(submitter).or_insert_with(packed);
-            let with_it = *used + waiter.size();
-            let is_late = waiter.bundle.epoch() < open.epoch && waiter.waits_until.is_some();
-            let takes_the_last_half = || {
-                let half = lane.quota(submitter).div_ceil(2);
-                with_it > half
-                    && living
-                        .iter()
-                        .all(|it| open.lanes[it].usage(submitter) > half)
-            };
-            // A bundle that several requests have brought is packed once, and so counts once.
-            if seen.contains(&signature) {
-                greedy.push(waiter);
-            } else if with_it > FIRST_FEW && with_it > lane.quota(submitter)
-                || is_late && takes_the_last_half()
-            {
-                let refusal = RefusalCode::OverQuota.retry_after(until_cutoff_ms(cx, open));
-                self.requests.refuse(cx, waiter.slots(), refusal);
-            } else {
-                *used = with_it;
-                seen.insert(signature);
-                match with_it <= FIRST_FEW {
-                    true => modest.push(waiter),
-                    false => greedy.push(waiter),
-                }
-            }
+        mut waiter: Waiter,
+    ) {
+        let (queue, submitter) = (self.queues.get(&open.epoch), waiter.bundle.submitter());
+        let packed = open.lanes[cx.me].usage(submitter);
+        let queued = queue.map_or(0, |it| it.size_of(submitter));
+        // What is queued may be this very bundle, which will be packed only once.
+        let is_queued = queued > 0 && self.sightings.has(&waiter.bundle[0].claim);
+        let used = packed + if is_queued { 0 } else { queued };
+        if let Err(refusal) = check_quota(cx, open, living, &waiter, used) {
+            return waiter.refuse(cx, &mut self.answers, refusal);
         }
-        (modest, greedy)
+        self.note_sighting(cx, &mut waiter);
+        // One that has missed its cutoff here may take a free place in the next epoch, but wait for none.
+        let is_cut_off = waiter.bundle.epoch() < open.epoch && waiter.has_missed_cutoff(cx);
+        let waits_until = waiter.waits_until.map(|it| if is_cut_off { 0 } else { it });
+        self.queues.entry(open.epoch).or_default().push(Entry {
+            class: waiter.class,
+            submitter,
+            size: waiter.size(),
+            bytes: bundle_bytes(waiter.bundle.len()),
+            deadline: (waits_until.unwrap_or(u64::MAX)).min(waiter.since + cx.tuning.request_ms),
+            group: waiter.since / cx.tuning.fill_ms.max(1),
+            is_extra: waiter.class != Class::Promised
+                && packed + queued + waiter.size() > FIRST_FEW,
+            is_repeat: waiter.is_repeat || waiter.own_lane_only,
+            item: waiter,
+        });
     }
 
-    /// Packs the submissions into as many parcels of `most_bytes` as the lane has room for. The rest go
-    /// back in the queue, unless they must be refused.
-    fn pack(
+    /// Packs as much of an epoch's queue as our lane should take in a beat, and refuses what can wait no
+    /// longer. `has_backlog` says that some have waited since an earlier beat, and may have copies by now.
+    pub(super) fn fill_lane(
         &mut self,
         cx: &mut Context,
-        open: &mut OpenEpoch,
-        waiters: Vec<Waiter>,
-        most_bytes: u64,
-        close: bool,
+        space: &mut DeskInputs,
+        beat: &mut RoutingFacts,
+        (epoch, closes): (Epoch, bool),
+        has_backlog: bool,
     ) {
-        let next_epoch_ms = until_cutoff_ms(cx, open);
-        let mut draft = NextParcel::default();
-        let mut room = if waiters.is_empty() { 0 } else { open.room(cx) };
-        for waiter in waiters {
-            let (submitter, size) = (waiter.bundle.submitter(), waiter.size());
-            // Where the lead is all that a bundle would overrun, a new parcel would not help it.
-            let overflows = draft.size() + size > cx.limits().parcel_submissions
-                || draft.bytes + bytes(&waiter) > most_bytes;
-            if overflows || room > 0 && draft.size() == room {
-                self.finish(cx, open, std::mem::take(&mut draft), false);
-                room = open.room(cx);
-            }
-            let lane = &open.lanes[cx.me];
-            let ours = self.find_copies(&waiter, [&*open].into_iter(), |_, it| it.lane == cx.me);
-            let used = draft.usage.get(&submitter).copied().unwrap_or(0);
-            let has_its_share = draft.has_its_share(lane, submitter, size);
-            if let Some(&index) = draft.places.get(waiter.bundle.signature()) {
-                draft.waiters.push(Placement::whole(waiter, index));
-            } else if let Some(ours) = ours {
-                for copies in ours {
-                    self.join(cx, open, copies, &waiter);
+        let mut queue = self.queues.remove(&epoch).unwrap_or_default();
+        let allowance = (space.tails).allowance(cx, epoch, cx.me, space.peers.distance_ms());
+        // Until the lane closes, half of the tail that our peers accept is kept for later votes.
+        let (tail, most_bytes) = match closes {
+            true => (closing_tail(cx, allowance), u64::MAX),
+            false => (allowance / 2, largest_parcel(cx, epoch, allowance)),
+        };
+        let mut budget = Budget {
+            places: beat.places,
+            bytes: match is_near_cutoff(cx, epoch) {
+                true => pace(cx, allowance, beat_ms(cx, space.peers)),
+                false => u64::MAX,
+            },
+            spare_bytes: space.epochs[&epoch].spare_room(cx, tail),
+        };
+        // No later vote can pass a closing lane, so it goes on beyond its pace, and ends with the extra
+        // bundles. Each round begins a parcel of its own, since peers may accept only the first.
+        let rounds: &[_] = match closes {
+            true => &[(true, false), (false, false), (false, true)],
+            false => &[(true, true)],
+        };
+        let (living, mut draft) = (space.peers.reachable(cx), NextParcel::default());
+        for &(is_paced, takes_extra) in rounds {
+            let allowed = |budget: Budget| Budget {
+                bytes: if is_paced { budget.bytes } else { u64::MAX },
+                spare_bytes: if takes_extra { budget.spare_bytes } else { 0 },
+                ..budget
+            };
+            queue.take_turns(&allowed(budget), ring(cx));
+            let mut begins_round = true;
+            while let Some(mut entry) = queue.pop(&allowed(budget)) {
+                if (has_backlog || entry.is_repeat)
+                    && self.serve_without_packing(cx, space, beat, &mut entry.item)
+                {
+                    continue;
                 }
-            } else if used + size > lane.quota_left(submitter) {
-                let refusal = RefusalCode::OverQuota.retry_after(next_epoch_ms);
-                self.requests.refuse(cx, waiter.slots(), refusal);
-            } else if draft.size() + size <= room && !has_its_share {
-                self.requests.note_packed(cx, waiter.slots());
-                draft.add(waiter);
-            } else if (has_its_share || lane.is_too_full_for(size)) && !close {
-                let refusal = BusyReason::LaneFull.retry_after(next_epoch_ms);
-                self.requests.refuse(cx, waiter.slots(), refusal);
-            } else {
-                self.queue.push(waiter);
+                if let Some(&index) = draft.places.get(entry.item.bundle.signature()) {
+                    draft.waiters.push(Placement::whole(entry.item, index));
+                    continue;
+                }
+                let open = space.epochs.get_mut(&epoch).expect("it is being packed");
+                // Where the lead is all that a bundle would overrun, a new parcel would not help it.
+                let is_full = draft.size() + entry.size > cx.limits().parcel_submissions
+                    || draft.bytes + entry.bytes > most_bytes
+                    || draft.room == Some(draft.size());
+                if (std::mem::take(&mut begins_round) || is_full) && draft.size() > 0 {
+                    self.finish(cx, open, std::mem::take(&mut draft), false);
+                }
+                match draft.has_room_for(cx, open, living, &entry.item, closes) {
+                    Ok(true) => {
+                        budget.spend(&entry);
+                        draft.add(entry);
+                    }
+                    Ok(false) if closes => {
+                        budget.spend(&entry);
+                        self.checked.push(entry.item);
+                    }
+                    Ok(false) => {
+                        queue.put_back(entry);
+                        break;
+                    }
+                    Err(refusal) => self.turn_out(cx, &entry.item, refusal),
+                }
             }
         }
-        if close || !draft.submissions.is_empty() {
-            self.finish(cx, open, draft, close);
+        let open = space.epochs.get_mut(&epoch).expect("it is being packed");
+        if closes || draft.size() > 0 {
+            self.finish(cx, open, draft, closes);
         }
+        if !closes {
+            open.release_tail(cx);
+        }
+        beat.places = budget.places;
+        self.expire(cx, space, beat, &mut queue, closes);
+        if !queue.is_empty() {
+            self.queues.insert(epoch, queue);
+        }
+    }
+
+    /// Refuses the bundles whose deadlines have passed. A closed lane ends every wait, since those votes
+    /// would take the places of the next epoch's. They may try there only if the window was not what
+    /// kept them out, or if they have no wait of their own.
+    fn expire(
+        &mut self,
+        cx: &mut Context,
+        space: &mut DeskInputs,
+        beat: &mut RoutingFacts,
+        queue: &mut Queue<Waiter>,
+        is_closed: bool,
+    ) {
+        let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
+        for class in Class::ALL {
+            for mut entry in queue.extract(class, |it| is_closed || it.deadline < cx.now) {
+                if is_closed && (beat.places > 0 || entry.item.waits_until.is_none()) {
+                    self.checked.push(entry.item);
+                } else if !self.serve_without_packing(cx, space, beat, &mut entry.item) {
+                    self.turn_out(cx, &entry.item, refusal);
+                }
+            }
+        }
+    }
+
+    /// Refuses a bundle that has queued. If its client sends it again, that is no replay.
+    fn turn_out(&mut self, cx: &mut Context, waiter: &Waiter, refusal: Refusal) {
+        if !waiter.is_repeat {
+            self.sightings.forget(&waiter.bundle[0].claim);
+        }
+        waiter.refuse(cx, &mut self.answers, refusal);
     }
 
     fn finish(&mut self, cx: &mut Context, open: &mut OpenEpoch, draft: NextParcel, closes: bool) {
+        let size = u64::from(draft.size());
         let height = open.pack(cx, draft.submissions, closes);
-        if !draft.waiters.is_empty() {
+        self.in_flight += size;
+        if size > 0 {
             let party = ParcelWaiters {
                 since: cx.now,
                 waiters: draft.waiters,
                 hedged: false,
+                size,
+                in_flight: self.in_flight,
             };
             self.parties.insert((open.epoch, cx.me, height), party);
         }
+    }
+}
+
+/// Refuses a bundle whose submitter has `used` too much of our lane.
+///
+/// Half a quota is enough for a submitter's timely votes. So late ones do not get that half, if none
+/// of the `living` peers' lanes has it left. Those that may have receipts already are exempt.
+fn check_quota(
+    cx: &Context,
+    open: &OpenEpoch,
+    living: ValidatorSet,
+    waiter: &Waiter,
+    used: u32,
+) -> Result<(), Refusal> {
+    let (submitter, with_it) = (waiter.bundle.submitter(), used + waiter.size());
+    let quota = open.lanes[cx.me].quota(submitter);
+    let is_late = waiter.bundle.epoch() < open.epoch && waiter.waits_until.is_some();
+    let half = quota.div_ceil(2);
+    let is_last_half = || (living.iter()).all(|it| open.lanes[it].usage(submitter) > half);
+    match with_it > quota || is_late && with_it > half && is_last_half() {
+        true => Err(RefusalCode::OverQuota.retry_after(until_cutoff_ms(cx, open))),
+        false => Ok(()),
     }
 }
 
@@ -191,68 +237,47 @@ fn until_cutoff_ms(cx: &Context, open: &OpenEpoch) -> u64 {
     cx.genesis.cutoff_ms(open.epoch).saturating_sub(cx.unix_ms)
 }
 
-fn bytes(waiter: &Waiter) -> u64 {
-    bundle_bytes(waiter.bundle.len())
-}
-
-/// How many of the first waiters have at most `most` bytes between them.
-fn how_many_fit_in(waiters: &[Waiter], most: u64) -> usize {
-    let mut total = 0;
-    let fits = |waiter: &&Waiter| {
-        total += bytes(waiter);
-        total <= most
-    };
-    waiters.iter().take_while(fits).count()
-}
-
-/// Leaves at most `most` bytes to be packed now, and returns the rest.
-///
-/// Those that arrived in the same beat form a group, and the groups take turns. So a vote neither waits
-/// for a flood that came before it, nor is overtaken by all that come after it. Those that another
-/// lane holds already go last.
-///
-/// Within a group, each lane begins at another submitter. If all the lanes are sent the same flood, each
-/// thus packs another part of it, and soon holds the other lanes' copies of the rest.
-fn take_turns(cx: &Context, waiters: &mut Vec<Waiter>, most: u64) -> Vec<Waiter> {
-    if how_many_fit_in(waiters, most) == waiters.len() {
-        return Vec::new();
-    }
-    let start = u32::MAX / cx.committee().size() as u32 * u32::from(cx.me.0);
-    let mixed = |it: &Waiter| it.bundle.submitter().0.wrapping_mul(0x9e37_79b9);
-    waiters.sort_by_key(|it| mixed(it).wrapping_sub(start));
-    let mut turns = HashMap::<u64, u32>::default();
-    let with_turn = |waiter: Waiter| {
-        let group = waiter.since / cx.tuning.fill_ms.max(1);
-        let turn = turns.entry(group).or_default();
-        *turn += waiter.size();
-        ((waiter.own_lane_only, *turn), waiter)
-    };
-    let mut in_turn = Vec::from_iter(waiters.drain(..).map(with_turn));
-    in_turn.sort_by_key(|(turn, _)| *turn);
-    waiters.extend(in_turn.into_iter().map(|(_, waiter)| waiter));
-    waiters.split_off(how_many_fit_in(waiters, most))
-}
-
 impl NextParcel {
     fn size(&self) -> u32 {
         self.submissions.len() as u32
     }
 
-    /// Whether a submitter that has places in our lane would, with `more`, have more than are now
+    /// Whether a bundle can go in now. If it never can in this epoch, it is refused, unless the lane `closes`.
+    fn has_room_for(
+        &mut self,
+        cx: &Context,
+        open: &OpenEpoch,
+        living: ValidatorSet,
+        waiter: &Waiter,
+        closes: bool,
+    ) -> Result<bool, Refusal> {
+        let (lane, submitter, size) =
+            (&open.lanes[cx.me], waiter.bundle.submitter(), waiter.size());
+        let used = lane.usage(submitter) + self.usage.get(&submitter).unwrap_or(&0);
+        check_quota(cx, open, living, waiter, used)?;
+        let has_its_share = self.has_its_share(lane, used, size);
+        let fits =
+            !has_its_share && self.size() + size <= *self.room.get_or_insert_with(|| open.room(cx));
+        match !fits && !closes && (has_its_share || lane.is_too_full_for(size)) {
+            true => Err(BusyReason::LaneFull.retry_after(until_cutoff_ms(cx, open))),
+            false => Ok(fits),
+        }
+    }
+
+    /// Whether a submitter that has `taken` places in our lane would, with `more`, have more than are now
     /// left. It then gets none, so that no submitter can fill the lane alone, however large its
     /// quota is.
-    fn has_its_share(&self, lane: &Lane, submitter: SubmitterId, more: u32) -> bool {
-        let taken = lane.usage(submitter) + self.usage.get(&submitter).copied().unwrap_or(0);
+    fn has_its_share(&self, lane: &Lane, taken: u32, more: u32) -> bool {
         taken > 0 && taken + more > lane.places_left(self.size())
     }
 
-    fn add(&mut self, waiter: Waiter) {
-        let (bundle, index) = (&waiter.bundle, self.size());
+    fn add(&mut self, entry: Entry<Waiter>) {
+        let (bundle, index) = (&entry.item.bundle, self.size());
         self.submissions.extend_from_slice(bundle);
-        self.bytes += bytes(&waiter);
+        self.bytes += entry.bytes;
         self.places.insert(*bundle.signature(), index);
-        *self.usage.entry(bundle.submitter()).or_default() += waiter.size();
-        self.waiters.push(Placement::whole(waiter, index));
+        *self.usage.entry(entry.submitter).or_default() += entry.size;
+        self.waiters.push(Placement::whole(entry.item, index));
     }
 }
 
@@ -284,6 +309,6 @@ mod tests {
             false,
             Arc::new(registry),
         );
-        assert!(!NextParcel::default().has_its_share(&lane, submitter, 1));
+        assert!(!NextParcel::default().has_its_share(&lane, lane.usage(submitter), 1));
     }
 }

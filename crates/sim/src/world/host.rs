@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use tidemark_protocol::{
     Event, Freshness, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Pulse, Query,
-    Seats, Server, ShellInput, Step, Unsynced, Validator, Writes,
+    Request, Seats, Server, ShellInput, Step, Unsynced, Validator, Writes,
 };
 use tidemark_types::{Epoch, Evidence, Genesis, ValidatorId, ValidatorSet};
 
+use super::door::Door;
 use super::history::Retention;
 use super::inbox::{Arrival, SimInbox};
 use super::processor::Threads;
@@ -68,6 +69,7 @@ pub(super) struct SimProcess {
     /// The final batch that it lacks, and when a read of that arrived.
     pub read: Option<(Epoch, Now)>,
     pub pulse: Pulse,
+    pub door: Door,
     pub inbox: SimInbox,
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.
@@ -150,6 +152,10 @@ pub(super) struct Syncing {
 
 /// Something that happens inside one process.
 pub(super) enum Local {
+    /// A client's request has been read.
+    Request(Request),
+    /// It is time to look at the requests that the rate limit holds.
+    Release,
     Input(Arrival),
     /// A query has had its answer, or has failed.
     Answered((Server, Query), Option<ShellInput>),

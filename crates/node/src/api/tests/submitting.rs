@@ -1,5 +1,4 @@
 use serde_json::json;
-use tidemark_api::{RecentReceipts, Usefulness};
 use tidemark_http::{Account, RETRY_MS};
 use tidemark_protocol::Queues;
 use tidemark_types::api::{
@@ -195,6 +194,34 @@ async fn a_refusal_has_its_status_and_says_when_to_retry() {
 }
 
 #[tokio::test]
+async fn a_reply_says_how_long_after_its_cutoff_the_latest_vote_came() {
+    let api = Fixture::start();
+    let (genesis, sent_ms) = (api.genesis(), tidemark_client::unix_ms());
+    let (mut timely, late) = (api.submission(0), api.submission(1));
+    timely.claim.epoch = genesis.epoch_at(sent_ms).plus(1000);
+    let late_ms = |(response, _): (reqwest::Response, _)| -> Option<u64> {
+        let header = response.headers().get("tidemark-late-ms")?;
+        header.to_str().ok()?.parse().ok()
+    };
+    assert_eq!(
+        late_ms(tokio::join!(api.post_binary(&[timely]), api.pack())),
+        None
+    );
+    let many = json!({"submissions": [timely, late]});
+    for said_ms in [
+        late_ms(tokio::join!(api.post_binary(&[timely, late]), api.pack())),
+        late_ms(tokio::join!(api.post("/v1/submissions", many), api.pack())),
+        late_ms(tokio::join!(
+            api.post("/v1/submission", json!(late)),
+            api.pack()
+        )),
+    ] {
+        let arrived_ms = genesis.cutoff_ms(Epoch(0)) + said_ms.unwrap();
+        assert!((sent_ms..=tidemark_client::unix_ms()).contains(&arrived_ms));
+    }
+}
+
+#[tokio::test]
 async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly() {
     let api = Fixture::start();
     let problem = async |body: String| {
@@ -209,29 +236,6 @@ async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly()
     }
     let many = json!({"submissions": vec![api.submission(0); MAX_SUBMISSIONS + 1]});
     assert!(problem(many.to_string()).await.is(RefusalCode::TooLarge));
-}
-
-#[tokio::test]
-async fn only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_waste() {
-    let (api, receipted) = (Fixture::start(), RecentReceipts::default());
-    let (response, _) = tokio::join!(
-        api.post("/v1/submission", json!(api.submission(0))),
-        api.pack()
-    );
-    let receipt = Ok(parse::<Receipt>(response).await.unwrap());
-    assert_eq!(
-        [(); 2].map(|()| receipted.judge(&receipt)),
-        [Usefulness::Useful, Usefulness::Wasted]
-    );
-    let judge = |code: RefusalCode| receipted.judge(&Err(code.into()));
-    assert_eq!(
-        [RefusalCode::BadSignature, RefusalCode::OverQuota].map(judge),
-        [Usefulness::Wasted; 2]
-    );
-    assert_eq!(
-        [RefusalCode::Busy, RefusalCode::NoQuorum].map(judge),
-        [Usefulness::Neither; 2]
-    );
 }
 
 #[tokio::test]
@@ -385,26 +389,16 @@ async fn a_request_may_name_the_validators_that_are_asked_at_once() {
 async fn new_connections_do_not_wait_for_the_receipts_of_what_is_already_packed() {
     let api = Fixture::start();
     let (request, mut unanswered) = ([api.submission(0); MAX_SUBMISSIONS], Vec::new());
-    // Together they borrow twice what the ration's funds hold.
+    // Together they borrow twice what the rate limit's buckets hold.
     for _ in 0..32 {
         let mut response = tokio::spawn(api.post_binary(&request));
-        let call = tokio::select! {
+        let mut call = tokio::select! {
             mut turn = api.turn() => turn.calls.remove(0),
             refusal = &mut response => panic!("{refusal:?}"),
         };
-        call.loan.as_ref().unwrap().repay(request.len());
+        call.deposit.as_mut().unwrap().repay(request.len());
         unanswered.push(call);
     }
-}
-
-#[tokio::test]
-async fn a_request_on_a_new_connection_does_not_hold_its_loan_through_a_long_queue() {
-    let api = Fixture::start();
-    api.set_queues(5_000, 0);
-    let request = api.http.post(format!("{}/v1/submission", api.url));
-    let request = request.header("tidemark-wait", "9000");
-    tokio::spawn(request.body(json!(api.submission(0)).to_string()).send());
-    assert_eq!(api.turn().await.calls[0].wait_ms, None);
 }
 
 /// The driver holds its answers until its disk has synced, and here it never gives them.

@@ -1,4 +1,4 @@
-//! Tests of votes that have left the waiting room, and that our lane cannot carry at once.
+//! Tests of votes that the window has room for, and that our lane cannot carry at once.
 
 use tidemark_types::BusyReason::{LaneFull, WaitedTooLong};
 use tidemark_types::{Claim, Submission};
@@ -137,7 +137,7 @@ fn an_orphan_waits_for_room_in_the_lane_beyond_the_default() {
         ..scene.votes(2, 1, None)
     });
     scene.pass(5_000);
-    assert_eq!(scene.land(0), [ticket]);
+    assert_eq!(scene.land(0), [Ticket(2)]);
 }
 
 #[test]
@@ -217,8 +217,7 @@ fn assert_packs_a_late_burst(size: u8) {
         assert_eq!(scene.offer_request(request), None);
     }
     (0..25).for_each(|_| scene.pass(40));
-    let packed = scene.cx.out.packed.iter().map(|(_, count)| count);
-    assert_eq!(packed.sum::<usize>(), 2560, "some were not packed");
+    assert_eq!(scene.newly_packed().len(), 2560, "some were not packed");
 }
 
 #[test]
@@ -227,7 +226,7 @@ fn no_parcel_near_the_cutoff_is_more_than_peers_accept_while_a_liar_denies_havin
     let mut scene = Scene::near_the_cutoff(4, KEYS);
     (0..KEYS).for_each(|submitter| assert_eq!(scene.offer(submitter, 5, None), None));
     scene.pass(40);
-    assert_eq!(scene.cx.out.packed.len(), 5 * KEYS as usize);
+    assert_eq!(scene.newly_packed().len(), 5 * KEYS as usize);
     assert_eq!(scene.unacked_after_a_while(), 0);
 }
 
@@ -245,7 +244,27 @@ fn a_bundle_whose_copies_are_scattered_is_routed_again_only_once() {
         ..scene.votes(2, 0, None)
     });
     (0..20).for_each(|_| scene.pass(80));
-    assert_eq!(scene.desk.in_flight(), 4 + 2);
+    assert_eq!(scene.desk.wanting(), 4 + 2);
+}
+
+#[test]
+fn replays_at_the_cutoff_are_packed_only_in_part_and_hide_no_vote_that_a_liar_holds() {
+    let mut scene = Scene::near_the_cutoff(25, 1001);
+    let votes = (0..1001).map(|it| scene.network.bundle(&[claim(it, 0, 0)])[0]);
+    let mut votes = Vec::from_iter(votes);
+    let held = scene.network.parcel_of(None, vec![votes.pop().unwrap()]);
+    let held = (scene.network).edit(&held, |it| it.signed.header.lane = LIAR);
+    let honest = scene.network.parcel_of(None, votes);
+    scene.cx.unix_ms = scene.cx.genesis.cutoff_ms(Epoch(0));
+    for parcel in [&honest, &held] {
+        let lanes = &mut scene.epochs.get_mut(&Epoch(0)).unwrap().lanes;
+        lanes.hold(&mut scene.cx, parcel.clone(), true).unwrap();
+    }
+    scene.cx.unix_ms -= 1;
+    [honest, held].iter().for_each(|it| scene.submit(it, true));
+    scene.pass(200);
+    let packed = scene.newly_packed();
+    assert!(packed.len() < 700 && packed.contains(&Ticket(1000)));
 }
 
 #[test]
@@ -258,6 +277,6 @@ fn a_lane_that_kept_us_waiting_long_ago_is_relied_on_again() {
         scene.push(&parcel, true);
         scene.submit(&parcel, true);
         scene.pass(400);
-        assert_eq!(scene.cx.out.packed.len(), packed, "after {epochs} epochs");
+        assert_eq!(scene.newly_packed().len(), packed, "after {epochs} epochs");
     }
 }

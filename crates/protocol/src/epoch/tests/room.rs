@@ -1,7 +1,7 @@
-//! Tests of the desk's waiting room, behind a window that a slow parcel has narrowed.
+//! Tests of the desk's queue, behind a window that a slow parcel has narrowed.
 
 use tidemark_types::BusyReason::{self, TooManyWaiting, WaitedTooLong};
-use tidemark_types::Claim;
+use tidemark_types::{Claim, RefusalCode};
 
 use super::*;
 
@@ -97,12 +97,12 @@ impl Scene {
 
     /// Certifies one of our parcels. Returns whose submissions are packed next.
     pub(super) fn land(&mut self, height: u32) -> Vec<Ticket> {
-        self.cx.out.packed.clear();
+        self.newly_packed();
         self.ack(LANE, height, true);
         self.ack(HONEST, height, true);
         self.run(0);
         self.pass(80);
-        self.cx.out.packed.drain(..).map(|it| it.0).collect()
+        self.newly_packed()
     }
 }
 
@@ -143,13 +143,18 @@ fn in_an_overload_one_more_window_is_packed_at_the_cutoff_and_the_room_is_emptie
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, WINDOW, PATIENT), None);
     assert_eq!(scene.offer(3, WINDOW, PATIENT), None);
-    scene.cx.out.packed.clear();
+    scene.newly_packed();
     scene.cx.unix_ms = scene.cx.genesis.cutoff_ms(Epoch(0));
     scene.pass(200);
-    assert_eq!(scene.cx.out.packed, [(Ticket(2), 1); WINDOW]);
-    let reply = scene.cx.out.replies.pop().unwrap();
-    let mut refusals = reply.answers.into_iter().map(Result::unwrap_err);
-    assert!(reply.ticket == Ticket(3) && refusals.all(|it| it.busy == Some(WaitedTooLong)));
+    // Each submitter's first few go before the rest.
+    let packed = scene.newly_packed();
+    assert_eq!(packed.len(), WINDOW);
+    assert_eq!(packed[..10], [[Ticket(2); 5], [Ticket(3); 5]].concat());
+    scene.cx.out.replies.clear();
+    (2..4).for_each(|height| _ = scene.land(height));
+    let answers = scene.cx.out.replies.iter().flat_map(|it| &it.answers);
+    let refusals = Vec::from_iter(answers.filter_map(|it| it.as_ref().err()?.busy));
+    assert_eq!(refusals, [WaitedTooLong; WINDOW]);
 }
 
 #[test]
@@ -172,6 +177,67 @@ fn nor_do_they_keep_out_a_request_meanwhile() {
 }
 
 #[test]
+fn forgeries_are_gone_after_one_beat_although_the_window_is_full() {
+    let mut scene = Scene::overloaded();
+    scene.fill_with_forgeries(None);
+    scene.pass(80);
+    assert_eq!(scene.offer(3, 1, Some(0)), None);
+}
+
+#[test]
+fn a_vote_is_reported_as_useful_before_it_queues_and_again_if_it_comes_back_after_a_refusal() {
+    let mut scene = Scene::overloaded();
+    for (wait_ms, is_useful) in [(Some(0), true), (PATIENT, true), (PATIENT, false)] {
+        scene.cx.out.useful.clear();
+        assert_eq!(scene.offer(2, 1, wait_ms), None);
+        scene.pass(80);
+        assert_eq!(scene.cx.out.useful == [(Ticket(2), 1)], is_useful);
+    }
+    assert!(!scene.newly_packed().contains(&Ticket(2)));
+}
+
+#[test]
+fn votes_that_are_refused_without_a_quorum_are_packed_if_one_returns_before_their_cutoff() {
+    let mut scene = Scene::overloaded();
+    assert_eq!(scene.offer(2, 1, PATIENT), None);
+    scene.pass(80);
+    let (refusal, request) = (
+        RefusalCode::NoQuorum.retry_after(1),
+        scene.votes(3, 1, None),
+    );
+    scene.desk.refuse_all(&mut scene.cx, refusal);
+    let inputs = (&scene.epochs, &scene.ledger);
+    (scene.desk).admit(&mut scene.cx, inputs, request, Some(refusal), true);
+    let refused = scene.cx.out.replies.drain(..).map(|it| it.ticket.0);
+    assert_eq!(Vec::from_iter(refused), [1, 2, 3]);
+
+    scene.newly_packed();
+    (0..12).for_each(|_| scene.pass(40));
+    let mut packed = scene.newly_packed();
+    packed.sort();
+    assert_eq!(packed, [Ticket(2), Ticket(3)]);
+    scene.land(2);
+    assert!(scene.cx.out.replies.is_empty());
+}
+
+#[test]
+fn under_load_a_trickle_of_stragglers_does_not_keep_the_lane_open() {
+    let mut scene = Scene::idle(Limits {
+        submitter_quota: 10_000,
+        ..Limits::for_submitters(400_000)
+    });
+    exchange_heartbeats(&mut scene.cx, &mut scene.shared.peers, &[150; 3], 40);
+    let (me, cutoff_ms) = (scene.cx.me, scene.cx.genesis.cutoff_ms(Epoch(0)));
+    scene.cx.unix_ms = cutoff_ms - 10;
+    assert_eq!(scene.offer(0, 1500, None), None);
+    while !scene.open().lanes[me].is_closed() {
+        scene.offer(1, 1, None);
+        scene.pass(10);
+    }
+    assert!(scene.cx.unix_ms <= cutoff_ms + 20, "{}", scene.cx.unix_ms);
+}
+
+#[test]
 fn requests_that_have_timed_out_are_no_queue_and_are_not_packed() {
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, 2 * WINDOW, PATIENT), None);
@@ -187,9 +253,9 @@ fn orphans_pass_a_full_room() {
     let (ticket, request) = (Ticket::ORPHANS, scene.votes(3, 1, None));
     assert_eq!(scene.offer_request(request.clone()), Some(TooManyWaiting));
     assert_eq!(scene.offer_request(Request { ticket, ..request }), None);
-    scene.cx.out.packed.clear();
+    scene.newly_packed();
     scene.pass(80);
-    assert_eq!(scene.cx.out.packed, [(ticket, 1)]);
+    assert_eq!(scene.newly_packed(), [Ticket(3)]);
 }
 
 #[test]
@@ -219,7 +285,7 @@ fn an_open_window_takes_no_more_of_a_wave_while_a_parcel_is_overdue() {
     scene.pass(80);
     assert_eq!(scene.offer(3, 1, Some(0)), None);
     scene.pass(80);
-    assert!(scene.cx.out.packed.contains(&(Ticket(3), 1)));
+    assert!(scene.newly_packed().contains(&Ticket(3)));
     scene.pass(500);
     assert_eq!(scene.offer(4, 1, Some(0)), None);
     scene.pass(500);

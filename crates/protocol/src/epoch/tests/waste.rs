@@ -10,9 +10,9 @@ impl Scene {
         forged
     }
 
-    /// How many submissions the shell has been told are packed, since this was last asked.
+    /// How many submissions the shell has been told are useful, since this was last asked.
     fn reported(&mut self) -> usize {
-        self.cx.out.packed.drain(..).map(|(_, count)| count).sum()
+        self.cx.out.useful.drain(..).map(|(_, count)| count).sum()
     }
 }
 

@@ -1,16 +1,25 @@
-//! Tests of the window's loop, against a model of the mesh. The simulator plays the real desk.
+//! Tests of the window's loop, against a model of the mesh. The simulator plays the real one.
 
 use std::collections::VecDeque;
 
 use tidemark_types::api::DEFAULT_WAIT_MS;
-use tidemark_types::{Charter, Epoch, Genesis, Limits};
 
 use super::*;
-use crate::fixtures::Network;
 
-/// One desk, in front of a mesh that checks `per_second` submissions a second, in order of arrival.
+/// A validator with the limits for 40,000 submitters, as the first epoch begins.
+const USUAL: Conditions = Conditions {
+    lead: 12_500,
+    beat_ms: 40,
+    slack_ms: 200,
+    overtime_ms: 160,
+    epoch_ms: 12_000,
+    age_ms: 0,
+};
+
+/// One validator, in front of a mesh that checks `per_second` submissions a second, in order of arrival.
 struct Model {
-    cx: Context,
+    cx: Conditions,
+    now: u64,
     window: Window,
     distance_ms: u64,
     /// A further delay of every ack, which heartbeats do not show.
@@ -33,15 +42,9 @@ struct Model {
 
 impl Model {
     fn new(distance_ms: u64, per_second: u64) -> Self {
-        let mut cx = Network::new().context();
-        let charter = Charter {
-            epoch_ms: 12_000,
-            limits: Limits::for_submitters(40_000),
-            ..cx.genesis.charter().clone()
-        };
-        cx.genesis = Genesis::new(charter).unwrap().into();
         Self {
-            cx,
+            cx: USUAL,
+            now: 0,
             window: Window::default(),
             distance_ms,
             hidden_ms: 0,
@@ -62,12 +65,12 @@ impl Model {
     fn offer(&mut self, per_second: u64, seconds: u64) -> (u64, u64) {
         let (mut taken, mut longest_ms) = (0, 0);
         for _ in 0..seconds * 25 {
-            self.cx.now += 40;
-            self.cx.unix_ms += 40 * u64::from(self.has_clock);
+            self.now += 40;
+            self.cx.age_ms += 40 * u64::from(self.has_clock);
             let cx = &self.cx;
-            while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= cx.now) {
+            while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= self.now) {
                 self.in_flight -= size;
-                self.longest_wait_ms = self.longest_wait_ms.max(cx.now - self.arrivals[0]);
+                self.longest_wait_ms = self.longest_wait_ms.max(self.now - self.arrivals[0]);
                 self.arrivals.drain(..size as usize);
                 self.window
                     .on_landing(cx, &parcel, self.in_flight + self.in_room);
@@ -77,10 +80,10 @@ impl Model {
             let fits = |more: &u64| self.window.queue_ms(cx, wanting + more) <= self.wait_ms;
             let admitted = (0..per_second / 25).take_while(fits).count() as u64;
             (taken, self.in_room) = (taken + admitted, self.in_room + admitted);
-            self.arrivals.extend((0..admitted).map(|_| cx.now));
+            self.arrivals.extend((0..admitted).map(|_| self.now));
             self.pack(
                 self.window
-                    .space(cx, self.in_flight, self.in_room)
+                    .places(cx, self.in_flight, self.in_room, 0)
                     .min(self.in_room),
             );
         }
@@ -108,10 +111,9 @@ impl Model {
     fn pack(&mut self, size: u64) {
         if size > 0 {
             (self.in_room, self.in_flight) = (self.in_room - size, self.in_flight + size);
-            self.free_at =
-                self.free_at.max(1000 * self.cx.now) + size * 1_000_000 / self.per_second;
+            self.free_at = self.free_at.max(1000 * self.now) + size * 1_000_000 / self.per_second;
             let acked_at = self.free_at / 1000 + self.distance_ms + self.hidden_ms;
-            let landing = self.landing(self.in_flight, acked_at - self.cx.now);
+            let landing = self.landing(self.in_flight, acked_at - self.now);
             self.parcels.push_back((acked_at, size, landing));
         }
     }
@@ -187,23 +189,23 @@ fn the_queue_that_is_foretold_is_the_one_that_is_met() {
 
 #[test]
 fn the_queue_behind_a_short_lead_moves_by_one_lead_in_a_flight() {
-    let (cx, mut window) = (Network::new().context(), Window::default());
+    let (cx, mut window) = (Conditions { lead: 6, ..USUAL }, Window::default());
     let parcel = Landing {
-        in_flight: lead(&cx),
+        in_flight: cx.lead,
         flight_ms: 100,
         round_trip_ms: 100,
         backlog_ms: 0,
         holdup_ms: 0,
     };
     window.on_landing(&cx, &parcel, 0);
-    assert_eq!(window.queue_ms(&cx, NARROWEST + 10 * lead(&cx)), 1000);
+    assert_eq!(window.queue_ms(&cx, NARROWEST + 10 * cx.lead), 1000);
 }
 
 #[test]
 fn what_an_open_window_holds_beyond_the_lead_is_a_queue_even_before_any_certificate() {
     let (cx, mut window) = (Model::new(0, 0).cx, Window::default());
     window.on_beat(&cx, 6000);
-    let queues = [2, 3].map(|halves| window.queue_ms(&cx, halves * lead(&cx) / 2));
+    let queues = [2, 3].map(|halves| window.queue_ms(&cx, halves * cx.lead / 2));
     assert_eq!(queues, [0, 3000]);
 }
 
@@ -347,7 +349,7 @@ fn neither_distance_nor_a_burst_that_the_mesh_can_take_is_mistaken_for_overload(
 #[test]
 fn a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end() {
     let mut model = Model::new(200, 4000);
-    model.cx.unix_ms = model.cx.genesis.start_ms(Epoch(1));
+    model.cx.age_ms = model.cx.epoch_ms;
     for _ in 0..3 {
         model.offer(100, 8);
         assert_eq!(model.offer(10_000, 3).0, 10_000);
@@ -361,7 +363,7 @@ fn a_late_wave_is_taken_whole_in_every_epoch_but_an_overload_is_shed_to_the_end(
 #[test]
 fn a_rush_at_every_cutoff_is_taken_whole_even_after_an_overload() {
     let mut model = Model::new(200, 6000);
-    model.cx.unix_ms = model.cx.genesis.start_ms(Epoch(1));
+    model.cx.age_ms = model.cx.epoch_ms;
     model.offer(30_000, 12);
     model.wait_ms = 0;
     for _ in 0..5 {
@@ -404,11 +406,11 @@ fn in_an_overload_little_is_left_queueing_at_the_cutoff() {
     model.offer(500, 2);
     model.offer(20_000, 30);
     let Model { cx, window, .. } = &mut model;
-    let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
+    let cutoff_ms = (cx.age_ms / cx.epoch_ms + 1) * cx.epoch_ms;
     // 800 are on their way at any time, and the rest are queueing.
-    cx.unix_ms = cutoff_ms - 1000;
+    cx.age_ms = cutoff_ms - 1000;
     assert!(window.width(cx) > 1300);
-    cx.unix_ms = cutoff_ms - 1;
+    cx.age_ms = cutoff_ms - 1;
     let width = window.width(cx);
     assert!((801..2000).contains(&width), "the bug has grown: {width}");
     assert!(width <= 1300, "too many may fly: {width}");

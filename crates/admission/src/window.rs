@@ -1,8 +1,8 @@
-//! The *window* limits how many submissions are *in flight*: out of the [waiting room](super::room),
-//! and without a receipt yet. It is the desk's only feedback loop.
+//! The *window* limits how many submissions are *in flight*: in our parcels, and without a receipt
+//! yet. It is admission's only feedback loop.
 //!
 //! Whatever is in flight queues at the mesh's bottleneck, be that a processor or an uplink, and at
-//! the cutoff the agreement queues behind it. What is in the room delays no batch. So the window is
+//! the cutoff the agreement queues behind it. What is in our [queue](crate::Queue) delays no batch. So the window is
 //! kept just wide enough to keep the bottleneck busy.
 //!
 //! The *goal* is how long a parcel may take to get its certificate. While parcels meet it, the
@@ -12,7 +12,7 @@
 //! An open window stays open in an epoch's last third. A wave that comes so late has no time to
 //! queue, so we would rather let it delay the batch than lose its votes.
 
-use crate::context::Context;
+use crate::Queues;
 
 /// The window always has space for one full request.
 const NARROWEST: u64 = 256;
@@ -26,8 +26,26 @@ const MOST_FOR_A_DELAY: u64 = 1200;
 /// too, by 160 ms when the queue is as long as the default wait.
 const WANTING_PER_PLACE: u64 = 18;
 
+/// What the window needs to know of its validator. Times are in milliseconds.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    /// How many submissions a lane may carry beyond its last certificate.
+    pub lead: u64,
+    /// The shortest time between two parcels.
+    pub beat_ms: u64,
+    /// How much longer than its round trip anything may take before it counts as slow.
+    pub slack_ms: u64,
+    /// The longest that a lane stays open past its cutoff.
+    pub overtime_ms: u64,
+    /// The length of an epoch.
+    pub epoch_ms: u64,
+    /// The time since the first epoch began.
+    pub age_ms: u64,
+}
+
+/// The limit on what is in flight.
 #[derive(Default)]
-pub(super) struct Window {
+pub struct Window {
     /// It is `None` while the window is open.
     narrowed: Option<u64>,
     /// How long our latest certificate took.
@@ -41,7 +59,7 @@ pub(super) struct Window {
 }
 
 /// One of our parcels, which has just got its certificate.
-pub(super) struct Landing {
+pub struct Landing {
     /// How many submissions were in flight when its own set out, counting those.
     pub in_flight: u64,
     /// How long they took to be checked, and then certified.
@@ -56,64 +74,78 @@ pub(super) struct Landing {
 
 impl Window {
     /// How many submissions may be in flight.
-    pub fn width(&self, cx: &Context) -> u64 {
-        let open = (4 * lead(cx)).max(NARROWEST);
+    fn width(&self, now: &Conditions) -> u64 {
+        let open = (4 * now.lead).max(NARROWEST);
         self.narrowed.map_or(open, |it| open.min(it))
     }
 
-    /// How many more may set out now. Each parcel costs the mesh signatures, so a queue in the room
-    /// waits until a good part of the window is free.
-    pub fn space(&self, cx: &Context, in_flight: u64, in_room: u64) -> u64 {
-        let width = self.width(cx);
+    /// How many more may set out now, when the oldest parcel in flight has been out for `oldest_ms`.
+    pub fn places(&self, now: &Conditions, in_flight: u64, queued: u64, oldest_ms: u64) -> u64 {
+        let width = self.width(now);
         let free = width.saturating_sub(in_flight);
-        if free < in_room.min((width / 8).max(NARROWEST / 4)) {
-            0
-        } else {
-            free
-        }
+        // Each parcel costs the mesh signatures, so a queue waits until a good part of the window is free.
+        let is_too_few = free < queued.min((width / 8).max(NARROWEST / 4));
+        // An open window takes no more while a parcel is overdue. On a thin link, its certificate may come
+        // only after the whole wave has.
+        let is_stalled = self.narrowed.is_none()
+            && self.goal_ms.is_some_and(|goal_ms| oldest_ms > goal_ms)
+            && in_flight > MOST_FOR_A_DELAY
+            && !is_last_third(now);
+        if is_too_few || is_stalled { 0 } else { free }
     }
 
-    /// Whether an open window must take no more, since a parcel has been out for longer than the goal.
-    /// On a thin link, its certificate may come only after the whole wave has.
-    pub fn is_stalled(&self, cx: &Context, in_flight: u64, oldest_ms: u64) -> bool {
-        let is_overdue = self.goal_ms.is_some_and(|goal_ms| oldest_ms > goal_ms);
-        self.narrowed.is_none() && is_overdue && in_flight > MOST_FOR_A_DELAY && !is_last_third(cx)
+    /// The same once the cutoff has come. The window is then twice as wide, since the rest will be refused.
+    pub fn last_places(&self, now: &Conditions, in_flight: u64) -> u64 {
+        (2 * self.width(now)).saturating_sub(in_flight)
     }
 
+    /// How long our latest certificate took.
     pub fn flight_ms(&self) -> u64 {
         self.flight_ms
     }
 
+    /// How long a submission that came now would queue, behind so many that state no wait and so many
+    /// that do. Those two classes take turns. At most `open` submissions have no answer yet.
+    pub fn queues(&self, now: &Conditions, in_flight: u64, queued: [u64; 2], open: u64) -> Queues {
+        let ahead = |size: u64| (queued[0] + queued[1]).min(2 * size);
+        let [unstated_ms, stated_ms] =
+            queued.map(|size| self.queue_ms(now, open.min(in_flight + ahead(size))));
+        Queues {
+            stated_ms,
+            unstated_ms,
+        }
+    }
+
     /// How long it will be until this many submissions, counting those in flight, have all set out.
-    pub fn queue_ms(&self, cx: &Context, wanting: u64) -> u64 {
+    fn queue_ms(&self, now: &Conditions, wanting: u64) -> u64 {
         // However wide the window is, our lane carries only one lead in a flight, or in a beat.
-        let (width, round_ms) = (self.width(cx), self.round_ms.max(cx.tuning.fill_ms));
-        let places = width.min(lead(cx));
+        let (width, round_ms) = (self.width(now), self.round_ms.max(now.beat_ms));
+        let places = width.min(now.lead);
         let ms_beyond = |ahead| wanting.saturating_sub(ahead) * round_ms / places;
         // Within the window, a wait for the lead that no deadline would cut short is no queue.
         match ms_beyond(places.max(NARROWEST)) {
-            ms if ms > 2 * cx.tuning.slack_ms => ms,
+            ms if ms > 2 * now.slack_ms => ms,
             _ => ms_beyond(width),
         }
     }
 
     /// Follows the round trip between certificates, which on slow links can be seconds apart.
-    pub fn on_beat(&mut self, cx: &Context, round_trip_ms: u64) {
+    pub fn on_beat(&mut self, now: &Conditions, round_trip_ms: u64) {
         match &mut self.goal_ms {
-            Some(goal) => *goal = goal_ms(cx, round_trip_ms),
+            Some(goal) => *goal = goal_ms(now, round_trip_ms),
             None => self.round_ms = round_trip_ms,
         }
     }
 
-    /// Sets the width from one parcel. `wanting` is how many are still in flight or in the room.
-    pub fn on_landing(&mut self, cx: &Context, parcel: &Landing, wanting: u64) {
-        let goal_ms = goal_ms(cx, parcel.round_trip_ms);
+    /// Sets the width from one parcel. `wanting` is how many are still in flight or queued.
+    pub fn on_landing(&mut self, now: &Conditions, parcel: &Landing, wanting: u64) {
+        let goal_ms = goal_ms(now, parcel.round_trip_ms);
         // Our own parcels pass the other lanes' that queue here. If we are the bottleneck, that would
         // hide it from us alone, and we would take more clients than anyone.
         let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);
         // The peers' flights include our holdup once, so with it twice our window narrows before theirs.
         let charged_ms = flight_ms + 2 * parcel.holdup_ms;
-        let is_quiet = parcel.in_flight <= NARROWEST / 2 && parcel.backlog_ms < cx.tuning.fill_ms;
+        let is_quiet = parcel.in_flight <= NARROWEST / 2 && parcel.backlog_ms < now.beat_ms;
         if is_quiet || flight_ms < self.quiet_ms {
             self.quiet_ms = flight_ms;
         }
@@ -121,7 +153,7 @@ impl Window {
         let fitting =
             least.max(parcel.in_flight * goal_ms / charged_ms + wanting / WANTING_PER_PLACE);
         self.narrowed = if charged_ms > goal_ms {
-            let is_late_wave = self.narrowed.is_none() && is_last_third(cx);
+            let is_late_wave = self.narrowed.is_none() && is_last_third(now);
             (wanting > 0 && !is_late_wave).then_some(fitting)
         } else {
             // A prompt parcel may only mean that the load is light, so it never narrows the window.
@@ -137,19 +169,15 @@ impl Window {
 
 /// The slack grows with the round trip. On links of 6 s, a delay of 200 ms harms nobody, and a window
 /// that narrowed for it would take 6 s to widen again.
-fn goal_ms(cx: &Context, round_trip_ms: u64) -> u64 {
-    round_trip_ms + cx.tuning.slack_ms.max(round_trip_ms / 3)
-}
-
-fn lead(cx: &Context) -> u64 {
-    cx.limits().lead_submissions.into()
+fn goal_ms(now: &Conditions, round_trip_ms: u64) -> u64 {
+    round_trip_ms + now.slack_ms.max(round_trip_ms / 3)
 }
 
 /// Whether the epoch is in its last third, which lasts while our lane may stay open.
-fn is_last_third(cx: &Context) -> bool {
-    let open_ms = cx.tuning.closing_ms().min(cx.epoch_ms() / 6);
-    let epoch = cx.genesis.epoch_at(cx.unix_ms.saturating_sub(open_ms));
-    cx.unix_ms + cx.epoch_ms() / 3 >= cx.genesis.cutoff_ms(epoch)
+fn is_last_third(now: &Conditions) -> bool {
+    let open_ms = now.overtime_ms.min(now.epoch_ms / 6);
+    let epoch = now.age_ms.saturating_sub(open_ms) / now.epoch_ms;
+    now.age_ms + now.epoch_ms / 3 >= (epoch + 1) * now.epoch_ms
 }
 
 #[cfg(test)]

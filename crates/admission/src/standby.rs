@@ -1,0 +1,124 @@
+//! Keeps the votes that were refused for want of a quorum, in case one returns before their cutoff.
+//! By then their clients may have given up, or be waiting to try again.
+//!
+//! Each client will have left its vote with many validators, who must not all pack it. So each validator
+//! sweeps the [`Ring`] from its own starting point, so slowly that the first to reach a vote has shown it to the
+//! others before they do.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use tidemark_types::{Bundle, Epoch, Submission};
+
+use crate::Ring;
+
+/// The most submissions that are kept. They take about 25 MB.
+const MOST: usize = 131_072;
+
+/// The bundles of the epoch in progress that are on standby. Their signatures have not been checked.
+#[derive(Default)]
+pub struct Standby {
+    epoch: Epoch,
+    /// By their places in the ring, and then by signature.
+    bundles: BTreeMap<(u32, [u8; 64]), Bundle>,
+    size: usize,
+    /// When the sweep began.
+    since: Option<u64>,
+}
+
+impl Standby {
+    /// Whether it has nothing for this epoch, which is in progress. What it had for any other is dropped.
+    pub fn is_empty_in(&mut self, epoch: Epoch) -> bool {
+        if self.epoch != epoch {
+            *self = Self {
+                epoch,
+                ..Self::default()
+            };
+        }
+        self.bundles.is_empty()
+    }
+
+    /// Keeps a bundle, if it is for the epoch in progress. When there are too many, those go that our
+    /// sweep would reach last.
+    pub fn keep(
+        &mut self,
+        now: Epoch,
+        ring: Ring,
+        bundle: &Bundle<impl Deref<Target = [Submission]>>,
+    ) {
+        self.is_empty_in(now);
+        if bundle.epoch() == now {
+            let key = (ring.place(bundle.submitter()), bundle.signature().0);
+            self.bundles.entry(key).or_insert_with(|| {
+                self.size += bundle.len();
+                bundle.shared()
+            });
+        }
+        while self.size > MOST
+            && let Some((_, last)) = self.bundles.pop_last()
+        {
+            self.size -= last.len();
+        }
+    }
+
+    /// Notes that nothing can be packed, so that the sweep begins again.
+    pub fn pause(&mut self) {
+        self.since = None;
+    }
+
+    /// Takes the next bundle that the sweep has reached. `lap_ms` is how long a parcel takes to be seen
+    /// by the other validators.
+    pub fn next_due(&mut self, now: u64, ring: Ring, lap_ms: u64) -> Option<Bundle> {
+        let swept_ms = now - *self.since.get_or_insert(now);
+        let reached = u64::from(ring.spacing).saturating_mul(swept_ms) / lap_ms.max(1);
+        let next = self.bundles.first_entry()?;
+        let bundle = (u64::from(next.key().0) < reached).then(|| next.remove())?;
+        self.size -= bundle.len();
+        Some(bundle)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidemark_types::{Claim, Hash, ProjectId, Signature, SubmitterId, ValidatorId};
+
+    use super::*;
+
+    fn vote(submitter: u32, epoch: u64) -> Bundle {
+        let claim = Claim {
+            project: ProjectId(0),
+            epoch: Epoch(epoch),
+            submitter: SubmitterId(submitter),
+            hash: Hash::ZERO,
+        };
+        let signature = Signature([0; 64]);
+        Submission { claim, signature }.into()
+    }
+
+    #[test]
+    fn validators_that_all_hold_the_same_votes_take_each_once_in_the_first_lap() {
+        let mut taken = Vec::new();
+        for lane in 0..4 {
+            let (ring, mut standby) = (Ring::new(ValidatorId(lane), 4), Standby::default());
+            (0..2000).for_each(|it| standby.keep(Epoch(1), ring, &vote(it % 1000, 1)));
+            assert!(standby.next_due(500, ring, 100).is_none());
+            taken.extend(std::iter::from_fn(|| standby.next_due(600, ring, 100)));
+        }
+        let submitters = BTreeSet::from_iter(taken.iter().map(Bundle::submitter));
+        assert_eq!((taken.len(), submitters.len()), (1000, 1000));
+    }
+
+    #[test]
+    fn it_keeps_a_bounded_number_of_votes_and_none_past_their_cutoff() {
+        let (ring, mut standby) = (Ring::new(ValidatorId(0), 4), Standby::default());
+        for epoch in [0, 2] {
+            standby.keep(Epoch(1), ring, &vote(0, epoch));
+        }
+        assert!(standby.is_empty_in(Epoch(1)));
+        (0..=MOST as u32).for_each(|it| standby.keep(Epoch(1), ring, &vote(it, 1)));
+        assert_eq!((standby.size, standby.bundles.len()), (MOST, MOST));
+        assert!(standby.is_empty_in(Epoch(2)));
+    }
+}

@@ -1,0 +1,56 @@
+# One queue at the door
+
+## The problem
+
+A vote passed three queues in one validator, each with a rule of its own: the [ration's](wasted-work.md), the [waiting room](waiting-room.md), and the leftovers that the lane had no
+room for. The API held a second copy of the room's rule, and the simulator ran neither that nor the ration. Most of our bugs under load came from two of these meeting.
+
+- A new connection held its loan from the ration until its votes were packed. So behind any queue, 4,096 votes were all that newcomers could have waiting, and the rest were refused
+  after a second. A crowd that fails over is all newcomers. One more rule moved them to the shorter line, and back again if that turned them out.
+- Forgeries waited in the room unchecked, and [passed for a queue](bugs/load/forgeries-pass-for-a-queue.md).
+- So did copies of votes that another lane already held, although they needed no place.
+
+## The design
+
+[The manual](../docs/overload.md) describes it. The one real change is the order: **signatures are checked before anything queues.** The rest follows from that.
+
+| because | this went |
+|---|---|
+| a deposit comes back within a beat, whatever the queue | the choice of lines for newcomers |
+| the protocol says which bundles are genuine and new | the API's table of recent receipts |
+| only bundles that need our lane are queued, each with its class and deadline | the list of leftovers, its second expiry, and routing it all again at each beat |
+| the rule is one function, and the rate limit reads no clock | the API's copy, and the ration's tasks, semaphores and wakers |
+
+The window's control law is as it was. It had been tuned against two dozen cases, and its tests moved to the new crate with the same numbers.
+
+### Options
+
+These were weighed by argument.
+
+- **The rate limit inside the state machine.** It is less code, but a flood would be parsed, and would pass through the voting thread's inbox, before it was held. So the API runs it, and the simulator has a door of its own with the same parts.
+- **The pace near the cutoff in the forecast.** A flood would then have honest votes refused, which in fact pass it by taking turns. So the forecast knows the window and the lead, and not the pace.
+- **Letting each bundle come twice for free,** so that an honest retry is no replay. A test showed that this doubles what a replayer earns. Instead we forget a bundle when we turn it out.
+
+### Wrong guesses
+
+- That a cutoff could simply refuse all that is left. In a rush, ten votes of submitters with more than five then got no receipt, where they used to get a late one.
+- That the simulator's one queue for reading could stand for the sockets' backlogs. A real server knows only of each connection's own. With that, a late wave on a slow mesh had 98.7% counted, and it had 99.5% before.
+  So the rule for a backlog, where it does apply, may well cost a fleet some votes of a late wave.
+
+## Standby
+
+After an outage, clients have spent their retries, or are waiting to try again. So a validator keeps what it refuses for want of a quorum. The danger is that each client has left its vote with nine or more
+validators, and all of them pack it when the quorum returns. So all validators sweep one ring of submitters, each from its own point, and take a round trip and two beats to reach the next one's point. With 25 validators
+around the world that is about 7 s for the whole ring. By arithmetic, 97% of the votes that nine of them hold are reached in the first 2 s.
+
+Votes on standby are unchecked, since the registry may be out of date. A forger can fill it, and it then gains nothing, but costs one worker at most.
+
+## The end of the cutoff's overtime
+
+A lane stays open while a rush is still being read, and closed at the first pause. Under load there was never a pause, since one request in a hundred comes late. Now a rush goes on only while 1/128 of what is waiting arrives
+in each pause. We did not ask the sockets whether they had been read up to the cutoff, since the simulator could not check that.
+
+## What it costs
+
+- Whatever is admitted is checked, even if it is turned out later.
+- While the window is full, votes that have been set aside get none of it.
