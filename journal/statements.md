@@ -24,6 +24,8 @@ Each honest signer has stored the batch, so the statement also [settles](readers
 - **Shares are pulled, and nothing is built unless someone asks.** Pushing each share, and repeating the last few, would make every mesh pay for trees that nobody reads. The asker's repeats also cover
   lost messages and restarts, so nothing is stored. Clients ask before the cutoff, so the ask costs them no time.
 - **A bad share mutes nobody.** It is left out for that epoch. Muting would let a fault in the tree reach the voting.
+- **The wait for a statement grows with the batch.** With at most f faults the statement always comes, and the fallback for 23,500 clients would take 8 s of a 200 Mbit/s uplink. So a validator waits 2 s,
+  and 6.8 s at 1.2 million entries, before it sends clients to the longer proofs. That rests on arithmetic, and not on a run.
 - **Only two epochs are kept.** That covers a vote that is one epoch late. Anything older gets the longer proof.
 - **One task waits for all of an epoch's requests,** so each is woken once. The older route wakes each request every 1.5 s, and then for the batch, the attestation and its turn.
 - **The simulator makes statements only if `awaits_outcomes` is set.** It computes real pairings, and all its earlier seeds stay the same. `sim/tests/sim/statements.rs` plays forgers, withholders,
@@ -67,4 +69,5 @@ stores a hash of the receipts that passed and of their era. Another receipt, or 
 ## What is left
 
 - TypeScript asks in JSON, which doubles the bytes, but spares a browser the round trip in which it asks for permission.
+- After an outage, several batches become final at once, and all but the last two get no statement. Their clients use the longer proofs.
 - A stranger can make every validator build each epoch's tree. That is bounded, and is what a crowd does anyway.

@@ -24,7 +24,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::backend::Backend;
-use crate::timers::{OUTCOME_WAIT, STALE_STATUS, STATEMENT_WAIT};
+use crate::timers::{OUTCOME_WAIT, STALE_STATUS, statement_wait};
 
 /// A proof of up to so many submitters and rows is made at once. A larger one takes its turn.
 const SMALL: usize = 32;
@@ -128,7 +128,10 @@ impl Statements {
                 break answer;
             }
             let now = Instant::now();
-            if is_final && now >= *give_up_at.get_or_insert(now + STATEMENT_WAIT) {
+            let entries = history
+                .recent(epoch)
+                .map_or(0, |it| it.header().entries.count);
+            if is_final && now >= *give_up_at.get_or_insert(now + statement_wait(entries)) {
                 break Err(no_statement());
             }
             // A validator that is behind refuses, or it would keep clients waiting for a batch that

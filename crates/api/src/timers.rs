@@ -10,8 +10,11 @@ pub const AMENDMENT_PATIENCE: Duration = Duration::from_secs(3);
 pub const RELEASE_GAP: Duration = Duration::from_millis(4);
 /// The longest that a request for outcomes waits for their batch.
 pub const OUTCOME_WAIT: Duration = Duration::from_secs(30);
-/// How long it waits for the batch's statement once the batch is final. Its client then asks for the longer proof.
-pub const STATEMENT_WAIT: Duration = Duration::from_secs(2);
+/// How long it waits for the statement of a final batch with so many entries. Its client then asks for the
+/// longer proof, and a large crowd's would take the uplink for longer than this waits.
+pub fn statement_wait(entries: u32) -> Duration {
+    (Duration::from_secs(2) + Duration::from_micros(4) * entries).min(OUTCOME_WAIT / 3)
+}
 
 // Offers of the batches that a validator wants.
 
