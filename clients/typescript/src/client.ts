@@ -1,16 +1,16 @@
 import { type AgreedOptions, type LastAgreed, lastAgreed } from "./agreed.js";
-import { ensure, ensureInput, explained, TidemarkError } from "./errors.js";
+import { ensure, ensureInput, TidemarkError } from "./errors.js";
 import { type FollowOptions, follow } from "./follow.js";
 import { field } from "./formats.js";
-import { getJson, Problem } from "./http.js";
+import { Problem } from "./http.js";
 import { checkEpoch, checkFirstEpoch, parseHash } from "./input.js";
 import { newestEpoch } from "./latest.js";
-import { checkOptions, DEFAULTS, Mesh, type MeshOptions, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
+import { checkOptions, Mesh, type MeshOptions, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
 import { statedFates } from "./outcomes.js";
 import { type ListedProject, Registry } from "./registry.js";
-import { LEAST_BYTES_A_MS, search } from "./search.js";
 import { checkReal, isSettled, newestSettledBy, settle } from "./settled.js";
+import { fetchNetwork } from "./start.js";
 import { Signed, type Submitter, submitterOf } from "./submitter.js";
 import type { Batch, Claim, Fate, FateProof, ProvedResult, SignedHeader } from "./types.js";
 
@@ -21,41 +21,23 @@ export class Client {
   readonly #registry: Registry;
   readonly #signed = new Signed();
 
-  /** `genesis` is the content of `genesis.json`: its text, its bytes or its parsed value. */
+  /** `genesis` is the content of `genesis.json`, or of its summary: its text, its bytes or its parsed value. */
   constructor(options: MeshOptions & { genesis: string | object }) {
     this.network = options?.genesis instanceof Network ? options.genesis : new Network(options?.genesis);
     this.#mesh = new Mesh(this.network, options);
     this.#registry = new Registry(this.#mesh);
   }
 
-  /** Fetches the genesis that has this hash from any of the servers. `tidemark genesis` prints the hash. */
-  static async connect(options: MeshOptions & { genesisHash: string; signal?: AbortSignal }): Promise<Client> {
-    const [hash, urls] = [parseHash(options?.genesisHash, "`genesisHash`"), checkOptions(options)];
-    const startMs = Date.now();
-    let earnedMs = 0;
-    const earn = (bytes: number) => {
-      earnedMs = Math.max(earnedMs, bytes / LEAST_BYTES_A_MS);
-    };
-    const ask = async (url: string, signal: AbortSignal) => {
-      const network = new Network(
-        Object(await getJson(url, "genesis", signal, options.maxReplyBytes ?? DEFAULTS.maxReplyBytes, earn)),
-      );
-      ensure(network.hash === hash, `Its genesis has the hash ${network.hash}.`);
-      return network;
-    };
-    const genesis = await search({
-      urls: () => urls,
-      ask,
-      failure: (reasons) => explained("unavailable", `No server has the genesis ${hash}.`, reasons),
-      patienceMs: options.patienceMs ?? DEFAULTS.patienceMs,
-      dueMs: () => Math.min(Date.now(), startMs + earnedMs),
-      once: true,
-      waitsIfBusy: true,
-      // A genesis takes megabytes, so on a slow link each further download would only delay the first.
-      hedgeMs: 5000,
-      signal: options.signal,
-    });
-    return new Client({ ...options, genesis });
+  /**
+   * Fetches the summary or the genesis that has this hash from any of the servers. `tidemark genesis` prints both
+   * hashes. A summary takes a few kilobytes, however many submitters there are.
+   */
+  static async connect(
+    options: MeshOptions & ({ summaryHash: string } | { genesisHash: string }) & { signal?: AbortSignal },
+  ): Promise<Client> {
+    const kind = options && "summaryHash" in options ? "summary" : "genesis";
+    const hash = parseHash(field(options, `${kind}Hash`) as string, `\`${kind}Hash\``);
+    return new Client({ ...options, genesis: await fetchNetwork(kind, hash, checkOptions(options), options) });
   }
 
   /** The number of the project with this name or number. To read a past `epoch`, give it: that works in an outage too. */

@@ -8,7 +8,7 @@ import type { Mesh } from "./mesh.js";
 import { compareClaims } from "./network.js";
 import { Race } from "./search.js";
 import { settle } from "./settled.js";
-import type { BatchHeader, Receipted, Submission } from "./types.js";
+import type { Receipted, Submission } from "./types.js";
 
 /** A validator's time in a healthy mesh, and the length of a round there. */
 const PROMPT_MS = 700;
@@ -162,7 +162,7 @@ export class Failover {
       if (late.length > 0) return giveUp();
       isEnding = true;
       await mesh.hearNews();
-      const isBelieved = refusal && (await this.#isInOffice(era, race.signal));
+      const isBelieved = refusal && (await mesh.isInOffice(era, race.signal));
       const isHandedOver = refusal?.code === "handed_over";
       const next = isHandedOver ? mesh.network.eras.all.find((it) => it.number > era.number) : mesh.era;
       if (next && next.number > era.number) return race.win(next);
@@ -209,19 +209,5 @@ export class Failover {
     // Such a receipt rests on its batch alone.
     if (receipted.receipt.kind === "listed") await settle(this.#mesh, receipted.receipt.batch, { signal });
     return receipted;
-  }
-
-  /** The URLs of validators that have left may be in anyone's hands, so a refusal needs a header that shows them in office. */
-  async #isInOffice(era: Era, signal: AbortSignal): Promise<boolean> {
-    const now = this.#mesh.network.epochAt();
-    if (era.number === 0 && now < era.council.limits.window) return true;
-    const check = ({ schedule }: BatchHeader) => {
-      const terms = schedule.open.find((it) => it.epoch >= now);
-      ensure(terms && terms.editions.committee.number <= era.number, "The header does not show them in office.");
-    };
-    return this.#mesh.headerThat(check, { signal, wait: false }).then(
-      () => true,
-      () => false,
-    );
   }
 }

@@ -130,6 +130,17 @@ export const charter: Format<T.Charter> = struct({
   assignments: list(list(u32)),
   registrar,
 });
+export const summary: Format<T.Summary> = struct({
+  genesis: hash,
+  start_ms: u64,
+  epoch_ms: u32,
+  limits,
+  validators,
+  coin: bytes,
+  projects: u32,
+  submitters: u32,
+  registrar,
+});
 const council = struct({
   validators,
   contacts: few(struct({ name: string, peer: string, api: string })),

@@ -1,13 +1,13 @@
 // Where the servers are, and the news of handovers and rescues that they bring.
 
 import { type Era, type Eras, faults, SMALLEST_COMMITTEE } from "./eras.js";
-import { ensureInput, explained, type Reason } from "./errors.js";
+import { ensure, ensureInput, explained, type Reason } from "./errors.js";
 import { field } from "./formats.js";
 import { Exchange, getJson, Problem, SMALL_BYTES } from "./http.js";
 import { baseUrl, parseUrl } from "./input.js";
 import type { Network } from "./network.js";
 import { type Search, search } from "./search.js";
-import type { BatchHeader, Member } from "./types.js";
+import type { BatchHeader, Council, Member } from "./types.js";
 
 /** The longest wait for an answer that the client can do without, such as news of a rescue. */
 export const QUICK_LOOK_MS = 2000;
@@ -78,8 +78,8 @@ export class Mesh {
   readonly #others: (string | undefined)[];
   /** The URL of each validator of the genesis, by its key. */
   readonly #founders = new Map<string, string>();
-  /** The URLs of later validators. They can tell of the handovers, which then say where they are. */
-  readonly #newcomers: string[] = [];
+  /** The URLs of later validators. They can tell of the handovers. Each replaces the one in the amendment that seated it. */
+  readonly #newcomers = new Map<string, string>();
   /** Where in the committee this client starts, so that clients spread over it. */
   readonly #offset = Math.random();
   /** When each server last named an era that it could not prove. */
@@ -112,7 +112,7 @@ export class Mesh {
       const founder = isList ? members[Number(name)] : members.find((it) => it.name === name);
       const url = parseUrl(text, `Validator ${name}`);
       if (founder) this.#founders.set(founder.key, url);
-      else this.#newcomers.push(url);
+      else this.#newcomers.set(name, url);
     }
   }
 
@@ -124,8 +124,11 @@ export class Mesh {
   /** The URLs of an era's validators. */
   validators({ council }: Era = this.era): string[] {
     if (!this.hasValidators) return [];
-    const urlOf = ({ name, key }: Member) =>
-      council.contacts.find((it) => it.name === name)?.api ?? this.#founders.get(key);
+    const apiIn = (it: Council | undefined, name: string) => it?.contacts.find((it) => it.name === name)?.api;
+    const urlOf = ({ name, key }: Member) => {
+      const [api, first] = [apiIn(council, name), this.network.eras.all.find((it) => apiIn(it.council, name))];
+      return (api === apiIn(first?.council, name) && this.#newcomers.get(name)) || (api ?? this.#founders.get(key));
+    };
     const urls = [...new Set(council.validators.flatMap((it) => baseUrl(urlOf(it) ?? "") ?? []))];
     return [...urls.splice(Math.floor(this.#offset * urls.length)), ...urls];
   }
@@ -137,7 +140,14 @@ export class Mesh {
 
   /** Every server. The one that answered last comes early, so that one that hangs does not delay read after read. */
   urls(first?: string): string[] {
-    const urls = [first, this.#lastServer, ...this.#others, this.#anchor, ...this.validators(), ...this.#newcomers];
+    const urls = [
+      first,
+      this.#lastServer,
+      ...this.#others,
+      this.#anchor,
+      ...this.validators(),
+      ...this.#newcomers.values(),
+    ];
     return [...new Set(urls.filter((url) => url !== undefined))];
   }
 
@@ -262,6 +272,20 @@ export class Mesh {
       return header;
     };
     return this.read("the latest batch", ask, { ...options, needs: () => 0 });
+  }
+
+  /** The URLs of validators that have left may be in anyone's hands, so their word needs a header that shows them in office. */
+  async isInOffice(era: Era, signal?: AbortSignal): Promise<boolean> {
+    const now = this.network.epochAt();
+    if (era.number === 0 && now < era.council.limits.window) return true;
+    const check = ({ schedule }: BatchHeader) => {
+      const terms = schedule.open.find((it) => it.epoch >= now);
+      ensure(terms && terms.editions.committee.number <= era.number, "The header does not show them in office.");
+    };
+    return this.headerThat(check, { signal, wait: false }).then(
+      () => true,
+      () => false,
+    );
   }
 
   /** No signature can show that a batch is the latest, but the clock can: the next epoch had not ended. */

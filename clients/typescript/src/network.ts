@@ -9,6 +9,8 @@ import { parseHash, textOf } from "./input.js";
 import { lookUp, pagedRoot, proves, provesAll } from "./merkle.js";
 import type * as T from "./types.js";
 
+/** How a summary's hash begins, so that it can be told from a genesis's. */
+const SUMMARY_MARK = "00000000";
 /** How many votes a voter is taken to cast in an epoch. */
 const USUAL_VOTES = 3;
 
@@ -17,22 +19,36 @@ const USUAL_VOTES = 3;
  * Each `verify…` takes untrusted JSON, and returns only what that proves, or throws `invalid` or `replaced`.
  */
 export class Network {
+  /** It has no names, submitters or assignments unless this `isWhole`. */
   readonly genesis: T.Charter;
+  /** Whether it was given the genesis, and not only its summary. */
+  readonly isWhole: boolean;
+  /** The hash that proves what it was given. That is the summary's own, since anyone can write `hash` into one. */
+  readonly provedBy: string;
   /** The genesis hash, which is the network's identity. */
   readonly hash: string;
   #eras: Eras;
   #crowd: { voters: number; epoch: number };
 
-  /** Takes the content of `genesis.json`: its text, its bytes or its parsed value. */
+  /** Takes the content of `genesis.json`, or of its summary: its text, its bytes or its parsed value. */
   constructor(genesis: string | object) {
     try {
       const json = typeof genesis === "string" || isBytes(genesis) ? JSON.parse(textOf(genesis)) : genesis;
-      const encoding = F.encodeUntrusted(F.charter, json, "genesis");
-      this.genesis = F.charter.decode(encoding);
+      this.isWhole = F.field(json, "genesis") === undefined;
+      let voters: number;
+      if (this.isWhole) {
+        const encoding = F.encodeUntrusted(F.charter, json, "genesis");
+        [this.genesis, this.hash] = [F.charter.decode(encoding), F.tagged("genesis", encoding)];
+        [this.provedBy, voters] = [this.hash, this.genesis.submitters.length];
+      } else {
+        const encoding = F.encodeUntrusted(F.summary, json, "summary");
+        const { genesis: hash, submitters, ...rest } = F.summary.decode(encoding);
+        [this.genesis, this.hash] = [{ ...rest, submitters: [], described: [], assignments: [] }, hash];
+        [this.provedBy, voters] = [SUMMARY_MARK + F.tagged("summary", encoding).slice(SUMMARY_MARK.length), submitters];
+      }
       ensure(this.genesis.epoch_ms > 0, "Its epochs have no length.");
-      this.hash = F.tagged("genesis", encoding);
       this.#eras = Eras.founding(this.genesis, this.hash);
-      this.#crowd = { voters: this.genesis.submitters.length, epoch: -1 };
+      this.#crowd = { voters, epoch: -1 };
     } catch (error) {
       // The parser would quote the text, which may be a key file that was given by mistake.
       const why = error instanceof SyntaxError ? "It is not JSON." : (error as Error).message;

@@ -1,10 +1,15 @@
-// Projects and submitters, from the genesis and the amendments that a final header commits to.
+// Projects and submitters, from the genesis and the amendments that a final header commits to. A client that has
+// only the summary of the genesis takes their numbers from f + 1 validators, and fetches the rest only if that fails.
 
-import { ensure, ensureInput, TidemarkError } from "./errors.js";
+import { type Eras, faults } from "./eras.js";
+import { ensure, ensureInput, type Reason, TidemarkError } from "./errors.js";
 import * as F from "./formats.js";
-import type { Mesh, ReadOptions } from "./mesh.js";
+import { Problem } from "./http.js";
+import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
+import { pause } from "./search.js";
 import { Sharing } from "./sharing.js";
-import type { BatchHeader, Project } from "./types.js";
+import { fetchNetwork } from "./start.js";
+import type { BatchHeader, Charter, Project } from "./types.js";
 
 type Change = { projects: Project[]; submitters: { submitter: number; key: string | null; projects: number[] }[] };
 
@@ -21,6 +26,10 @@ export class Registry {
   #header?: BatchHeader;
   readonly #headers = new Sharing<BatchHeader>();
   readonly #downloads = new Sharing<void>();
+  /** The numbers that f + 1 validators have given. A rescue may undo them, so each holds for one set of eras. */
+  readonly #agreed = new WeakMap<Eras, Map<string, number>>();
+  readonly #canvasses = new Sharing<number | undefined>();
+  #whole?: Charter;
 
   constructor(mesh: Mesh) {
     this.#mesh = mesh;
@@ -34,14 +43,17 @@ export class Registry {
     if (number !== undefined && number < genesis.projects) return number;
     const isIt = (it: Project) => it.name === text || it.project === number;
     const find = (change: Change) => change.projects.find(isIt)?.project;
-    return genesis.described.find(isIt)?.project ?? this.#amended(find, "project", text, options);
+    const founding = (it: Charter) => it.described.find(isIt)?.project;
+    return founding(this.#whole ?? genesis) ?? this.#lookUp(founding, find, "project", text, options);
   }
 
   /** The number of the submitter that has this key, or once had it. */
   async submitter(key: string, options: Lookup): Promise<number> {
-    const founding = this.#mesh.network.genesis.submitters.indexOf(key);
+    const founding = ({ submitters }: Charter) => [submitters.indexOf(key)].find((it) => it >= 0);
     const find = (change: Change) => change.submitters.find((it) => it.key === key)?.submitter;
-    return founding >= 0 ? founding : this.#amended(find, "submitter", key, options);
+    return (
+      founding(this.#whole ?? this.#mesh.network.genesis) ?? this.#lookUp(founding, find, "submitter", key, options)
+    );
   }
 
   async projects(options: ReadOptions): Promise<ListedProject[]> {
@@ -49,7 +61,7 @@ export class Registry {
     const latest = await mesh.headerThat((it) => mesh.checkLatest(it, startMs), options);
     await this.#findUnder(latest, (change) => void changes.push(change), options);
 
-    const { projects: length, described, submitters: keys, assignments } = mesh.network.genesis;
+    const { projects: length, described, submitters: keys, assignments } = await this.#genesis(options);
     const projects = Array.from({ length }, (_, project): Project => ({ project, name: null, access: "open" }));
     const submitters = keys.map((key: string | null, at) => ({ key, projects: assignments[at] ?? [] }));
     for (const change of [{ projects: described, submitters: [] }, ...changes.reverse()]) {
@@ -64,7 +76,50 @@ export class Registry {
     }));
   }
 
-  async #amended(
+  async #genesis({ signal }: ReadOptions): Promise<Charter> {
+    const { network, patienceMs, maxReplyBytes } = this.#mesh;
+    if (network.isWhole) return network.genesis;
+    const fetch = async (signal: AbortSignal) => {
+      const options = { patienceMs, maxReplyBytes, signal };
+      this.#whole = (await fetchNetwork("genesis", network.hash, this.#mesh.urls(), options)).genesis;
+    };
+    if (!this.#whole) await this.#downloads.join("genesis", signal, fetch);
+    return this.#whole as Charter;
+  }
+
+  /** The number that f + 1 validators in office give, if they do. It fails if a quorum know of none. */
+  async #canvass(kind: "project" | "submitter", name: string, options: ReadOptions): Promise<number | undefined> {
+    const [mesh, route, said] = [this.#mesh, `${kind}s/${name}`, new Map<string, unknown>()];
+    const { eras } = mesh.network;
+    const agreed = this.#agreed.get(eras) ?? new Map<string, number>();
+    if (agreed.has(route) || !(await mesh.isInOffice(mesh.era, options.signal))) return agreed.get(route);
+    const saying = (number: unknown) => new Set([...said.keys()].filter((url) => said.get(url) === number));
+    const ask = async (url: string, signal: AbortSignal) => {
+      const number = F.field(await mesh.get(url, route, signal), kind);
+      ensure(typeof number === "number" && number === number >>> 0, "That is no number.");
+      if (mesh.areEnough(saying(said.set(url, number).get(url)))) return number as number;
+      // A failure would bring in another validator, although those that were asked may be enough.
+      if (new Set(said.values()).size === 1) await pause(QUICK_LOOK_MS, signal);
+      throw new Problem("unconfirmed", "Too few validators have given this number.");
+    };
+    const enough = faults(mesh.era) + 1;
+    const isDenied = (reasons: Reason[] = []) =>
+      reasons.filter((it) => it.code === `unknown_${kind}`).length >= mesh.era.council.validators.length - enough + 1;
+    const read = { ...options, wait: false, urls: () => mesh.validators(), width: enough, isHopeless: isDenied };
+    const number = await mesh
+      .read(`the number of ${name}`, ask, { ...read, patienceMs: 2 * QUICK_LOOK_MS })
+      .catch((error) => {
+        if (isDenied(error?.reasons))
+          throw new TidemarkError(`unknown_${kind}`, `The registry has no such ${kind}: ${name}`);
+        return error?.code === "unavailable" ? undefined : Promise.reject(error);
+      });
+    if (mesh.network.eras !== eras) return this.#canvass(kind, name, options);
+    if (number !== undefined) this.#agreed.set(eras, (this.#agreed.get(eras) ?? agreed).set(route, number));
+    return number;
+  }
+
+  async #lookUp(
+    founding: (genesis: Charter) => number | undefined,
     find: (change: Change) => number | undefined,
     kind: "project" | "submitter",
     name: string,
@@ -78,6 +133,14 @@ export class Registry {
       this.#shared(this.#headers, what, options, (options) => mesh.headerThat(check, options, orEpoch));
     if (!this.#header || !holds(this.#header)) {
       this.#header = await headerThat(`for ${epoch}`, (it) => holds(it) || mesh.checkLatest(it, startMs), epoch);
+    }
+    if (!mesh.network.isWhole) {
+      const canvass = (options: ReadOptions) => this.#canvass(kind, name, options);
+      const agreed = mesh.hasValidators
+        ? await this.#shared(this.#canvasses, `${kind} ${name}`, options, canvass)
+        : undefined;
+      const number = agreed ?? founding(await this.#genesis(options));
+      if (number !== undefined) return number;
     }
     const known = await this.#findUnder(this.#header, find, options);
     if (known !== undefined) return known;

@@ -51,6 +51,12 @@ export class Race<V> {
   }
 }
 
+export function pause(ms: number, signal?: AbortSignal): Promise<void> {
+  const race = new Race<void>(signal);
+  race.after(ms, race.win);
+  return race.outcome;
+}
+
 export interface Search<V> {
   /** The servers, best first. The list may change meanwhile. */
   urls(): string[];

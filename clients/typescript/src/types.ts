@@ -38,6 +38,11 @@ export type Charter = {
   assignments: number[][];
   registrar: Registrar | null;
 };
+/** A genesis without its registry. `genesis` is the hash of the whole, and the two numbers count what is left out. */
+export type Summary = Omit<Charter, "submitters" | "described" | "assignments"> & {
+  genesis: string;
+  submitters: number;
+};
 export type Council = {
   validators: Member[];
   contacts: { name: string; peer: string; api: string }[];

@@ -75,6 +75,14 @@ test("the README's program runs, and the command line accepts its receipt", asyn
   await devnet.run("verify ../receipt.json --mesh mesh.json --wait");
 });
 
+test("a client that has only the hash of the summary votes on a project by its name", async () => {
+  const summaryHash = JSON.parse(await devnet.run("genesis --json")).summary_hash;
+  const client = await Client.connect({ ...options(), summaryHash });
+  const { claim } = await client.submitter(key(2)).submit(vote("project-2"));
+  expect([claim.submitter, claim.project, client.network.isWhole]).toEqual([2, 2, false]);
+  expect((await client.fate(claim)).fate).toMatch(LISTED);
+});
+
 test("the package's types serve a strict program", async () => {
   const program = `import { Client } from "tidemark-client";
     export { verifyAttestation } from "tidemark-client/attestation";

@@ -43,7 +43,7 @@ pub use log::FORMAT;
 use tidemark_http::{Ports, ServerLimits};
 use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
-use tidemark_types::files::read_genesis;
+use tidemark_types::files::read_whole_genesis;
 use tokio::sync::mpsc;
 pub use word::Word;
 
@@ -52,7 +52,7 @@ use crate::timers::{WAIT_FOR_VALIDATORS, WORD_POLL};
 
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let genesis = read_genesis(&config.genesis)?;
+    let genesis = read_whole_genesis(&config.genesis)?;
     let saved = eras::read_saved(&genesis, &config.handovers)?;
     // Bind the port before opening the folder, so that nothing on disk changes if the port is
     // taken.

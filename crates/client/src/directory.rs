@@ -17,12 +17,15 @@ const NOT_LISTED: &str = "http://not-in-mesh-json..invalid";
 /// Where to find a mesh: the content of `mesh.json`. Only the genesis has to be trusted.
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct Directory {
-    /// The genesis file. In `mesh.json`, a relative path starts from that file's folder.
+    /// The genesis file, or its summary. In `mesh.json`, a relative path starts from that file's folder.
     pub genesis: PathBuf,
     /// Each validator's base URL, in the order of the genesis.
     pub validators: Vec<String>,
     /// The anchor log's base URL.
     pub anchor: String,
+    /// The URLs of validators that joined later, by name. Each replaces the one in the amendment that seated it.
+    #[serde(skip)]
+    pub newcomers: BTreeMap<String, String>,
 }
 
 /// The format of `mesh.json` on disk.
@@ -61,10 +64,13 @@ impl Directory {
             anchor,
         } = serde_json::from_str(&json).map_err(|error| unusable(path, error))?;
         let genesis = path.with_file_name("").join(genesis);
+        let mut newcomers = BTreeMap::new();
         let validators = match validators {
             Urls::InOrder(urls) => urls,
             Urls::ByName(urls) => {
                 let founders = files::read_charter::<Founders>(&genesis)?.validators;
+                newcomers.clone_from(&urls);
+                newcomers.retain(|name, _| founders.iter().all(|it| it.name != *name));
                 in_order(urls, &founders).map_err(|name| {
                     unusable(path, format!("it has no URL for the validator {name}"))
                 })?
@@ -74,6 +80,7 @@ impl Directory {
             genesis,
             validators,
             anchor,
+            newcomers,
         })
     }
 
@@ -84,7 +91,7 @@ impl Directory {
         Ok(files::make_durable(path)?)
     }
 
-    /// Reads the genesis.
+    /// Reads the genesis, or its summary.
     pub fn read_genesis(&self) -> Result<Genesis, Error> {
         Ok(files::read_trusted_genesis(&self.genesis)?)
     }

@@ -48,7 +48,7 @@ pub(crate) struct KnownEras {
 impl KnownEras {
     pub fn new(genesis: Arc<Genesis>, log: Server) -> Arc<Self> {
         Arc::new(Self {
-            voters: genesis.registry().submitter_count().into(),
+            voters: genesis.summary().submitters.into(),
             genesis: RwLock::new(genesis),
             log,
             asked_at: Arc::default(),

@@ -1,17 +1,32 @@
 //! Gets the genesis for a client that starts from a URL.
 //!
-//! Its hash covers every submitter's key, so all of it must be read in order to trust any of it. A large
-//! one is therefore kept in the user's cache folder, and checked against the hash at each start.
+//! A client that is given the hash of the summary needs nothing more. The genesis's own hash covers every
+//! submitter's key, so all of it must then be read in order to trust any of it. A large one is therefore kept
+//! in the user's cache folder, and checked against the hash at each start.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use tidemark_types::{Genesis, Hash, files};
+use tidemark_types::{Genesis, Hash, Summary, files};
 
 use crate::{Error, Server};
 
 /// A smaller genesis is quick to fetch again.
 const WORTH_KEEPING: usize = 1 << 20;
+
+pub(crate) fn cache_folder() -> Option<PathBuf> {
+    dirs::cache_dir().map(|it| it.join("tidemark"))
+}
+
+/// The summary or the whole genesis, whichever has this hash.
+pub(crate) async fn named(server: &Server, hash: Hash) -> Result<Genesis, Error> {
+    if !hash.0.starts_with(&Summary::MARK) {
+        return obtain(server, hash, cache_folder().as_deref()).await;
+    }
+    let summary = Some(server.summary().await?).filter(|it| it.hash() == hash);
+    let genesis = summary.and_then(|it| Genesis::from_summary(it).ok());
+    genesis.ok_or_else(|| Error::OtherNetwork(server.url().into()))
+}
 
 /// The genesis with this hash, from the folder `cache`, or else from the server.
 pub(crate) async fn obtain(
@@ -117,6 +132,7 @@ mod tests {
             genesis: folder.path().join("genesis.json"),
             validators: Vec::new(),
             anchor: String::new(),
+            newcomers: Default::default(),
         };
         files::write_genesis(&directory.genesis, &charter).unwrap();
         let genesis = directory.read_genesis().unwrap();

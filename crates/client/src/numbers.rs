@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::timers::{CONFIRMATION, QUICK_LOOK};
 use crate::{Client, Error, Server, unix_ms};
 
-/// After this many look-ups, each of which asks every validator, a client reads the whole registry.
+/// After this many look-ups, each of which asks f + 1 validators, a client reads the whole registry.
 const SINGLE_LOOK_UPS: usize = 16;
 /// It waits longer if amendments have added many submitters. So many take as long to read as one look-up.
 const SUBMITTERS_A_LOOK_UP: u32 = 1000;
@@ -242,6 +242,7 @@ mod tests {
             genesis: "tests/many_keys/fleet-1/genesis.json".into(),
             validators: vec![url.clone(); 4],
             anchor: url,
+            newcomers: Default::default(),
         };
         let client = Client::open(&directory).unwrap();
         let (key, project) = (Subject::Key(&PublicKey([7; 32])), Subject::Project("later"));

@@ -3,14 +3,15 @@
 
 use std::collections::HashMap;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use rand::seq::SliceRandom;
 use tidemark_types::api::{NumbersReply, NumbersRequest};
 use tidemark_types::{Committee, Hash, ValidatorId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Client;
+use crate::canvass::Canvass;
 use crate::numbers::Subject;
 use crate::timers::{QUICK_LOOK, TIMEOUT};
 
@@ -34,14 +35,18 @@ impl Client {
     async fn witnessed(&self, subjects: &[Subject<'_>]) -> Option<Vec<Option<u32>>> {
         let (request, roster) = (&request_for(subjects), self.roster());
         let (committee, membership) = (roster.committee(), &roster.era.membership);
-        let mut asking = FuturesUnordered::new();
-        for server in committee.members().map(|it| roster.server(it)) {
-            asking.push(server.numbers(request).map(move |reply| (reply, server)));
-        }
+        let mut servers = Vec::from_iter(roster.validators().map(|it| it.1.clone()));
+        servers.shuffle(&mut rand::rng());
+        let mut asking = Canvass::of(&servers, self.genesis(), |it| {
+            it.numbers(request).map(move |reply| (reply, it))
+        });
         let (mut answers, mut heard) = (HashMap::new(), Vec::new());
         let mut stop_at = Instant::now() + TIMEOUT;
         let numbers = loop {
-            let (reply, server) = timeout_at(stop_at, asking.next()).await.ok()??;
+            // If f + 1 have not settled it, there is a denial or a lie.
+            let wanted = committee.faults().checked_sub(answers.len());
+            let wanted = wanted.map_or(committee.size(), |it| it + 1);
+            let (reply, server) = timeout_at(stop_at, asking.next(wanted)).await.ok()??;
             // The reply has told of a handover, and those who have left may never answer.
             if self.roster().era.number() > roster.era.number() {
                 return None;
@@ -58,7 +63,7 @@ impl Client {
                 }
             }
             // The rest may all be faulty.
-            if asking.len() <= committee.faults() {
+            if asking.left() <= committee.faults() {
                 if answers.is_empty() {
                     return None;
                 }

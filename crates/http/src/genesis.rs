@@ -1,4 +1,4 @@
-//! The route for the genesis, with which every client starts.
+//! The routes for the genesis and its summary, with which every client starts.
 
 use std::sync::{Arc, OnceLock};
 
@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tidemark_types::api::{BINARY, Problem};
-use tidemark_types::{Charter, encode};
+use tidemark_types::{Charter, Summary, encode};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -20,6 +20,7 @@ struct GenesisForms {
     reader: Arc<BatchReader>,
     json: OnceLock<Json>,
     binary: OnceLock<Bytes>,
+    summary: OnceLock<Json>,
 }
 
 pub(crate) fn routes(reader: Arc<BatchReader>) -> OpenApiRouter {
@@ -27,9 +28,21 @@ pub(crate) fn routes(reader: Arc<BatchReader>) -> OpenApiRouter {
         reader,
         json: OnceLock::new(),
         binary: OnceLock::new(),
+        summary: OnceLock::new(),
     };
-    let routes = OpenApiRouter::new().routes(routes!(genesis));
+    let routes = OpenApiRouter::new()
+        .routes(routes!(genesis))
+        .routes(routes!(summary));
     routes.with_state(Arc::new(forms))
+}
+
+/// The genesis without its registry, which is all that a client needs. Check its hash against one that you trust.
+#[utoipa::path(get, path = "/v1/summary", responses(
+    (status = 200, description = "The summary.", body = Summary),
+))]
+async fn summary(State(forms): State<Arc<GenesisForms>>) -> Json {
+    let write = || Json::of(&*forms.reader.source.genesis().summary());
+    forms.summary.get_or_init(write).clone()
 }
 
 /// The genesis file. Check its hash against one that you trust.

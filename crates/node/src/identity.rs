@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidemark_protocol::subset::CoinKey;
-use tidemark_types::files::{read_genesis, read_key, read_secret};
+use tidemark_types::files::{check_genesis_keys, read_key, read_secret, read_whole_genesis};
 use tidemark_types::{Council, Genesis, Hash, Member, PublicKey, SecretKey, ValidatorId};
 
 use crate::Config;
@@ -22,9 +22,13 @@ pub struct Identity {
 
 impl Identity {
     pub fn read(config: &Config) -> Result<Self> {
-        let genesis = Arc::new(read_genesis(&config.genesis)?);
+        let genesis = Arc::new(read_whole_genesis(&config.genesis)?);
         let key = read_key(&config.key)?;
         let key_folder = Arc::new(KeyFolder::open(config, genesis.hash(), &key.public())?);
+        // That takes seconds in a large network, and no validator has started without it.
+        if !key_folder.has_started() {
+            check_genesis_keys(&config.genesis, &genesis)?;
+        }
         let identity = Self {
             genesis,
             key,

@@ -96,7 +96,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
 /// The genesis and the addresses of a network, as one server gave them at an observer's last start.
 /// It needs them when that server is down, as every validator is during a rescue.
 pub fn recall_network(data_dir: &Path, network: Hash) -> Option<(Genesis, Addresses)> {
-    let genesis = files::read_genesis(&data_dir.join(GENESIS_FILE)).ok();
+    let genesis = files::read_whole_genesis(&data_dir.join(GENESIS_FILE)).ok();
     let genesis = genesis.filter(|it| it.hash() == network)?;
     let json = std::fs::read(data_dir.join(ADDRESSES_FILE)).ok()?;
     let addresses = serde_json::from_slice(&json).ok()?;

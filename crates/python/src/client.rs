@@ -142,6 +142,7 @@ impl Client {
             genesis: PathBuf::new(),
             validators,
             anchor,
+            newcomers: Default::default(),
         };
         let client = rust::Client::new(genesis.known(), &directory, Options::default());
         Ok(Self::around(client.map_err(raised)?, Some(ValidatorId(0))))

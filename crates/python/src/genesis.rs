@@ -100,7 +100,7 @@ impl Genesis {
     #[new]
     fn new(py: Python, charter: &str) -> PyResult<Self> {
         py.detach(|| {
-            types::Genesis::trusted(from_json(charter)?)
+            types::Genesis::from_json(charter)
                 .map(Self::of)
                 .map_err(invalid)
         })
@@ -114,7 +114,10 @@ impl Genesis {
     }
 
     fn charter(&self) -> String {
-        to_json(self.known().charter())
+        match self.known() {
+            known if known.is_whole() => to_json(known.charter()),
+            known => to_json(&*known.summary()),
+        }
     }
 
     fn hash(&self) -> [u8; 32] {

@@ -18,7 +18,7 @@ pub struct MeshArgs {
         default_value = "mesh.json"
     )]
     mesh: PathBuf,
-    /// The hash of the network's genesis, as `tidemark genesis` prints it.
+    /// The hash of the network's summary or genesis, as `tidemark genesis` prints it.
     #[arg(long, env = "TIDEMARK_NETWORK", value_name = "HASH")]
     network: Option<Hash>,
 }
@@ -28,6 +28,18 @@ impl MeshArgs {
     pub async fn client(&self) -> Result<Client> {
         let client = self.open().await?;
         client.refresh().await;
+        Ok(client)
+    }
+
+    /// The same for a command that needs the genesis's registry.
+    pub async fn whole_client(&self) -> Result<Client> {
+        let client = self.client().await?;
+        ensure!(
+            client.genesis().is_whole(),
+            "this needs the whole genesis, and not its summary: name that file in mesh.json, or \
+             give a URL with --network {}",
+            client.genesis().hash()
+        );
         Ok(client)
     }
 
@@ -42,7 +54,7 @@ impl MeshArgs {
     /// Opens a client that knows only the genesis, or what the validator at its URL told it.
     pub async fn open(&self) -> Result<Client> {
         if let Some(url) = self.url() {
-            let advice = "a URL proves nothing by itself: add --network, with the genesis's hash";
+            let advice = "a URL proves nothing by itself: add --network, with the summary's or the genesis's hash";
             return Ok(Client::connect(url, self.network.context(advice)?).await?);
         }
         ensure!(
@@ -53,7 +65,7 @@ impl MeshArgs {
         let client = Client::open(&Directory::load(&self.mesh)?)?;
         ensure!(
             self.network
-                .is_none_or(|network| network == client.genesis().hash()),
+                .is_none_or(|network| client.genesis().is_proved_by(network)),
             "{} is for another network",
             self.mesh.display()
         );

@@ -9,6 +9,21 @@ pub struct ParseHexError {
     pub(crate) alternative: &'static str,
 }
 
+/// Parses a string where it lies. A genesis has millions, and copying each took longer than parsing it.
+pub(crate) struct Parser<T>(pub std::marker::PhantomData<T>);
+
+impl<T: std::str::FromStr<Err = ParseHexError>> serde::de::Visitor<'_> for Parser<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a string")
+    }
+
+    fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(E::custom)
+    }
+}
+
 macro_rules! hex_bytes {
     ($(#[$doc:meta])* $name:ident, $len:literal $(, or $other:path, $pattern:literal, $called:literal)?) => {
         $(#[$doc])*
@@ -55,7 +70,7 @@ macro_rules! hex_bytes {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                deserializer.deserialize_str($crate::hex::Parser(std::marker::PhantomData))
             }
         }
     };

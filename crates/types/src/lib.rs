@@ -60,7 +60,7 @@ pub use council::{Contact, Council};
 pub use encoding::{Invalid, decode, encode};
 pub use era::{Era, Handover, News, Teller};
 pub use fate::{Fate, FateProof};
-pub use genesis::{Charter, Genesis, GenesisError, Limits, Member};
+pub use genesis::{Charter, Genesis, GenesisError, Limits, Member, Summary};
 pub use hash::Hash;
 pub use hex::ParseHexError;
 pub use ids::{Committee, Epoch, Height, ProjectId, SubmitterId, ValidatorId, ValidatorSet};

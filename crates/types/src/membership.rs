@@ -43,9 +43,9 @@ impl Membership {
     /// That is more than the largest amendment weighs.
     const RESERVED_FOR_REVOCATIONS: u64 = 64 << 20;
 
-    pub(crate) fn founded_by(charter: &Charter) -> Result<Self, GenesisError> {
+    pub(crate) fn founded_by(charter: &Charter, hash: Option<Hash>) -> Result<Self, GenesisError> {
         let (genesis_hash, council) = (
-            Hash::tagged("tidemark/v1/genesis", charter),
+            hash.unwrap_or_else(|| Hash::tagged("tidemark/v1/genesis", charter)),
             charter.council(),
         );
         Ok(Self {

@@ -44,7 +44,7 @@ class Genesis:
 
     @classmethod
     def read(cls, path: str | Path, handovers: str | Path | None = None) -> Self:
-        """Reads a genesis file, and perhaps a saved reply of the anchor log's `/v1/handovers`."""
+        """Reads a genesis or its summary, and perhaps a saved reply of the anchor log's `/v1/handovers`."""
         genesis = cls._around(_native.Genesis.read(path))
         if handovers:
             genesis.believe(load_handovers(json.loads(Path(handovers).read_bytes())), from_log=True)
@@ -60,8 +60,11 @@ class Genesis:
 
     @cached_property
     def charter(self) -> Charter:
-        """What the genesis file holds."""
-        return load(Charter, json.loads(self._native.charter()))
+        """What the genesis file holds. Raises `ValueError` if only its summary was read."""
+        parsed = json.loads(self._native.charter())
+        if "genesis" in parsed:
+            raise ValueError("this is only the summary of a genesis, which has no registry")
+        return load(Charter, parsed)
 
     @property
     def hash(self) -> bytes:

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hyper::header::{ACCEPT, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Request, Response, StatusCode};
 use tidemark_types::api::{Addresses, BINARY};
-use tidemark_types::{Charter, Hash, PublicKey, encode};
+use tidemark_types::{Charter, Hash, PublicKey, Summary, encode};
 use tokio::time::{Duration, Instant, sleep, timeout};
 
 use super::pace::Pace;
@@ -36,6 +36,12 @@ impl Server {
             true => Ok(bytes),
             false => Ok(encode(&parse::<Charter>(&bytes)?).into()),
         }
+    }
+
+    /// The summary of the genesis.
+    pub(crate) async fn summary(&self) -> Result<Summary, Error> {
+        let response = self.send_until_admitted(self.get_request("summary")?);
+        parse(&self.read_slowly(response.await?, MAX_HEADERS_BYTES).await?)
     }
 
     /// The URLs that the server publishes.

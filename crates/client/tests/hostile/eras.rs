@@ -402,6 +402,7 @@ pub fn knowing_only(founding: Arc<Genesis>, mesh: &Mesh) -> Client {
             (mesh.client.founders().validators()).map(|it| it.1.url().into()),
         ),
         anchor: mesh.client.anchor().url().into(),
+        newcomers: Default::default(),
     };
     Client::new(founding, &directory, Default::default()).unwrap()
 }
@@ -540,6 +541,7 @@ async fn a_handovers_urls_get_the_password_that_the_client_has_for_their_host() 
         genesis: "unused".into(),
         validators: vec!["http://me:hush@127.0.0.1:2/old".into(); 4],
         anchor: "http://127.0.0.1:9".into(),
+        newcomers: Default::default(),
     };
     let client = Client::new(founding, &directory, Default::default()).unwrap();
     client.learn(old.genesis);
@@ -802,4 +804,44 @@ async fn a_liar_cannot_answer_a_submission_with_an_old_receipt_that_a_rescue_has
     });
     let answer = mesh.submitter().submit(&submissions).await.remove(0);
     assert_ne!(answer.ok(), Some(void));
+}
+
+#[test]
+fn a_newcomer_is_called_at_the_url_that_mesh_json_gives_it() {
+    let (mut old, new) = (Network::new(4, 300_000), Network::new(7, 300_000));
+    let (founders, folder) = (old.genesis.clone(), tempfile::tempdir().unwrap());
+    let members = &new.genesis.council().validators;
+    let joins = |it: &&Member| founders.council().member(&it.name).is_none();
+    let newcomers = Vec::from_iter(members.iter().filter(joins).map(|it| it.name.clone()));
+    let contact = |name: &String| Contact {
+        name: name.clone(),
+        peer: "127.0.0.1:1".into(),
+        api: "http://127.0.0.1:2".into(),
+    };
+    let contacts = newcomers.iter().map(contact).collect();
+    old.hand_over_at(&new, contacts, Epoch(0), Epoch(2));
+
+    let named = (founders.council().validators.iter()).map(|it| &it.name);
+    let urls = named
+        .chain(&newcomers[..1])
+        .map(|it| (it, "http://127.0.0.1:3"));
+    let urls = std::collections::BTreeMap::from_iter(urls);
+    let mesh =
+        serde_json::json!({"genesis": "g", "validators": urls, "anchor": "http://127.0.0.1:4"});
+    files::write_genesis(&folder.path().join("g"), founders.charter()).unwrap();
+    std::fs::write(folder.path().join("mesh.json"), mesh.to_string()).unwrap();
+    let client = Client::open(&Directory::load(&folder.path().join("mesh.json")).unwrap()).unwrap();
+    client.learn(old.genesis);
+
+    let roster = client.roster();
+    let url_of = |name| {
+        roster
+            .validators()
+            .find(|it| it.0.name == name)
+            .unwrap()
+            .1
+            .url()
+    };
+    assert_eq!(url_of(&*newcomers[0]), "http://127.0.0.1:3");
+    assert_eq!(url_of(&*newcomers[1]), "http://127.0.0.1:2");
 }

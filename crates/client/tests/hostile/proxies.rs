@@ -42,6 +42,7 @@ async fn one_url_for_all_validators_gives_the_hash_unconfirmed_and_blames_no_quo
         genesis: "unused".into(),
         validators: vec![mesh.client.validator(ValidatorId(0)).url().into(); 7],
         anchor: mesh.client.anchor().url().into(),
+        newcomers: Default::default(),
     };
     let client = Client::new(mesh.client.eras(), &directory, Options::default()).unwrap();
     let found = client

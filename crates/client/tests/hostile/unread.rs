@@ -106,6 +106,7 @@ async fn a_streams_long_line_may_come_slowly_if_that_keeps_nobody_waiting() {
         genesis: "unused".into(),
         validators: vec![url.clone(); 4],
         anchor: url,
+        newcomers: Default::default(),
     };
     let client = Client::new(network.genesis, &directory, Default::default()).unwrap();
     let mut stream = client.anchor().stream(Epoch(0)).await.unwrap();

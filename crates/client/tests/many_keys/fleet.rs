@@ -27,6 +27,7 @@ pub async fn open(
         genesis: "unused".into(),
         validators: roster.validators().map(|it| it.1.url().into()).collect(),
         anchor: mesh.client.anchor().url().into(),
+        newcomers: Default::default(),
     };
     let genesis = mesh.client.genesis().clone();
     let client = tidemark_client::Client::new(genesis, &directory, Default::default())?;

@@ -5,6 +5,7 @@ mod fates;
 mod fleet;
 mod history;
 mod in_the_way;
+mod light;
 mod look_ups;
 mod merging;
 #[expect(dead_code, reason = "these tests need only a few kinds of server")]

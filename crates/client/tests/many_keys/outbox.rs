@@ -275,6 +275,7 @@ async fn a_store_of_the_format_fleet_1_opens_whole() {
         genesis: saved.join("genesis.json"),
         validators: vec![url.clone(); 4],
         anchor: url,
+        newcomers: Default::default(),
     };
     let client = tidemark_client::Client::open(&directory).unwrap();
     // Without their key, the votes are not sent.

@@ -125,6 +125,7 @@ async fn reading(network: &Network, reply: String) -> Client {
         genesis: "unused".into(),
         validators: vec![url.clone(); 4],
         anchor: url,
+        newcomers: Default::default(),
     };
     Client::new(network.genesis.clone(), &directory, Default::default()).unwrap()
 }

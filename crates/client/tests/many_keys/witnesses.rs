@@ -239,6 +239,7 @@ async fn look_up_among_leavers(teller: usize, is_fleet: bool) {
         genesis: "unused".into(),
         validators: founders.validators().map(|it| it.1.url().into()).collect(),
         anchor: mesh.client.anchor().url().into(),
+        newcomers: Default::default(),
     };
     let client = Client::new(founding, &directory, Default::default()).unwrap();
     let folder = tempdir().unwrap();

@@ -259,6 +259,7 @@ impl Network {
             genesis: GENESIS_FILE.into(),
             validators,
             anchor,
+            newcomers: Default::default(),
         };
         directory.save(&self.directory_file())?;
         Ok(Directory::load(&self.directory_file())?)

@@ -48,7 +48,7 @@ impl ProposeCommand {
             "the amendment would expire while the ceremony waits: shorten --wait"
         );
         let (enrolments, config) = (read_enrolments(&self.add)?, self.flags.resolve()?);
-        let client = self.mesh.client().await?;
+        let client = self.mesh.whole_client().await?;
         let known = client.eras();
         let present = known.newest().membership.council();
 

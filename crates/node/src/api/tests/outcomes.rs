@@ -33,6 +33,7 @@ impl Fixture {
             genesis: "unused".into(),
             validators,
             anchor: url(0),
+            newcomers: Default::default(),
         };
         Client::new(
             servers[0].handle.genesis().clone(),
