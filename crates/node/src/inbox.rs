@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_api::Deposit;
-use tidemark_protocol::{Done, Machine, Message, Packet, Seats, ShellInput};
+use tidemark_protocol::{Done, Doze, Machine, Message, Packet, Seats, ShellInput};
 use tidemark_types::{
     News, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
 };
@@ -55,6 +55,9 @@ pub struct Arrivals {
     pub connected: BTreeSet<Peer>,
     /// The peers that sent something that could not be decoded.
     pub malformed: BTreeSet<Peer>,
+    /// The packets that were left while the driver dozed, each with the time at which it came. They came
+    /// before all else.
+    pub left: Vec<(Instant, Peer, Packet, OwnedSemaphorePermit)>,
     pub packets: Vec<(Peer, Packet, OwnedSemaphorePermit)>,
     /// The results of jobs, each with the era of the seat that started it.
     pub done: Vec<(u64, Done)>,
@@ -77,6 +80,8 @@ struct InboxState {
     queued: usize,
     /// While the driver is asleep, the time at which it will wake by itself.
     deadline: Option<Instant>,
+    /// What the driver was waiting for when it last fell asleep.
+    doze: Option<Doze>,
     /// The peers whose packets the protocol is ignoring.
     muted: BTreeMap<u64, ValidatorSet>,
     pending: bool,
@@ -90,7 +95,9 @@ impl Inbox {
 
     pub fn packet(&self, from: Peer, packet: Packet, credit: OwnedSemaphorePermit) {
         let mut state = self.state.lock();
-        if !state.closed {
+        if let Some(now) = state.leaves(from, &packet) {
+            state.turn.left.push((now, from, packet, credit));
+        } else if !state.closed {
             let can_wait =
                 packet.messages.iter().all(is_routine) && state.wakes_within(PACKET_DELAY);
             state.turn.packets.push((from, packet, credit));
@@ -98,6 +105,12 @@ impl Inbox {
                 self.wake(state);
             }
         }
+    }
+
+    /// How long the sockets may go unread, if the driver dozes.
+    pub fn nap(&self) -> Option<Duration> {
+        let state = self.state.lock();
+        (state.doze.as_ref()).map(|it| Duration::from_millis(it.nap_ms))
     }
 
     pub fn malformed(&self, peer: Peer) {
@@ -197,9 +210,9 @@ impl Inbox {
 
     /// Waits until something has come or `deadline` has passed, and takes the work for one turn.
     /// Returns `None` once the inbox is closed.
-    pub fn take(&self, deadline: Instant) -> Option<Arrivals> {
+    pub fn take(&self, deadline: Instant, doze: Option<Doze>) -> Option<Arrivals> {
         let mut state = self.state.lock();
-        state.deadline = Some(deadline);
+        (state.deadline, state.doze) = (Some(deadline), doze);
         self.filled
             .wait_while_until(&mut state, |state| !state.pending, deadline);
         state.deadline = None;
@@ -231,6 +244,16 @@ impl Inbox {
 }
 
 impl InboxState {
+    /// The time now, if the driver is asleep and this packet can be left until it wakes.
+    fn leaves(&mut self, from: Peer, packet: &Packet) -> Option<Instant> {
+        // A packet must not overtake another, nor the news of its connection.
+        let is_first = !self.pending && self.turn.packets.is_empty();
+        let (deadline, doze) = (self.deadline.filter(|_| is_first)?, self.doze.as_mut()?);
+        let now = Instant::now();
+        let asleep_ms = deadline.saturating_duration_since(now).as_millis() as u64;
+        doze.leaves(from, packet, asleep_ms).then_some(now)
+    }
+
     /// Whether the driver is asleep, and will wake by itself within `delay`.
     fn wakes_within(&self, delay: Duration) -> bool {
         self.deadline
@@ -301,10 +324,13 @@ mod tests {
         inbox.connected((0, ValidatorId(1)));
 
         let never = Instant::now() + Duration::from_secs(3600);
-        let turn = inbox.take(never).unwrap();
+        let turn = inbox.take(never, None).unwrap();
         assert!(turn.connected.contains(&(0, ValidatorId(1))));
         assert_eq!(turn.calls.len(), MAX_IN_TURN / 256);
-        assert_eq!(inbox.take(never).unwrap().calls.len(), MAX_IN_TURN / 256);
+        assert_eq!(
+            inbox.take(never, None).unwrap().calls.len(),
+            MAX_IN_TURN / 256
+        );
         assert!(admits(&inbox));
     }
 
@@ -323,7 +349,7 @@ mod tests {
                 credit,
             );
             let woken = inbox.state.lock().pending;
-            assert_eq!(inbox.take(Instant::now()).unwrap().packets.len(), 1);
+            assert_eq!(inbox.take(Instant::now(), None).unwrap().packets.len(), 1);
             woken
         };
         let ack = Ack {
@@ -341,6 +367,6 @@ mod tests {
         let inbox = Inbox::default();
         inbox.close();
         let never = Instant::now() + Duration::from_secs(3600);
-        assert!(!admits(&inbox) && inbox.take(never).is_none());
+        assert!(!admits(&inbox) && inbox.take(never, None).is_none());
     }
 }

@@ -15,6 +15,8 @@ pub const PEER_SLICE: Duration = Duration::from_millis(1);
 pub const PACKET_DELAY: Duration = Duration::from_millis(3);
 /// The same for a client's call.
 pub const CALL_DELAY: Duration = Duration::from_millis(50);
+/// How long the network's thread sleeps at least, before it looks for more packets.
+pub const SHORTEST_NAP: Duration = Duration::from_millis(1);
 /// After a sync that takes longer than this, syncs move to the second thread.
 pub const SLOW_SYNC: Duration = Duration::from_millis(5);
 /// How often we look for heartbeats to repeat.
@@ -101,8 +103,9 @@ pub const STEADY_AFTER: Duration = Duration::from_secs(30);
 
 /// The round trip that is assumed until it has been measured, as the QUIC standard advises.
 pub const FIRST_ROUND_TRIP: Duration = Duration::from_millis(333);
-/// The longest that a QUIC acknowledgement waits for an outgoing packet to carry it.
-pub const ACK_AFTER: Duration = Duration::from_millis(50);
+/// The longest that a QUIC acknowledgement waits for an outgoing packet to carry it. A quiet lane sends
+/// one every 80 ms.
+pub const ACK_AFTER: Duration = Duration::from_millis(90);
 /// How long we count traffic, to tell its rate. A busy lane sends one parcel in this time.
 pub const TRAFFIC_SAMPLE: Duration = Duration::from_millis(40);
 /// Congestion control counts a round trip as at least this long.

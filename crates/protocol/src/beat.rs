@@ -57,9 +57,53 @@ impl Metronome {
     }
 }
 
-fn may_rest(cx: &Context, peers: &Peers) -> bool {
+/// Whether the committee is so large that work should wait, to be done together.
+pub(crate) fn is_worth_waiting(cx: &Context) -> bool {
     cx.committee().size() >= FEWEST_TO_WAIT
-        && 2 * beat_ms(cx, peers) + peers.distance_ms() <= cx.tuning.receipt_ms
+}
+
+fn may_rest(cx: &Context, peers: &Peers) -> bool {
+    is_worth_waiting(cx) && 2 * beat_ms(cx, peers) + peers.distance_ms() <= cx.tuning.receipt_ms
+}
+
+/// Times our heartbeats. In a large committee each falls on a beat at which no lane rests, and waits for
+/// that beat's checks, so that it shares a sync and a packet with the parcel and the acks that follow them.
+#[derive(Default)]
+pub(crate) struct HeartbeatTimer {
+    timer: PeriodicTimer,
+    /// When the heartbeat that has yet to be sent fell due.
+    due_since: Option<u64>,
+}
+
+impl HeartbeatTimer {
+    /// Whether a heartbeat falls due now. `has_news` asks for one out of turn.
+    pub fn falls_due(&mut self, cx: &mut Context, has_news: bool) -> bool {
+        let (usual_ms, resting_ms) = (cx.tuning.heartbeat_ms, 2 * cx.tuning.fill_ms);
+        let period_ms = match is_worth_waiting(cx) && resting_ms <= usual_ms {
+            true => usual_ms - usual_ms % resting_ms,
+            false => usual_ms,
+        };
+        let falls_due = self.timer.beats(cx, period_ms) || has_news;
+        if falls_due {
+            self.due_since = Some(cx.now);
+        }
+        if has_news {
+            self.due_since = Some(0);
+        }
+        falls_due
+    }
+
+    /// Whether to send it with the step that is ending.
+    pub fn leaves(&mut self, cx: &mut Context) -> bool {
+        let leaves = self.due_since.is_some_and(|since| {
+            let has_no_checks = since == cx.now && cx.out.jobs.is_empty();
+            !is_worth_waiting(cx)
+                || has_no_checks
+                || !cx.out.messages.is_empty()
+                || cx.due(since + 2 * cx.tuning.gather_ms())
+        });
+        self.due_since.take_if(|_| leaves).is_some()
+    }
 }
 
 /// How long a peer can leave our parcels unchecked without delaying our receipts, or letting the
@@ -72,7 +116,7 @@ pub(crate) fn spare_ms(
     peer: ValidatorId,
 ) -> u64 {
     let own_ms = peers.round_trip_ms(peer);
-    let Some(own_ms) = own_ms.filter(|_| cx.committee().size() >= FEWEST_TO_WAIT) else {
+    let Some(own_ms) = own_ms.filter(|_| is_worth_waiting(cx)) else {
         return 0;
     };
     let most_ms = shortest_ms(cx) * if may_rest(cx, peers) { 2 } else { 1 };
@@ -177,6 +221,27 @@ mod tests {
         cx.unix_ms = 810;
         let waits = [29, 30, 70, u64::MAX].map(|spare_ms| next_within(&cx, spare_ms));
         assert_eq!(waits, [None, Some(30), Some(70), Some(70)]);
+    }
+
+    #[test]
+    fn a_heartbeat_falls_on_a_beat_and_leaves_with_what_its_checks_send() {
+        let (mut cx, _) = validator(16, 150);
+        let mut heartbeats = |sent_after_ms: u64| {
+            let mut timer = HeartbeatTimer::default();
+            let leaves = |ms: &u64| {
+                (cx.now, cx.unix_ms, cx.out) = (*ms, *ms, Default::default());
+                if timer.falls_due(&mut cx, false) {
+                    cx.start(crate::job::Work::Free(Box::new(())));
+                }
+                if ms % 80 == sent_after_ms {
+                    cx.broadcast(crate::Message::Recall(0));
+                }
+                timer.leaves(&mut cx)
+            };
+            Vec::from_iter((240..750).filter(leaves))
+        };
+        assert_eq!(heartbeats(3), [243, 483, 723]);
+        assert_eq!(heartbeats(50), [250, 490, 730]);
     }
 
     #[test]

@@ -97,6 +97,10 @@ impl CheckQueue {
         self.queues[peer.index()].spare_ms = spare_ms;
     }
 
+    pub fn spare_ms(&self, peer: ValidatorId) -> u64 {
+        self.queues[peer.index()].spare_ms
+    }
+
     pub fn push(&mut self, cx: &Context, task: Task) {
         // Validators pack at the same moments, so it pays to wait briefly for more pushed parcels.
         // But a closing parcel, a pulled one or a recheck may be holding up the agreement.

@@ -17,6 +17,7 @@
 //! | module | what happens there |
 //! |---|---|
 //! | `machine`, `validator` | take inputs, and return output that is held back until it is synced |
+//! | `doze` | says which inputs can wait until the next step is due |
 //! | `desk`, `beat` | check a client's submission, remove duplicates, and pack it into a parcel |
 //! | [`wire`] | turns parcels and all other messages into the bytes that a link carries |
 //! | `check`, `check_queue`, `lane` | verify peers' parcels, and add them to their lanes |
@@ -41,6 +42,7 @@ mod context;
 mod debts;
 mod desk;
 mod digest;
+mod doze;
 mod epoch;
 mod event;
 mod evidence;
@@ -81,6 +83,7 @@ pub mod wire;
 
 pub use debts::Debts;
 pub use digest::{Digest, SignedDigest, Tip};
+pub use doze::Doze;
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use follower::Freshness;
 pub use horizon::{Horizon, Origin};

@@ -18,7 +18,9 @@ use tidemark_types::{
 };
 
 use crate::urgency::{SyncTimes, Urgency};
-use crate::{Channel, Done, Event, Job, Message, OldBatch, Packet, Phase, Query, Record, Server};
+use crate::{
+    Channel, Done, Doze, Event, Job, Message, OldBatch, Packet, Phase, Query, Record, Server,
+};
 
 /// The state machine that a shell drives. It is a [`Validator`](crate::Validator) or, in tests, a
 /// Byzantine wrapper around one.
@@ -41,6 +43,11 @@ pub trait Machine: Send {
         None
     }
 
+    /// Which messages need not be followed by a step at once, if any. Call this straight after a step.
+    fn doze(&self) -> Option<Doze> {
+        None
+    }
+
     /// The newest evidence against each validator that has forked.
     fn evidence(&self) -> Vec<Evidence>;
 }
@@ -60,6 +67,10 @@ impl Machine for Box<dyn Machine> {
 
     fn needed_batch(&self) -> Option<Epoch> {
         (**self).needed_batch()
+    }
+
+    fn doze(&self) -> Option<Doze> {
+        (**self).doze()
     }
 
     fn evidence(&self) -> Vec<Evidence> {

@@ -107,6 +107,11 @@ impl Crew {
         self.traffic.lock().count(bytes, Instant::now);
     }
 
+    /// Whether there is a surge.
+    pub fn is_at_work(&self) -> bool {
+        self.traffic.lock().place(Instant::now) == Place::Crew
+    }
+
     /// Wraps a task so that it runs where it is spawned, except during a surge.
     pub fn assist(&self, task: Task) -> Task {
         let (crew, owner) = (self.clone(), Owner(Arc::new(Some(task).into())));

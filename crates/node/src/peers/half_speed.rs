@@ -1,6 +1,6 @@
 //! Runs the QUIC library on a clock that goes at half speed, so that it sends fewer packets.
 //!
-//! We send each peer a packet every 40 ms anyway, and QUIC's acknowledgements could travel in
+//! We send each peer a packet every 40 or 80 ms anyway, and QUIC's acknowledgements could travel in
 //! those. But on a short path the library delays an acknowledgement by 25 ms at most, whatever its
 //! settings. So a third of all packets would hold only acknowledgements, and each of those wakes
 //! both machines. On a clock at half speed, the library's 25 ms really last 50 ms.

@@ -16,7 +16,8 @@ use std::time::Duration;
 use std::{io, iter};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tidemark_types::ValidatorId;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
@@ -98,11 +99,7 @@ impl Link {
 
             let connection = session.connection.clone();
             let carry = async {
-                let Err(error) = tokio::select! {
-                    biased;
-                    failed = self.carry(session, &deliver, origin) => failed,
-                    never = duplicate::echo(&knocks, &connection) => match never {},
-                };
+                let Err(error) = self.carry(session, &knocks, &deliver, origin).await;
                 debug!(peer = %self.peer, %error, "lost a connection");
                 // To the peer, our usual port looks like a second process beside a new one.
                 if new_port.is_none() {
@@ -112,11 +109,12 @@ impl Link {
                 self.start_afresh(LinkState::Down);
                 pending().await
             };
-            let may_be_rival;
-            (session, may_be_rival) = tokio::select! {
-                never = carry => never,
-                fresh = async { sleep_until(earliest).await; self.next(&mut source).await } => fresh,
+            let replace = async {
+                sleep_until(earliest).await;
+                self.next(&mut source).await
             };
+            let may_be_rival;
+            (session, may_be_rival) = first_of([carry.boxed(), replace.boxed()]).await;
             if may_be_rival {
                 duplicate::close_replaced(&connection, &session.connection);
             }
@@ -194,17 +192,24 @@ impl Link {
     }
 
     /// Carries both channels until anything fails.
-    async fn carry(&self, session: Session, deliver: &Deliver, origin: Instant) -> PipeError {
+    async fn carry(
+        &self,
+        session: Session,
+        knocks: &Knocks,
+        deliver: &Deliver,
+        origin: Instant,
+    ) -> PipeError {
         let [control, bulk] = &self.pipes;
         let [(control_out, control_in), (bulk_out, bulk_in)] = session.streams;
-        tokio::select! {
-            biased;
-            failed = control.write(control_out) => failed,
-            failed = control.read(control_in, deliver) => failed,
-            failed = bulk.write(bulk_out) => failed,
-            failed = bulk.read(bulk_in, deliver) => failed,
-            failed = self.watch(&session.connection, origin) => failed,
-        }
+        first_of([
+            control.write(control_out).boxed(),
+            control.read(control_in, deliver).boxed(),
+            bulk.write(bulk_out).boxed(),
+            bulk.read(bulk_in, deliver).boxed(),
+            self.watch(&session.connection, origin).boxed(),
+            duplicate::echo(knocks, &session.connection).map(Ok).boxed(),
+        ])
+        .await
     }
 
     /// Applies the [rule](super::remedy) to a live connection that has sent these packets since the
@@ -284,6 +289,13 @@ impl Link {
                 .send_if_modified(|old| std::mem::replace(old, state) != state);
         }
     }
+}
+
+/// Races futures, and polls each only when it has been woken. `select!` would poll them all for every
+/// packet, and their state has left the cache by then.
+async fn first_of<F: Future>(futures: impl IntoIterator<Item = F>) -> F::Output {
+    let mut racing = FuturesUnordered::from_iter(futures);
+    racing.next().await.expect("there are some")
 }
 
 pub type Callers = HashMap<ValidatorId, Caller>;

@@ -27,7 +27,7 @@ use crate::metrics::Metrics;
 pub struct Switchboard {
     pub introductions: Introductions,
     pub(super) endpoint: Endpoint,
-    crew: Crew,
+    pub crew: Crew,
     key: PublicKey,
     tls: Tls,
     /// The names of the peers whose addresses our operator has set. Nobody is asked where those are.

@@ -12,7 +12,7 @@ use super::Seats;
 use crate::job::JobResult;
 use crate::peers::Stamps;
 use crate::query::Source;
-use crate::{Asked, Done, Input, Machine, Message, Now, Packet, Phase, Record, Server};
+use crate::{Asked, Done, Doze, Input, Machine, Message, Now, Packet, Phase, Record, Server};
 
 /// Something that the shell has fetched or read, rather than received from a seat's peers. The shell
 /// verifies none of it.
@@ -97,6 +97,23 @@ impl<M: Machine> Seats<M> {
             input => return self.give(now, era, input),
         }
         self.follow(now);
+    }
+
+    /// Which packets the shell may leave until its next step is due. Around a handover, none.
+    pub fn doze(&self) -> Option<Doze> {
+        let only = self.seats.values().next().filter(|_| self.seats.len() == 1);
+        only?.doze()
+    }
+
+    /// Takes in a packet that a [`Doze`] has left since the steady time `came_ms`. Such packets must be
+    /// handed in before any other input, and in the order in which they came.
+    pub fn handle_left(&mut self, now: Now, came_ms: u64, era: u64, packet: Input) {
+        let left_ms = now.steady_ms.saturating_sub(came_ms);
+        let then = Now {
+            unix_ms: now.unix_ms.saturating_sub(left_ms),
+            steady_ms: now.steady_ms - left_ms,
+        };
+        self.handle(then, era, packet);
     }
 
     /// Moves what a packet says about final batches to the follower, and shows the rest to the redeemer.

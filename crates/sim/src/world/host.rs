@@ -125,6 +125,10 @@ impl Machine for Program {
         self.machine().needed_batch()
     }
 
+    fn doze(&self) -> Option<tidemark_protocol::Doze> {
+        self.machine().doze()
+    }
+
     fn evidence(&self) -> Vec<Evidence> {
         self.machine().evidence()
     }
