@@ -14,7 +14,7 @@ use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tidemark_protocol::Channel;
 use tidemark_protocol::wire::{
-    Decoder, Encoder, HEAD, MAX_PACKET, Malformed, PACKED, PLAIN, POSITION,
+    CHANGES, Decoder, Encoder, HEAD, MAX_PACKET, Malformed, PACKED, PLAIN, POSITION,
 };
 use tidemark_types::ValidatorId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -133,6 +133,11 @@ impl Pipe {
             match kind {
                 POSITION => decoder.set_position(body)?,
                 PLAIN => self.hand_over(body, &decoder, deliver).await,
+                CHANGES => {
+                    let usual = decoder.apply(body)?;
+                    work += usual.len();
+                    self.hand_over(&usual, &decoder, deliver).await;
+                }
                 PACKED => {
                     let usual = decoder.unpack(body)?;
                     work += usual.len();

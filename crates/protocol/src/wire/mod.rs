@@ -9,6 +9,7 @@
 //! | [`POSITION`] | the sender's position, for every message until the next such frame |
 //! | [`PLAIN`] | one message in its usual (Borsh) encoding |
 //! | [`PACKED`] | one message, with a short list in place of each parcel's list of submissions |
+//! | [`CHANGES`] | a heartbeat, as its changes from the last one: see `changes.rs` |
 //!
 //! A *short list* gives a bundle's signature once, and leaves out the hashes that the receiver has
 //! in a *table*: see `table.rs`. The receiver keeps three tables. Two follow the sender's own lane
@@ -22,6 +23,7 @@
 //!
 //! The write-ahead log has short lists too: see `log.rs`.
 
+mod changes;
 mod fields;
 mod lanes;
 mod log;
@@ -29,8 +31,9 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use tidemark_types::decode;
+use tidemark_types::{decode, encode};
 
+use self::changes::Last;
 pub use self::fields::{MAX_PACKET, Malformed};
 use self::fields::{put, put_number, take, take_number};
 use self::lanes::{LANE_TABLES, Place};
@@ -49,6 +52,8 @@ pub const POSITION: u8 = 0;
 pub const PLAIN: u8 = 1;
 /// The kind of frame that holds a message with parcels.
 pub const PACKED: u8 = 2;
+/// The kind of frame that holds a heartbeat.
+pub const CHANGES: u8 = 3;
 
 /// The number of the table for what is sent to one peer alone.
 const OWN_TABLE: u8 = LANE_TABLES as u8;
@@ -60,6 +65,7 @@ pub struct Encoder {
     /// The last shared list that was sent for each of the lanes' tables.
     sent: [Option<Place>; LANE_TABLES],
     own: Table,
+    heartbeat: Last,
 }
 
 impl Encoder {
@@ -76,7 +82,10 @@ impl Encoder {
             self.position = *position;
             frame(POSITION, out, |out| put(position, out));
         }
-        if message.parcels().is_empty() {
+        let heartbeat = matches!(message, Message::Heartbeat(_)).then(|| encode(message));
+        if let Some(usual) = heartbeat.filter(|it| it.len() <= changes::LONGEST) {
+            frame(CHANGES, out, |out| self.heartbeat.write(usual, out));
+        } else if message.parcels().is_empty() {
             frame(PLAIN, out, |out| put(message, out));
         } else {
             let shared = shared.filter(|list| self.advance_to(list.place));
@@ -122,6 +131,7 @@ impl Encoder {
 pub struct Decoder {
     position: Option<SignedPosition>,
     tables: [Table; LANE_TABLES + 1],
+    heartbeat: Last,
 }
 
 impl Decoder {
@@ -134,6 +144,11 @@ impl Decoder {
     pub fn set_position(&mut self, body: &[u8]) -> Result<(), Malformed> {
         self.position = decode(body).map_err(|_| Malformed)?;
         Ok(())
+    }
+
+    /// Turns a [`CHANGES`] frame into its message's usual encoding.
+    pub fn apply(&mut self, body: &[u8]) -> Result<Vec<u8>, Malformed> {
+        self.heartbeat.read(body).map(Vec::from)
     }
 
     /// Expands a [`PACKED`] frame into its message's usual encoding. Whatever counts the frame
