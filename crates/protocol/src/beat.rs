@@ -106,8 +106,8 @@ impl HeartbeatTimer {
     }
 }
 
-/// How long a peer can leave our parcels unchecked without delaying our receipts, or letting the
-/// next parcel catch up. `signers` made our latest certificate. They include distant peers only if
+/// How long a peer can leave our parcels unchecked without delaying our receipts, up to the
+/// next beat at which no lane rests. `signers` made our latest certificate. They include distant peers only if
 /// nearer ones have failed us.
 pub(crate) fn spare_ms(
     cx: &Context,
@@ -119,7 +119,10 @@ pub(crate) fn spare_ms(
     let Some(own_ms) = own_ms.filter(|_| is_worth_waiting(cx)) else {
         return 0;
     };
-    let most_ms = shortest_ms(cx) * if may_rest(cx, peers) { 2 } else { 1 };
+    let most_ms = match may_rest(cx, peers) {
+        true => 2 * shortest_ms(cx),
+        false => shortest_ms(cx).max(2 * cx.tuning.fill_ms),
+    };
     let is_nearer = |ms| ms + cx.tuning.gather_ms() < own_ms;
     if signers
         .iter()

@@ -7,10 +7,10 @@
 
 use std::collections::VecDeque;
 
-use tidemark_types::{Epoch, ParcelHeader, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Height, ParcelHeader, ValidatorId, ValidatorSet};
 
 use crate::beat::{self, WORTH_A_PARCEL};
-use crate::check::{Checked, Purpose, Task, Track};
+use crate::check::{Checked, Purpose, Task, Track, Unchecked};
 use crate::context::Context;
 use crate::job::Work;
 use crate::message::Pull;
@@ -142,6 +142,15 @@ impl CheckQueue {
         }
     }
 
+    /// Drops the rechecks of a lane's parcels below `valid`, since a certificate has overtaken them.
+    pub fn drop_rechecks(&mut self, lane: ValidatorId, epoch: Epoch, valid: Height) {
+        self.queues[lane.index()].tasks.retain(|(_, task)| {
+            let is_needed = |it: &Unchecked| it.parcel.header().height >= valid;
+            let is_recheck = matches!(task.purpose, Purpose::Recheck) && task.epoch == epoch;
+            !is_recheck || task.parcels.iter().any(is_needed)
+        });
+    }
+
     /// Drops all of a peer's waiting tasks.
     pub fn clear(&mut self, peer: ValidatorId) {
         let queue = &mut self.queues[peer.index()];
@@ -236,7 +245,6 @@ impl CheckQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::check::Unchecked;
     use crate::fixtures::{Network, claim};
     use crate::job::JobResult;
 
