@@ -105,7 +105,7 @@ pub const STEADY_AFTER: Duration = Duration::from_secs(30);
 pub const FIRST_ROUND_TRIP: Duration = Duration::from_millis(333);
 /// The longest that a QUIC acknowledgement waits for an outgoing packet to carry it. A quiet lane sends
 /// one every 80 ms.
-pub const ACK_AFTER: Duration = Duration::from_millis(90);
+pub const ACK_AFTER: Duration = Duration::from_millis(96);
 /// How long we count traffic, to tell its rate. A busy lane sends one parcel in this time.
 pub const TRAFFIC_SAMPLE: Duration = Duration::from_millis(40);
 /// Congestion control counts a round trip as at least this long.

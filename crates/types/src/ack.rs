@@ -35,9 +35,21 @@ impl Ack {
 
     /// Whether this validator signed it, for the parcel whose header has this hash.
     pub fn is_by(&self, membership: &Membership, signer: ValidatorId, parcel: Hash) -> bool {
-        membership
-            .validator_key(signer)
-            .is_some_and(|key| key.verify(membership, domain(self.valid), &parcel, &self.signature))
+        let mut checks = Checks::new(membership);
+        self.check(membership, signer, parcel, &mut checks).is_ok() && checks.all_pass()
+    }
+
+    /// Adds the signature to `checks`, for the caller to verify.
+    pub fn check(
+        &self,
+        membership: &Membership,
+        signer: ValidatorId,
+        parcel: Hash,
+        checks: &mut Checks,
+    ) -> Result<(), Invalid> {
+        let key = membership.validator_key(signer).ok_or(Invalid::Signature)?;
+        checks.push(key, domain(self.valid), &parcel, &self.signature);
+        Ok(())
     }
 }
 
@@ -95,14 +107,9 @@ impl Acks {
         {
             return Err(Invalid::Quorum);
         }
-        for (signer, signature) in self.signers.iter().zip(&self.signatures) {
-            let key = membership.validator_key(signer).ok_or(Invalid::Signature)?;
-            checks.push(
-                key,
-                domain(self.checkers.contains(signer)),
-                &parcel,
-                signature,
-            );
+        for (signer, &signature) in self.signers.iter().zip(&self.signatures) {
+            let valid = self.checkers.contains(signer);
+            Ack { valid, signature }.check(membership, signer, parcel, checks)?;
         }
         Ok(())
     }
