@@ -73,7 +73,7 @@ mod tests {
             }
             let changes = random.random_range(0..40);
             for _ in 0..changes {
-                let at = random.random_range(0..message.len().min(1 << random.random_range(0..14)));
+                let at = random.random_range(0..message.len()) >> random.random_range(0..8);
                 message[at] = random.random();
             }
             let mut body = Vec::new();

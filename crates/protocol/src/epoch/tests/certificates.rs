@@ -115,7 +115,7 @@ fn a_certificate_that_overtakes_queued_rechecks_saves_them() {
     scene.hear(LANE, scene.certificate_of(&chain[2]));
     Operation::CheckInBatch.take_count();
     scene.run(1);
-    assert_eq!(Operation::CheckInBatch.take_count(), WORTH_SHOWING.into());
+    assert_eq!(Operation::CheckInBatch.take_count(), 256);
     assert_eq!(scene.open().lanes[LANE].valid_height(), Height(4));
 }
 
