@@ -22,10 +22,11 @@ So the API spent about 45% of its time in seconds when no client had anything to
 | before | 718 | 1,209 | 9,578 |
 | no pings until an outcome is due; slots; one waker for eviction and stopping; the small certificate; a third thread | 523 | 928 | 9,088 |
 | [statements](outcomes.md), for which one task waits on behalf of all | 387 | 854 | 2,472 |
+| [the client's one rule](one-rule.md), which makes no survey; one allocation for a write | 307 | 832 | 2,412 |
 
 Each is one run, at a load average of 24 to 119 on 32 cores. The changes of the second row were not timed apart, but idle seconds fell from about 310 ms to 160, which is the pings.
 
-Four wake-ups are left. An outcome costs 44 µs, since thousands are written in a row. The other three cost about 90 each at this small load, where a thread sleeps between them and its caches go cold.
+Four wake-ups are left. An outcome costs 44 µs, since thousands are written in a row. In the third row, the other three cost about 90 each at this small load, where a thread sleeps between them and its caches go cold.
 Of what remains, `h2` has 17%, the kernel 16%, the runtime 9%, our server 8%, TLS 8%, copying 7%, the allocator 6% and the router 3%. **So we are still several times above HTTP/2's 50 µs.**
 The next large step would be to send the request for the outcome together with the votes, which saves a wake-up and a packet.
 
@@ -51,6 +52,7 @@ The heads of frames are still read as they pass, because `h2` has no limit on `S
 
 The sum for submitters is 64 KiB a connection and 1 GiB of extra slots, or 3 GB for 30,000. It is a bound as counted: a crafted connection can touch more than its slot.
 With the fifteen attacks of `crates/tidemark/tests/readers`, 140 MiB as counted was at most 218 MB in fact, in one run. It had been 218 to 229.
+The attack with cached headers turned out to keep nothing alive, since `h2` copies ordinary headers. We added one with cached paths, which cost 94 MB.
 
 With 64,000 clients on four validators, each filled its 18,976 connections, in about 800 MB, and every timely vote counted. That was one run, in which the load ran up to 2.4 s late.
 

@@ -42,8 +42,12 @@ Four validators had 200 Mbit/s each, with a kernel queue of 100 ms, and 3,000 fo
 
 | | receipt p50, p99 | receipted | worst lag | followers' Mbit/s |
 |---|---|---|---|---|
+| no followers | 33, 54 ms | | 44 ms | |
 | no order | 640, 6,958 ms | 98.4% | 860 ms | 185 |
 | the fourth rule | 38, 921 ms | all | 50 ms | 70 to 189 |
+| **the last rule** | 38, 96 ms | all | 103 ms | 136 to 189 |
+
+So followers still cost the slowest receipts about 40 ms, which is the queue by which the rate is found. The first row and the last also have later changes to the client and the protocol.
 
 **Outcomes wait only on a link that has lately been full.** Their bursts are over before the rate can rise, so on a fast link they would stay at the first rate. With pacing always on, 2,500 clients' outcomes of 7.8 kB took 253 ms at the median on loopback, against 185, in one run each.
 

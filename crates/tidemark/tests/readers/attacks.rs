@@ -85,7 +85,16 @@ pub fn all() -> Vec<Attack> {
         ),
         attack("idle HTTP/2", 14_000, http2(same("/livez").take(1), GET)),
         attack("headers that unfold", 14_000, unfolding_headers()),
-        attack("headers that keep buffers", 500, remembered_headers()),
+        attack(
+            "headers that keep buffers",
+            500,
+            remembered(&[&head(HEAD, "/livez")[..], b"\x61\x01x"].concat()),
+        ),
+        attack(
+            "paths that keep buffers",
+            500,
+            remembered(&[HEAD, b"\x86\x01\x01x\x44\x01/"].concat()),
+        ),
         attack("endless waits", 200, endless_waits(400)),
     ]
 }
@@ -189,12 +198,11 @@ fn unfolding_headers() -> Vec<u8> {
 }
 
 /// Each request has a header that the server must remember, and arrives in a buffer of its own.
-fn remembered_headers() -> Vec<u8> {
+fn remembered(block: &[u8]) -> Vec<u8> {
     let request = |stream| {
-        let block = [&head(HEAD, "/livez")[..], b"\x61\x01x"].concat();
         let padding = frame(UNKNOWN_FRAME, 0, 0, &[0; 8000]);
         [
-            frame(HEADERS, END_STREAM | END_HEADERS, stream, &block),
+            frame(HEADERS, END_STREAM | END_HEADERS, stream, block),
             padding,
         ]
         .concat()
