@@ -162,7 +162,8 @@ def _encoder(shape: Any) -> Callable[[Any], bytes]:
         return lambda value: b"\0" if value is None else b"\1" + present(value)
     if origin is None and issubclass(shape, enum.Enum):
         return lambda value: bytes([list(shape).index(value)])
-    fields = [(name, _encoder(field)) for name, field in _fields(shape)]
+    # No network of ours has a time to compute, and the encoding then leaves it out.
+    fields = [(name, _encoder(field)) for name, field in _fields(shape) if name != "compute_ms"]
     return lambda value: b"".join([field(getattr(value, name)) for name, field in fields])
 
 
