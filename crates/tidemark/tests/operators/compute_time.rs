@@ -8,6 +8,7 @@ use tidemark_client::unix_ms;
 use tidemark_types::files::read_genesis;
 use tidemark_types::{Epoch, Genesis, Hash};
 
+use crate::desk::error_of;
 use crate::network::Network;
 
 fn founded(compute_time: &str) -> (Network, Genesis) {
@@ -88,8 +89,8 @@ fn a_quick_fleet_and_a_slow_command_back_one_result_for_a_block_at_an_epochs_end
 fn the_time_to_compute_cannot_be_amended() {
     let (network, _) = founded("45s");
     let _servers = network.start();
-    let draft = "amend draft change.json --limit compute_ms=1000";
-    network
-        .outsider
-        .refuses(draft, "compute_ms can never change");
+    let desk = &network.outsider;
+    let error = error_of(&mut desk.command("amend draft change.json --limit compute_ms=1000"));
+    assert!(error.contains("compute_ms can never change"), "{error}");
+    assert!(!desk.folder.join("change.json").exists());
 }
