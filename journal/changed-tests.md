@@ -197,3 +197,5 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | About 25 tests that read or edit a parcel's submissions, and four planted bugs | A parcel is kept in columns. | Mechanical. The planted bugs are the same faults. |
 | `only_certified_parcels_are_sorted_early…`, `whatever_was_sorted_beforehand…` | The first went with the presorter. The second is `however_the_parcels_were_numbered…`. | Rightly deleted; and as strict, with the same claims and oracle. |
 | `what_many_submitters_say_is_stored_once` | It expects 20 stored snapshots, where it had 40. | Stricter. |
+| `but_padded_requests_add_up…`, `requests_that_cache_nothing…`, `a_cached_header_is_noticed…`, `a_connection_that_keeps_making_requests…` | The server no longer parses headers to guess what they keep, and gives connections [fixed slots](serving.md). | The bound on memory is stricter, and no request may be lost. **Weaker, and not restored,** in one way: when memory is scarce, a client that caches no header is now asked to reconnect, and is closed if it ignores that. |
+| `nor_does_one_that_always_has_a_request_open`, `submitters_connections_count_in_the_budget` | Expected failures that now pass. | Neither passes as it was written. The first reconnects when asked, and the second has a bound of its own, above the readers' budget. Both follow the reference as it now stands. |
