@@ -113,3 +113,43 @@ What is now the largest crowd of lone TLS clients whose worst epoch counts 99.9%
 1,500-byte packets and 0.5% loss? What is it when 8 fail at a crest? And what fills first above it?
 
 One machine still cannot say. The validators have 100 cores between them, and a crowd of 200,000 needs over 200 more to send on time.
+
+### The set-up
+
+The validators' machines and links were as before (AMD EPYC with AVX-512). A process could open 20,000 files, so a validator held at most 18,976 connections. The anchor log had two cores.
+The clients had 40 eight-core machines (`--per-region 12,7,5,4,4,3,3,2`), and the seed was 78. Each row is one run of five epochs, in which every client starts cold in the first.
+To fail 8, validators 0 to 7 were frozen at the third crest, and stayed so. These machines were again slow: at a crest the tunnel and other tenants left a validator about 2 of its 4 cores.
+
+### At "Wait longer for a large batch's statement"
+
+That commit has statements, the client's rule, one queue, slots and the small certificate. It lacks the later cuts in packets. Times are in ms.
+
+| clients | counted, first epoch | counted, worst later one | receipt p99: first, later | later outcome p99 | asks | connections a client | kB a client | MB |
+|---|---|---|---|---|---|---|---|---|
+| 200,000 | all | all | 3,957, 1,777 | 1,906 | 1.07 | 1.10 | 6.9 | 614 |
+| **300,000** | **99.938%** | all | 6,085, 2,882 | 2,909 | 1.26 | 1.04 | 8.0 | 999 |
+| **200,000, 8 failing** | all | **99.998%** | 2,917, 5,187 | 7,340 | 1.36 | 1.05 | | |
+| 250,000, 8 failing | all | 84.9% | 4,068, 13,193 | 19,552 | 2.22 | 3.07 | | |
+| 400,000, 2 gateways each | 71.6% | 0.006% | 14,547, 14,779 | 30,109 | 8.77 | 11.38 | | 1,111 |
+
+The audit found no broken promise in those five. The load was on time, except in the last, once it had collapsed. The bytes are those of the machines' interfaces, without the first epoch.
+Two more runs of 400,000 had no gateways, and were not audited. In one, the batches listed 69% of the first epoch's votes, and under 1% from the fourth.
+In the other the crowd arrived over three epochs. It held at 280,000, and collapsed once all had come. Stray packets from the run before it still reached one of its validators.
+
+**What fills first is the processors, with handshakes, and the clients then keep them full.**
+
+1. A new client's receipt takes over 2 s, so it calls a second validator. At 300,000 that doubled the connections in the first epoch, and validators reached their limit and evicted.
+2. At 400,000 nearly every client goes on to nine. A validator's machine finished about 7,000 handshakes a second, and few of them led to a receipt. Packets were lost, which began more handshakes.
+   **That did not end with the wave.** We cannot say how much of it is the tunnels, which seemed to carry about 35,000 packets a second at most. Batches stayed final within 1.7 s throughout.
+3. **Clients whose first request was slow also asked the anchor log for handovers.** That filled its connections at 200,000 already. At 300,000 a reader saw the first batch 10.9 s late, though it was final after 1.1 s and anchored after 2.2.
+4. With connections made, processors and uplinks fill together. At a later crest of 300,000, a typical machine used 3.1 of its 4 cores and sent 180 Mbit/s.
+
+This is one validator's machine, for 3 s of a wave:
+
+| | API | workers | driver | links | tunnel | idle |
+|---|---|---|---|---|---|---|
+| 200,000, the fourth wave | 14% | 8% | 6% | 4% | 17% | 39% |
+| 400,000, the first | 30% | 9% | 5% | 5% | 26% | 14% |
+
+A client cost the validators 0.9 ms of processor time in each epoch, all of them together, where it had cost 3.5. One eight-core machine kept 8,000 clients on time with half its cores.
+The load now makes each client before its first request is due, and its workers keep freed pages. We did not measure those apart from the library's own savings, which are probably most of that gain.
