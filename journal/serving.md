@@ -61,6 +61,14 @@ With 64,000 clients on four validators, each filled its 18,976 connections, in a
 A handshake waits until the requests that are ready on its thread have run. While admitted submissions would take over 50 ms to clear, each thread begins only one every 2 ms.
 A client that has hung up meanwhile costs nothing, and one that waits holds no slot.
 
+**That did not prevent a storm of handshakes at 400,000 clients,** on 25 machines with four cores. The machines were full, but hardly anything was refused for the length of admission's queue, so we think that the reading stayed low.
+Each validator accepted 5,000 to 9,000 connections a second and evicted over 100,000, of which 10,000 awaited a reply.
+
+*Wrong guess:* that a full server should spare the connections that queue for a handshake. It closed older ones instead, whose handshakes it had paid for, and whose clients came back for another. Those that have queued for 0.5 s now go first.
+Clients also prefer the suite with SHA-256, since SHA-384 took 8% of the API's time in that storm. Neither change has been measured.
+
+We did not slow handshakes whenever the table or the budget is full. That might help, but any flood could then hold all newcomers to their small share.
+
 ## A small certificate
 
 The lab's chain is P-256 throughout. But the TLS library also prefers a post-quantum key exchange, which our earlier figure of 2,392 bytes left out, and which adds 1,088 to the server's half.

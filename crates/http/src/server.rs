@@ -209,7 +209,6 @@ impl ConnectionServer {
             !is_stale
         };
         let is_wanted = || !has_hung_up(&newcomer.socket) && is_fresh();
-        client.update_slot(|it| it.is_queued = true);
         (self
             .handshakes
             .wait(is_wanted, || self.site.backlog())

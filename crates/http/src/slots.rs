@@ -42,9 +42,7 @@ pub(crate) struct Slot {
     most_requests: usize,
     /// Whether its last request was for a stream, and there was no place for that.
     pub found_no_place: bool,
-    /// Whether it is waiting for the server to begin its handshake.
-    pub is_queued: bool,
-    /// When it was accepted or left that queue.
+    /// When it was accepted, or its handshake began.
     pub opened: Instant,
     progress: Option<Instant>,
     /// When it last brought a new and genuine submission.
@@ -54,7 +52,8 @@ pub(crate) struct Slot {
 /// How much it would cost to close a connection. The first are closed first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Worth {
-    /// It is idle and has brought no vote of its own, or it has brought none for a long time.
+    /// It is idle and has brought no vote of its own, or it has brought none for a long time. One that
+    /// has long queued for its handshake is such: closing it wastes no work, and causes no second handshake.
     Unused,
     /// It is a submitter's, which can connect again before its next vote.
     Idle,
@@ -73,7 +72,6 @@ impl Slot {
             cut_off_requests: 0,
             most_requests: 0,
             found_no_place: false,
-            is_queued: false,
             opened,
             progress: None,
             earned: None,
@@ -94,8 +92,7 @@ impl Slot {
     }
 
     pub fn begin_handshake(&mut self) {
-        (self.tls_bytes, self.is_queued) = (TLS_BYTES, false);
-        self.opened = Instant::now();
+        (self.tls_bytes, self.opened) = (TLS_BYTES, Instant::now());
     }
 
     /// Records a frame of headers, and how many bytes have come since the last one began.
@@ -161,7 +158,7 @@ impl Slot {
     }
 
     pub fn worth(&self, now: Instant) -> Worth {
-        let is_busy = self.has_requests() || self.is_queued || self.idle(now) <= GRACE;
+        let is_busy = self.has_requests() || self.idle(now) <= GRACE;
         match self.earned {
             Some(earned) if now - earned > SQUATTING => Worth::Unused,
             _ if is_busy => Worth::Busy,

@@ -10,7 +10,7 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::aws_lc_rs::{default_provider, kx_group::X25519};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
+use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use tidemark_types::PublicKey;
 use tidemark_types::api::key_protocol;
 
@@ -18,6 +18,8 @@ use tidemark_types::api::key_protocol;
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut provider = default_provider();
     (provider.kx_groups).sort_by_key(|it| it.name() != X25519.name());
+    // The hash of the default suite, SHA-384, has no help from most processors.
+    (provider.cipher_suites).sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     provider.into()
 });
 
