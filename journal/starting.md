@@ -32,7 +32,7 @@ a client that has only the hash must read 32 bytes for each submitter: 32 s at 8
 - The download is binary, which halves it.
 - A large genesis is kept in the user's cache folder, and its hash is checked at each start.
 
-A second name for the network, which committed to the submitters by a Merkle root, would need no download. It was not built: users would have two hashes to tell apart.
+A second name for the network, which committed to the submitters by a Merkle root, would need no download. It was not built: users would have two hashes to tell apart. [A summary](light-start.md) has since done that.
 
 **Amendments.** A header names only the last one, so proving one name means reading all back to it. A client with its own `mesh.json` already
 believed f + 1 validators in office. One that began with a URL could not, since all its URLs may lead to one liar. Now validators sign such answers.

@@ -2,7 +2,7 @@
 //!
 //! A validator holds only so many, so a lone client must keep one, and not one for each validator that it
 //! has ever asked. Once none of its requests is under way, a client keeps those to the validator that served
-//! it last, and to others that have lately served it and not lost a request since. That leaves a fleet its own.
+//! it last, and to others that have lately served it or a read, and not lost a request since. That leaves a fleet its own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,6 +44,18 @@ impl Keeper {
     /// The validator that gave the last receipt.
     pub fn last(&self) -> Option<ValidatorId> {
         self.state.lock().last
+    }
+
+    /// Notes the server of a read, which is asked first for the next. Reads before the first receipt are
+    /// only a client's start.
+    pub fn note_read(&self, server: &Server) {
+        let (state, place) = (
+            &mut *self.state.lock(),
+            self.servers.iter().position(|it| it.is(server)),
+        );
+        if let Some(place) = place.filter(|_| state.last.is_some()) {
+            (state.wanted_at).insert(ValidatorId(place as u8), Instant::now());
+        }
     }
 
     /// Notes that a request has ended. The caller will ask those that it `named` again, whoever won.

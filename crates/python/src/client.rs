@@ -263,7 +263,7 @@ impl Client {
         let (claims, home) = (Arc::new(all(claims)), self.session().home);
         self.read(timeout, move |client| {
             let claims = claims.clone();
-            async move { Ok(to_json(&client.outcomes(&claims, home).await?)) }
+            async move { Ok(to_json(&client.outcomes_near(&claims, home).await?)) }
         })
     }
 

@@ -7,4 +7,6 @@ the epochs' times or its own number. A client that is given the file is spared t
 
 **What would fix it.** A hash that lets parts of the genesis be proved, which would change every network's name. We did not try it.
 
+**Since then,** a client that is given [the hash of the summary](../../light-start.md) is spared it too. Only one that is given the genesis's own hash still waits.
+
 **Test.** `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` is expected to fail. It shows the download, and not a late vote.

@@ -276,3 +276,16 @@ async fn a_small_crowd_comes_to_be_near_its_validators_without_waiting_for_far_o
     assert!(last.figures.asked < 1.01 && last.handshakes < 0.01);
     assert!(waves[1..].iter().all(|it| it.figures.p99 < ms(700)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_a_handover_a_client_in_a_crowd_asks_one_validator() {
+    let mesh = Mesh::new(|it| it.receipt(0, ms(0)));
+    for experience in (0..20).map(newcomer) {
+        for era in 0..3 {
+            experience.lock().enter(era, LARGE);
+            let record = mesh.request_to(ValidatorSet::EMPTY, HOME, &experience);
+            assert_eq!(record.await.asked.len(), 1);
+            sleep(100 * EPOCH).await;
+        }
+    }
+}

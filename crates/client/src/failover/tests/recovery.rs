@@ -105,3 +105,10 @@ async fn after_a_brief_outage_eight_that_stay_away_cost_no_vote_its_epoch() {
     }
     assert_eq!(lost, [0; 6]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_is_over_its_quota_everywhere_does_not_make_its_client_wait_longer() {
+    let experience = newcomer(0);
+    requests(&Mesh::new(|_| Response::OverQuota), &experience, 1).await;
+    assert_eq!(experience.lock().hedge(committee()), PROMPT);
+}
