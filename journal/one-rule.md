@@ -61,8 +61,16 @@ Both crowds are small ones, so these show staying and closing, but not patience.
 - **The code hardly shrank.** Failover, experience and the survey had 663 lines, and have 641. Closing connections takes 51 more, and there is one more timer. The list of strained validators and the rests stayed, since tests of slow links, of liars and of fleets need them.
   TypeScript's failover grew from 167 lines to 180.
 
+## A storm that outlasted its wave
+
+In the field, the rule held 200,000 clients with 1.07 asks each, and 300,000. At 400,000 the first wave's handshakes took over 2 s, so every client went on to ask nine. Their calls timed out, which passed for an outage, and the mesh never recovered.
+
+So in a large crowd, once f + 1 have been slow and none answers, a client has two tries under way at most. Liars cannot bring that about alone. But in such a jam, two silent validators can cost a vote.
+The model's storm ends with it. **The first wave still collapses,** and we have not seen the cure in the field. A slow first request also no longer calls the anchor log, which 50,000 clients had done at once.
+
 ## Wrong guesses
 
+- *Long queues call for early copies, whatever time is left.* One `busy` at the start of a spell of slow links then had later votes copied too, and a test on real processes counted 1.42 copies where 1.25 are allowed. There must be time for two queues, as before.
 - *Without a budget, nothing need follow an outage.* A mesh with 10% to spare then stayed at 87% receipted, as [twice](client-retries.md) [before](spreading.md). A client that has lost a vote sends no copy for 2 s, until four receipts have been prompt.
 - *Those four must be first tries.* A lying first validator then kept the client cautious for ever.
 - *A fleet's test of moving queues showed the old rule's usual cost.* It passed on its one seed, at 1.19 asks, and the mean of ten was 1.29. The new rule's first draft had 1.27. A prompt receipt no longer clears a name

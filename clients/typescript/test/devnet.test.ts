@@ -78,8 +78,10 @@ test("the README's program runs, and the command line accepts its receipt", asyn
 test("a client that has only the hash of the summary votes on a project by its name", async () => {
   const summaryHash = JSON.parse(await devnet.run("genesis --json")).summary_hash;
   const client = await Client.connect({ ...options(), summaryHash });
-  const { claim } = await client.submitter(key(2)).submit(vote("project-2"));
-  expect([claim.submitter, claim.project, client.network.isWhole]).toEqual([2, 2, false]);
+  const submitter = client.submitter(key(2));
+  const number = JSON.parse(options().genesis).submitters.indexOf(submitter.publicKey);
+  const { claim } = await submitter.submit(vote("project-2"));
+  expect([claim.submitter, claim.project, client.network.isWhole]).toEqual([number, 2, false]);
   expect((await client.fate(claim)).fate).toMatch(LISTED);
 });
 

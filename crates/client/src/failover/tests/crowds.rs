@@ -289,3 +289,45 @@ async fn after_a_handover_a_client_in_a_crowd_asks_one_validator() {
         }
     }
 }
+
+/// Each try waits for a handshake, of which a validator finishes 40 a second, for 200 clients. One that
+/// would wait 8 s times out, but has taken its turn all the same.
+#[tokio::test(start_paused = true)]
+async fn a_storm_of_handshakes_ends_by_itself() {
+    let mut free_at = [Duration::ZERO; VALIDATORS as usize];
+    let mesh = Mesh::new(move |it| {
+        let free_at = &mut free_at[it.validator.index()];
+        let queue = free_at.saturating_sub(it.at).min(ms(8_000)) * it.is_cold.into();
+        if it.is_cold {
+            *free_at = it.at + queue + ms(if it.epoch() == 0 { 100 } else { 25 });
+        }
+        match queue < ms(8_000) {
+            true => it.receipt(0, queue),
+            false => Response::Failure(queue),
+        }
+    });
+    let waves = waves(mesh, LARGE, EARLY_WAVE, 10).await;
+    assert!(waves[0].counted < 0.6, "there was no storm");
+    assert!(
+        waves[6..]
+            .iter()
+            .all(|it| it.counted >= 0.99 && it.handshakes < 0.5)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_links_get_no_early_copies_although_validators_were_busy_when_they_began() {
+    let experience = newcomer(0);
+    let slow = |is_busy: bool| {
+        Mesh::new(move |it| match is_busy && it.wait < EPOCH {
+            true => Response::Queue(ms(6_000)),
+            false => it.receipt(0, ms(6_000)),
+        })
+    };
+    slow(true).request(HOME, &experience).await;
+    for left in [11_000, 8_000, 4_000, 2_000] {
+        let mesh = slow(false);
+        sleep(EPOCH - ms(left)).await;
+        assert_eq!(mesh.request(HOME, &experience).await.asked.len(), 1);
+    }
+}
