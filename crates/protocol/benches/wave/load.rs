@@ -80,6 +80,7 @@ impl Network {
     /// in the next two. Of the submissions, 2% dissent, and 0.5% are joined by a forgery.
     pub fn errands(&self) -> Vec<Errand> {
         let mut rng = ChaCha8Rng::seed_from_u64(2);
+        let is_steady = crate::setting("STEADY", 0) == 1;
         let errand = |(epoch, number): (Epoch, u32)| {
             let submitter = SubmitterId(number);
             let claim = |&project: &ProjectId| Claim {
@@ -95,6 +96,7 @@ impl Network {
                 submissions.push(claims[0].sign(&self.genesis, &key("forger", number)));
             }
             let within_ms = match rng.random_range(0..1000) {
+                _ if is_steady => 0..EPOCH_MS,
                 ..600 => 3000..4000,
                 600..998 => 4000..6000,
                 _ => 6000..8000,

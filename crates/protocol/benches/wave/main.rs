@@ -11,6 +11,7 @@
 //! - `DOWN`: how many validators stop. The default is none.
 //! - `DOWN_AT`: the millisecond at which they stop, losing what they hold. The crest is at 15500.
 //! - `LAGGARD`: scales one of the slowest processors' prices again, in percent.
+//! - `STEADY`: if this is 1, the votes are spread over the whole epoch, so the mesh is busy at the cutoff.
 //! - `FLEETS`: what percentage of the submitters choose a validator by its load. The default is none.
 
 mod host;
@@ -68,7 +69,8 @@ fn start(network: &Network, id: ValidatorId) -> Host {
 }
 
 fn times_ms() -> impl Iterator<Item = u64> {
-    (TICK_MS..WAVE.next().0 * EPOCH_MS + 3000).step_by(TICK_MS as usize)
+    let after_cutoff_ms = 3000 + 6000 * setting("STEADY", 0);
+    (TICK_MS..WAVE.next().0 * EPOCH_MS + after_cutoff_ms).step_by(TICK_MS as usize)
 }
 
 fn outcome(host: &Host) -> (Hash, usize) {
