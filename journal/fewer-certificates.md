@@ -29,7 +29,7 @@ These are exact counts from that benchmark, and its model's waits. `SLOWNESS=470
 | *lost:* also put off rechecks that nobody asked for | 14.9 | 11.7 | 520, 1,856 | 852 |
 | *lost:* also let pushed parcels overtake rechecks | 15.0 | 12.0 | 552, 1,986 | 884 |
 
-The two that lost were switches that were never committed.
+The two that lost were switches that were never committed. The aim of 11 checks in a full mesh is missed. What 1 saves was not counted: by arithmetic, it is a tenth of all checks at the rated load.
 
 ## What it costs
 

@@ -38,12 +38,26 @@ All but the last two apply only among 16 validators or more.
 
 ## What they gain
 
-With 1, 2, 3, 5 and 6, `quarry` took 6.1 cores in place of 6.8, on that full machine. Steps fell from about 400 a second to 220.
+These are single runs of two epochs of `quarry` with world round trips, from development builds on that full machine. Figures are for one validator and one second.
+The last row also has [fewer certificates](fewer-certificates.md), and parcels that are kept in columns. No change was measured alone.
+
+| | processor, ms | network's part | its wake-ups | packets | steps | syncs | receipt p50, p99 | worst lag |
+|---|---|---|---|---|---|---|---|---|
+| before | 264 | 88 | 790 | 786 | 472 | 68 | 244, 321 | 570 |
+| 1, 2, 3, 5 and 6, partly traced | 218 | 57 | 291 | 693 | 220 | 64 | 249, 331 | 607 |
+| all | 217 | 61 | 271 | 625 | 225 | 64 | 246, 326 | 554 |
+
+**That is under a fifth, where the aim was half, and the receipt p99 is 5 to 7 ms worse.** We believe that the longer naps cause that, with the peers' checks that now come before our own parcel.
+Nearly a third of what is left is curve arithmetic, and a quarter is the network's thread. Both follow the number of parcels.
+
+In the simulator, the worst liars cost what they did: a median lag of 1,631 ms against 1,630, a worst of 1,880 against 1,773, and a receipt p99 of 497 against 496, over five epochs.
+Real runs of `cutoff` and `--singles` were overloaded, on a machine with five times more work than cores, and have no runs of the old code beside them. They broke no promise, and show nothing else.
 
 ## Heartbeats as changes
 
 A heartbeat has 12 bytes for each lane of each open epoch, so with 100 validators each sent about half a megabyte a second of them, by arithmetic.
 A link now sends [only the bytes that have changed](../crates/protocol/src/wire/changes.rs), and the protocol sees whole heartbeats as before.
+The fuzzer found that two bytes could then stand for 8 kB. Changes are now held to the same ratio as short lists, and padded to it.
 What remains at rest is mostly the agreement: a digest, a pick, echoes and a quorum of endorsements each grow with the committee, and go to every peer.
 We reckon those at over 100 kB a second among 100 validators, so the aim of 100 kB in all needs a change to the agreement.
 

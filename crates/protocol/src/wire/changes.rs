@@ -5,10 +5,12 @@
 //!
 //! The changes begin with the new length. Then come pairs of numbers: how many bytes are as they
 //! were, and how many new ones follow. The rest is as it was. Bytes beyond the old end were zeros.
+//! Changes may stand for no more than a short list of their length can, so empty pairs pad them.
 
 use super::fields::{Malformed, put_number, take_number};
+use super::table::MOST_EXPANSION;
 
-/// The longest message that is sent as changes. That bounds what a few bytes can stand for.
+/// The longest message that is sent as changes. That bounds what each end keeps.
 pub(super) const LONGEST: usize = 8 << 10;
 /// A new pair of numbers takes this many bytes, so a gap that is no longer is sent as it is.
 const GAP: usize = 2;
@@ -20,6 +22,7 @@ pub(super) struct Last(Vec<u8>);
 impl Last {
     /// Appends the changes that turn this into `new`, which it then becomes.
     pub fn write(&mut self, new: Vec<u8>, out: &mut Vec<u8>) {
+        let least_end = out.len() + new.len().div_ceil(MOST_EXPANSION);
         put_number(new.len() as u64, out);
         self.0.resize(new.len(), 0);
         let mut changed = (0..new.len())
@@ -36,13 +39,17 @@ impl Last {
             out.extend_from_slice(&new[start..end]);
             written = end;
         }
+        while out.len() < least_end {
+            out.extend([0, 0]);
+        }
         self.0 = new;
     }
 
     /// Applies changes, and returns the result.
     pub fn read(&mut self, mut body: &[u8]) -> Result<&[u8], Malformed> {
+        let longest = LONGEST.min(MOST_EXPANSION * body.len());
         match take_number(&mut body)? {
-            length @ ..=LONGEST => self.0.resize(length, 0),
+            length if length <= longest => self.0.resize(length, 0),
             _ => return Err(Malformed),
         }
         let mut rest = &mut self.0[..];
@@ -79,13 +86,20 @@ mod tests {
             let mut body = Vec::new();
             sender.write(message.clone(), &mut body);
             assert_eq!(receiver.read(&body), Ok(&message[..]));
-            assert!(body.len() <= 2 + 4 * changes);
+            assert!(body.len() <= 2 + (4 * changes).max(message.len() / MOST_EXPANSION));
         }
     }
 
     #[test]
+    fn a_few_bytes_cannot_stand_for_a_long_message() {
+        let read = |length| Last::default().read(&[length as u8]).map(<[u8]>::len);
+        assert_eq!(read(MOST_EXPANSION), Ok(MOST_EXPANSION));
+        assert_eq!(read(MOST_EXPANSION + 1), Err(Malformed));
+    }
+
+    #[test]
     fn changes_that_are_too_long_or_cut_short_or_pass_the_end_are_refused() {
-        let too_long = [0x81, 0x40];
+        let too_long = [&[0x81, 0x40][..], &[0; LONGEST]].concat();
         for body in [
             &too_long[..],
             &[],
