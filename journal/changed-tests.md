@@ -206,4 +206,5 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `a_fleet_of_one_key_deletes_a_receipt…` | An expected failure that now passes, with a mock that has statements. | Sound. Against servers that have none, the fleet still downloads the batch. |
 | `one_liar_that_replays_to_every_desk…`, `nor_does_a_stranger_with_twenty_thousand_keys` | No longer expected to fail. | Restored, with the same 800 ms and four seeds; and stricter. |
 | The tests of the waiting room and of leftovers | Admission is [one queue](../docs/overload.md). They read what was packed from the lane. | As strict. At an overloaded cutoff, exactly one window is still packed and one refused, but no longer all of one request. |
-| The tests of the rate limit, the window and the forecast | They moved. Three went with the loans that they described, and have successors. | The reviewer read only their author's account, and not these tests. |
+| The tests of the rate limit, the window and the forecast | They moved. Three went with the loans that they described, and have successors. | The rate limit's have the same names and assertions, but its bound on memory is now shown through a real server. Of the others the reviewer read only their author's account. |
+| Python's `test_a_liars_outcomes_do_not_freeze_the_client` | Its mock refuses a statement, so that the client comes to the lie. | As strict, and it has a twin for statements. |
