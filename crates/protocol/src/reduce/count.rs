@@ -10,8 +10,6 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::LazyLock;
-use std::thread::available_parallelism;
 
 use tidemark_types::{
     Claim, Entries, EntryRow, Epoch, Listing, ProjectResult, Snapshot, Totals, parallel,
@@ -21,10 +19,6 @@ use super::grouped::{Group, GroupedClaims};
 
 /// A part has whole groups, and about this many rows. It takes under a millisecond to count.
 pub(super) const PART_ROWS: usize = 1 << 15;
-
-/// With more than eight, the work that cannot be shared takes most of the time.
-static THREADS: LazyLock<usize> =
-    LazyLock::new(|| available_parallelism().map_or(1, |it| it.get().min(8)));
 
 /// What a batch holds besides its header.
 #[derive(Default)]
@@ -54,7 +48,8 @@ pub(super) fn count(
 ) -> Contents {
     let (snapshots, mut rows, groups) = (claims.snapshots, claims.rows, claims.groups);
     let is_late = |it: &Snapshot| it.epoch < epoch || !gives_results;
-    let counted = parallel::map(parts(&groups, &mut rows), *THREADS, |(groups, rows)| {
+    let threads = parallel::all_cores();
+    let counted = parallel::map(parts(&groups, &mut rows), threads, |(groups, rows)| {
         count_part(groups, rows, &snapshots, is_late, &is_listed)
     });
     let (mut results, mut totals, mut end) = (Vec::new(), Totals::default(), 0);
@@ -68,7 +63,7 @@ pub(super) fn count(
     }
     rows.truncate(end);
     Contents {
-        entries: Entries::new(rows, snapshots, *THREADS),
+        entries: Entries::new(rows, snapshots, threads),
         results,
         totals,
     }

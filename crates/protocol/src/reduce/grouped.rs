@@ -8,7 +8,8 @@
 use std::ops::Range;
 
 use tidemark_types::{
-    Catalogue, Claim, EntryRow, Listing, Signature, Snapshot, SnapshotList, Submission, Submissions,
+    Catalogue, Claim, EntryRow, Listing, Signature, Snapshot, SnapshotList, Submission,
+    Submissions, parallel,
 };
 
 use crate::check::Authentic;
@@ -76,7 +77,8 @@ impl GroupedClaims {
         let claimed = (0..).zip(claims).filter(|(_, claims)| **claims > 0);
         let mut sorted =
             Vec::from_iter(claimed.map(|(number, _)| (*catalogue.get(number), number)));
-        sorted.sort_unstable();
+        // There are as many snapshots as claims if no two submitters agree.
+        parallel::sort(&mut sorted, parallel::all_cores());
         let (mut new, mut places, mut end) = (Self::default(), vec![(0, 0); claims.len()], 0);
         new.snapshots.reserve_exact(sorted.len());
         for group in sorted.chunk_by(|(a, _), (b, _)| (a.project, a.epoch) == (b.project, b.epoch))
