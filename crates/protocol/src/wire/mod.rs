@@ -14,7 +14,7 @@
 //! A *short list* gives a bundle's signature once, and leaves out the hashes that the receiver has
 //! in a *table*: see `table.rs`. The receiver keeps three tables. Two follow the sender's own lane
 //! in even and in odd epochs. They are the same at every peer, so a parcel is shortened only once:
-//! see [`ShortLanes`]. The third is for what this peer alone is sent.
+//! see [`ShortLanes`]. Each is freed when its lane closes. The third is for what this peer alone is sent.
 //!
 //! A packed message begins with a byte that names its table. Then stretches of the usual encoding,
 //! each after its length, alternate with short lists. Numbers are LEB128. Unpacking gives back the
@@ -31,7 +31,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use tidemark_types::{decode, encode};
+use tidemark_types::{ParcelHeader, decode, encode};
 
 use self::changes::Last;
 pub use self::fields::{MAX_PACKET, Malformed};
@@ -166,11 +166,20 @@ impl Decoder {
             }
             usual.extend_from_slice(stretch);
             if body.is_empty() {
+                // The next list for a lane's table is the first of a lane, which relies on nothing.
+                if number != OWN_TABLE && closes_lane(&usual) {
+                    table.release();
+                }
                 return Ok(usual);
             }
             table.expand(&mut body, &mut usual)?;
         }
     }
+}
+
+/// Whether the usual encoding of a pushed parcel's message has the last parcel of a lane.
+fn closes_lane(mut usual: &[u8]) -> bool {
+    take::<(u8, ParcelHeader)>(&mut usual).is_ok_and(|(_, header)| header.closes)
 }
 
 /// Appends a frame whose body `write` appends.

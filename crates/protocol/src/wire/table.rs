@@ -35,18 +35,35 @@ const FLAG_BITS: u32 = 2;
 /// The last hash that was sent for each project. The receiver's table may hold more than the
 /// sender's, so a sender can start a new table without saying so.
 #[derive(Default)]
-pub(super) struct Table(Vec<Option<Hash>>);
+pub(super) struct Table {
+    slots: Vec<Option<Hash>>,
+    /// How many hashes it has been sent.
+    received: usize,
+}
 
 impl Table {
     fn slot(&mut self, project: ProjectId) -> &mut Option<Hash> {
         let place = project.0 as usize % PROJECTS;
-        if place >= self.0.len() {
+        if place >= self.slots.len() {
             // The rest of the capacity is not touched, so it takes no memory.
-            self.0
-                .reserve_exact((place + 1).next_power_of_two() - self.0.len());
-            self.0.resize(place + 1, None);
+            self.slots
+                .reserve_exact((place + 1).next_power_of_two() - self.slots.len());
+            self.slots.resize(place + 1, None);
         }
-        &mut self.0[place]
+        &mut self.slots[place]
+    }
+
+    /// Frees the table, on which nothing more will rely. One that has had few hashes for its size is
+    /// kept, or a liar could make us fill a megabyte for each short frame.
+    pub fn release(&mut self) {
+        if self.slots.len() <= 16 * self.received {
+            *self = Self::default();
+        }
+    }
+
+    #[cfg(test)]
+    pub fn slots(&self) -> usize {
+        self.slots.len()
     }
 
     pub fn shorten(&mut self, submissions: &Submissions, out: &mut Vec<u8>) {
@@ -116,9 +133,9 @@ impl Table {
         for _ in 0..count {
             let first: u64 = take_number(body)?;
             let project = ProjectId((first >> FLAG_BITS).try_into().map_err(|_| Malformed)?);
-            let slot = self.slot(project);
             if first & HAS_HASH != 0 {
-                *slot = Some(take(body)?);
+                *self.slot(project) = Some(take(body)?);
+                self.received += 1;
             }
             if first & HAS_SIGNATURE != 0 {
                 (submitter, signature) = (SubmitterId(take_number(body)?), take(body)?);
@@ -129,7 +146,7 @@ impl Table {
                 project,
                 epoch,
                 submitter,
-                hash: slot.ok_or(Malformed)?,
+                hash: self.slot(project).ok_or(Malformed)?,
             };
             put(&Submission { claim, signature }, usual);
         }

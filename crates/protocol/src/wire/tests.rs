@@ -206,6 +206,37 @@ fn every_message_crosses_unchanged_through_rewinds_gaps_forks_pulls_and_reconnec
     assert!(shared > 5000, "only {shared} lists were shared");
 }
 
+/// A lane of three parcels, each of which has the same claims about these projects.
+fn closed_lane(epoch: u64, projects: std::ops::Range<u32>) -> [Arc<Parcel>; 3] {
+    let claims = Vec::from_iter(projects.map(|it| submission(it, epoch, it, Hash([7; 32]))));
+    let mut lane = [0, 1, 2].map(|height| parcel(epoch, height, &claims));
+    Arc::make_mut(&mut lane[2]).signed.header.closes = true;
+    lane
+}
+
+#[test]
+fn a_closed_lanes_table_is_freed_and_the_lane_can_still_be_sent_again() {
+    let (mut lanes, mut connection) = (ShortLanes::default(), Connection::default());
+    for epoch in [0, 2] {
+        let lane = closed_lane(epoch, 0..100);
+        // The peer asks twice for a rewind, the second time to the start.
+        let sent = [0, 1, 2, 1, 2, 0, 1, 2].map(|height| {
+            connection.shares(&mut lanes, &lane[height]);
+            connection.1.tables[0].slots()
+        });
+        assert_eq!(sent, [100, 100, 0, 0, 0, 100, 100, 0]);
+    }
+}
+
+#[test]
+fn short_lanes_cannot_have_a_large_table_filled_again_and_again() {
+    let (mut lanes, mut connection) = (ShortLanes::default(), Connection::default());
+    for parcel in closed_lane(0, PROJECTS as u32 - 10..PROJECTS as u32) {
+        assert!(connection.shares(&mut lanes, &parcel));
+    }
+    assert_eq!(connection.1.tables[0].slots(), PROJECTS);
+}
+
 #[test]
 fn a_position_is_sent_only_when_it_changes() {
     let position = Position {
