@@ -1,4 +1,6 @@
-# Sorting during the epoch
+# Counting an epoch
+
+Claims were first sorted during the epoch, as most of this page describes. They are now [counted in parts](#counting-in-parts) after the cutoff.
 
 ## The problem
 
@@ -76,3 +78,25 @@ At 400,000 a second in the field, the reduction takes 1.1 s of one thread, which
 - That sorting early is free, since it is the same work done sooner. The first version cost two and a
   half times the CPU of one sort at the end, because each merge visited every group's own allocation.
 - That the reduction was nearly all of the lag's growth. On a machine short of cores it is not.
+
+## Counting in parts
+
+The merges cost three times what the reduction did, and the reduction still ran on one core. Now that [each epoch numbers its snapshots](parcel-form.md#memory), nothing is sorted ahead:
+
+1. Count the claims of each snapshot, and sort the snapshots, of which there are some 50,000 for 1.2 million claims. That gives every project its place.
+2. Move each claim to its project's place, as eight bytes: its submitter and its snapshot's rank.
+3. On up to eight cores, sort and tally each project in place, and then hash the pages. The same array becomes the batch's entries.
+
+These are nanoseconds of processor time for each vote, over all threads, in three replays of `cargo bench -p tidemark-protocol --bench wave`, with a development build on a very busy Xeon with AVX-512.
+
+| | during the epoch | after the cutoff | the driver's steps |
+|---|---|---|---|
+| before | 311, 305, 312 | 106, 102, 102 | 591, 598, 596 |
+| numbered, and counted in parts | 0 | 158, 141, 151 | 721, 689, 687 |
+
+The two rows replay different recordings, and in the second the validator checked 8% more signatures. More is done after the cutoff than before, so **with one core free the lag is a little longer,** and with two or more it should be shorter. With four validators and 1.2 million votes, four epochs' lags were 272, 293, 275 and 325 ms before, and 269, 269, 270 and 247 after.
+That is one run of each, on a machine with no core to spare.
+
+An earlier trial packed the project, the age, the submitter and the hash's number into 64 bits, and panicked on a long late window or on 131,072 hashes in a project. A row names no project or age, since its place says those, so it has no such limits.
+
+If no two submitters agree, step 1 sorts 1.2 million snapshots, which took one core 306 and 330 ms by itself. So that sort is shared among the cores too, which was not timed. Sorting 128-bit keys took 151 and 157 ms, but needs a rule for ties, which a liar can make.
