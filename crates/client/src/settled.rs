@@ -90,6 +90,15 @@ impl Client {
 
     /// Verifies a header, and returns whether any server can show, promptly, that no rescue will replace it.
     pub async fn is_settled(&self, batch: &SignedHeader) -> Result<bool, Error> {
+        self.is_settled_asking(batch, None).await
+    }
+
+    /// The same, asking first the server that gave the header. Others may have just failed to.
+    pub(crate) async fn is_settled_asking(
+        &self,
+        batch: &SignedHeader,
+        source: Option<&Server>,
+    ) -> Result<bool, Error> {
         self.verify_real(batch).await?;
         let header = &batch.header;
         if self.knows_settled(header) {
@@ -101,8 +110,10 @@ impl Client {
             in_vain.is_some_and(|(epoch, at)| epoch <= header.epoch && at.elapsed() < POLL);
         if !was_sought && !self.knows_settled(header) {
             let ask = |server| self.settle_at(server, header, ATTESTED);
+            let mut settlers = self.settlers();
+            settlers.sort_by_key(|it| !source.is_some_and(|source| it.is(source)));
             if !matches!(
-                Box::pin(self.first_answer(self.settlers(), ask)).await,
+                Box::pin(self.first_answer(settlers, ask)).await,
                 Ok(Some(()))
             ) {
                 *in_vain = Some((header.epoch, Instant::now()));
