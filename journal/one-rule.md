@@ -58,7 +58,7 @@ Both crowds are small ones, so these show staying and closing, but not patience.
   A client that never reads a batch goes by the genesis's keys for ever.
 - The epoch in which eight freeze has a p99 that is a second longer.
 - A small crowd's client has f of its votes sent twice, in the first ten minutes of each era.
-- **The code hardly shrank.** Failover, experience and the survey had 663 lines, and have 641. Closing connections takes 51 more, and there is one more timer. The list of strained validators and the rests stayed, since tests of slow links, of liars and of fleets need them.
+- **The code hardly shrank.** Failover, experience and the survey had 663 lines, and have 651. Closing connections takes 60 more, and there is one more timer. The list of strained validators and the rests stayed, since tests of slow links, of liars and of fleets need them.
   TypeScript's failover grew from 167 lines to 180.
 
 ## A storm that outlasted its wave
@@ -66,7 +66,7 @@ Both crowds are small ones, so these show staying and closing, but not patience.
 In the field, the rule held 200,000 clients with 1.07 asks each, and 300,000. At 400,000 the first wave's handshakes took over 2 s, so every client went on to ask nine. Their calls timed out, which passed for an outage, and the mesh never recovered.
 
 So in a large crowd, once f + 1 have been slow and none answers, a client has two tries under way at most. Liars cannot bring that about alone. But in such a jam, two silent validators can cost a vote.
-The model's storm ends with it. **The first wave still collapses,** and we have not seen the cure in the field. A slow first request also no longer calls the anchor log, which 50,000 clients had done at once.
+A storm in the model ends within an epoch, but we did not play it without this limit. **The first wave still collapses,** and we have not seen the cure in the field. A slow first request also no longer calls the anchor log, which 50,000 clients had done at once.
 
 ## Wrong guesses
 

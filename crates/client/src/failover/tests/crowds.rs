@@ -331,3 +331,15 @@ async fn slow_links_get_no_early_copies_although_validators_were_busy_when_they_
         assert_eq!(mesh.request(HOME, &experience).await.asked.len(), 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn once_f_plus_one_have_been_silent_a_client_in_a_crowd_asks_only_two() {
+    for experience in (0..20).map(newcomer) {
+        experience.lock().enter(0, LARGE);
+        for asked in [9, 2, 2] {
+            let mesh = Mesh::new(|_| Response::Hang);
+            let record = mesh.request_to(ValidatorSet::EMPTY, HOME, &experience);
+            assert_eq!(record.await.asked.len(), asked);
+        }
+    }
+}
