@@ -53,6 +53,7 @@ won, and our wrong guesses.
 | [overload.md](overload.md) | shedding what the mesh cannot take |
 | [gate.md](gate.md) | admission by Little's law, and telling a queue from a long link. Superseded by the next |
 | [waiting-room.md](waiting-room.md) | one window and a waiting room, in place of the gate, the door and jams |
+| [one-queue.md](one-queue.md) | one queue at the door, in place of the ration and the waiting room |
 | [review-of-admission.md](review-of-admission.md) | what a hostile review of admission and bundles found |
 | [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
 | [unread-overload.md](unread-overload.md) | an overload that the API cannot even read |
@@ -84,15 +85,18 @@ won, and our wrong guesses.
 | [request-cost.md](request-cost.md) | what a request costs at both ends of HTTP |
 | [page-faults.md](page-faults.md) | keeping freed pages for parcels, but not for floods |
 | [outcomes.md](outcomes.md) | one request for all outcomes, binary replies, and refusing at the door |
-| [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
+| [statements.md](statements.md) | outcomes in under a kilobyte, from a signed statement |
+| [reduction.md](reduction.md) | counting an epoch: first sorted ahead, now in parts |
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
 | [beat.md](beat.md) | fewer parcels in a quiet lane |
-| [parcel-form.md](parcel-form.md) | the form in which the write-ahead log keeps a parcel |
+| [parcel-form.md](parcel-form.md) | the forms in which memory and the write-ahead log keep a parcel |
 | [parcel-encoding.md](parcel-encoding.md) | encoding a parcel once for all peers |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
 | [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |
 | [packets.md](packets.md) | larger packets between validators, where the path takes them |
+| [wake-ups.md](wake-ups.md) | which messages need not wake the driver, and what shares a packet |
+| [fewer-certificates.md](fewer-certificates.md) | checking fewer certificates, and what a full mesh checks twice |
 | [link-threads.md](link-threads.md) | spare threads for the links, only during a surge |
 | [paths.md](paths.md) | replacing a network path that stops working |
 | [introductions.md](introductions.md) | finding a validator that missed a handover, and what strangers can cost the peer port |
@@ -197,6 +201,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 
 | bug | a fix | expected failure |
 |---|---|---|
+| [A crowd that is too large collapses into handshakes, and stays there](crowd-benchmark.md) | partial | none, since it takes many machines |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | none |
 | [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
@@ -208,12 +213,11 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [After an outage or a start, a slow mesh opens an epoch too late for its votes](bugs/load/epoch-opens-too-late.md) | tried | `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted` |
 | [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | partial | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
 | [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |
-| [Thousands of registered keys can crowd honest votes out](bugs/load/many-keys-crowd-out-votes.md) | not tried | `nor_does_a_stranger_with_twenty_thousand_keys` |
 | [On a slow validator, a burst of forgeries gets honest requests refused](bugs/load/forgeries-pass-for-a-queue.md) | not tried | `nor_do_they_keep_out_a_request_meanwhile` |
 | [At ten times the size, liars with long tails delay a batch by seconds](bugs/load/gluts-outgrow-the-uplink.md) | not tried | `liars_that_have_earned_long_tails_keep_the_lag_under_three_seconds_on_half_the_uplink` |
 | [After an outage, a key's timely vote is refused if its late ones use its allowance at every live validator at once](bugs/load/late-votes-fill-every-lane.md) | partial | `so_do_those_that_go_to_them_all_at_once` |
 | [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | `votes_that_were_saved_under_swapped_numbers_get_their_receipts` |
-| [A client's first vote can be late on a slow link](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
+| [A client's first vote can be late on a slow link, if it starts from the whole genesis](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
 | [A vote that is signed by mistake for an epoch two ahead bars the true one](bugs/clients/early-vote-bars-its-epoch.md) | tried | `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early` |
 
 ### The rest
@@ -232,11 +236,11 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [A restarted validator, or a newcomer, knows of no submitter's debt](bugs/bounds/restart-forgives-debts.md) | not tried | `nor_does_a_restart` |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
-| [One liar slows every batch by replaying submissions at the cutoff](bugs/load/replays-at-the-cutoff.md) | not tried | `that_liar_cannot_have_every_lane_pack_its_replays`, `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace` |
+| [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
 | [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
 | [A new client's first `fate` or `wait` waits for founders who have left](bugs/clients/new-fleet-waits-out-the-founders.md) | partial | `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly` |
-| [A fleet with a full store downloads 4 GB a day, however few keys it has](bugs/clients/full-fleet-downloads-every-batch.md) | not tried | `a_fleet_of_one_key_deletes_a_receipt_without_downloading_its_whole_batch` |
+| [A fleet of over 256 keys downloads 4 GB a day once its store is full](bugs/clients/full-fleet-downloads-every-batch.md) | partial | none |
 | [A Python fleet that is closed straight after each vote may never delete old ones](bugs/clients/short-runs-never-tidy.md) | partial | none |
 
 Receipts can also [resume late after many faults at once](bugs/stalls/receipts-resume-just-too-late.md), for the same reason as after a rescue.

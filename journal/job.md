@@ -28,3 +28,17 @@ for 5 cores across the mesh. [docs/performance.md](../docs/performance.md) has w
 We took those five steps for a floor that a real protocol would miss by two or three. It takes exactly five,
 and two of them pass through one well-placed validator, which is quicker than all-to-all. See
 [common-subset.md](common-subset.md).
+
+## The present target
+
+The mesh met those aims, and then counted a tenfold wave from fleets. Real snapshotters connect for themselves, and operators pay for each byte. So the target is now **400,000 lone clients,**
+each with three votes an epoch, TLS connections of its own, and a verified outcome. Each of 25 validators has four cores, 4 GB and 200 Mbit/s, and 8 fail at a crest.
+
+The main number is the largest crowd whose worst epoch counts 99.9%, and then its receipt p99. [crowd-benchmark.md](crowd-benchmark.md) has each trial. We also want a vote to take half the processor time that it did at `20459948`.
+
+| `quarry`, 25 validators, three runs each in turn | cores of `20459948` | cores of the commit |
+|---|---|---|
+| `d05a93ad`, with the cures for lost and wrong answers | 7.21, 6.99, 7.87 | 7.46, 7.74, 7.57 |
+| `7704b04a`, with columns, one queue, and fewer wake-ups and certificates | 6.64, 6.57, 6.95 | 5.68, 5.41, 5.66 |
+
+That is 15% less, and not half. The second commit's receipt p99 is 6 ms longer.
