@@ -7,7 +7,8 @@ use tidemark_admission::{Class, Patience, Reply, Ticket};
 use tidemark_types::{BusyReason, Epoch, Refusal, RefusalCode, Submission, ValidatorSet, bundles};
 
 use super::doubt::{final_unless, may_count_earlier};
-use super::{Desk, DeskInputs, Waiter, ring};
+use super::screening::likely_registry;
+use super::{Desk, DeskInputs, Waiter, least_retry_ms, ring};
 use crate::context::Context;
 use crate::epoch::OpenEpoch;
 use crate::job::Work;
@@ -51,7 +52,7 @@ impl Desk {
             Some(_) => Class::Stated,
             None => Class::Unstated,
         };
-        let (queues, retry_ms) = (self.queues(cx), self.retry_ms(cx));
+        let (queues, least_retry_ms) = (self.queues(cx), least_retry_ms(cx));
         let is_full = self.waiting() >= MOST_WAITING;
         let crowd = self.crowds.of(cx, &request);
         let mut slot = (self.answers).open(ticket, size, cx.now + cx.tuning.request_ms);
@@ -68,8 +69,8 @@ impl Desk {
             let admitted = match class {
                 // Orphans may have receipts already, so no overload may keep them out.
                 Class::Promised => Ok(()),
-                _ if is_full => Err(BusyReason::TooManyWaiting.retry_after(retry_ms)),
-                _ => queues.admit(patience, retry_ms),
+                _ if is_full => Err(BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))),
+                _ => queues.admit(patience, least_retry_ms),
             };
             if admitted.is_ok() && bundle.epoch() == closing_next {
                 self.rush.1 += bundle.len();
@@ -87,8 +88,10 @@ impl Desk {
                     .any(|it| may_count_earlier(epochs, &it.claim, carrier));
             let (mut key, mut is_whole) = (None, true);
             let (mut former_keys, mut unless_repeat) = (&[][..], None);
+            let registry = likely_registry(cx, epochs, carrier);
             for (member, Submission { claim, .. }) in bundle.iter().enumerate() {
-                let screened = self.screen(cx, (epochs, ledger), claim);
+                let screened =
+                    registry.and_then(|it| self.screen(cx, (epochs, ledger), (it, now), claim));
                 let screened = screened.map_err(|it| final_unless(is_key_doubtful, cx, it));
                 match screened.and_then(|pass| admitted.map(|()| pass)) {
                     Ok(pass) => {

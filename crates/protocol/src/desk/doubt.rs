@@ -22,8 +22,9 @@ pub(super) fn may_count_earlier(
     claim: &Claim,
     carrier: Epoch,
 ) -> bool {
-    let epochs = epochs.range(claim.epoch..=carrier);
-    let mut signers = epochs.map(|(_, it)| it.lanes.registry.signer(claim).ok());
-    claim.epoch < carrier
-        && (signers.next_back()).is_some_and(|last| signers.any(|it| it.is_some() && it != last))
+    claim.epoch < carrier && {
+        let epochs = epochs.range(claim.epoch..=carrier);
+        let mut signers = epochs.map(|(_, it)| it.lanes.registry.signer(claim).ok());
+        (signers.next_back()).is_some_and(|last| signers.any(|it| it.is_some() && it != last))
+    }
 }

@@ -24,19 +24,27 @@ pub(super) struct Pass<'a> {
     pub unless_repeat: Option<Refusal>,
 }
 
+/// The registry that is most likely to judge a claim that this epoch should carry.
+pub(super) fn likely_registry<'a>(
+    cx: &Context,
+    epochs: &'a BTreeMap<Epoch, OpenEpoch>,
+    carrier: Epoch,
+) -> Result<&'a Registry, Refusal> {
+    let likely = epochs.range(carrier..).next().or(epochs.last_key_value());
+    let (_, open) = likely.ok_or(RefusalCode::Recovering.retry_after(cx.tuning.silence_ms))?;
+    Ok(&open.lanes.registry)
+}
+
 impl Desk {
+    /// Screens a claim by its [likely registry](likely_registry). `now` is the epoch in progress.
     pub(super) fn screen<'a>(
         &self,
         cx: &mut Context,
         (epochs, ledger): (&'a BTreeMap<Epoch, OpenEpoch>, &Ledger),
+        (registry, now): (&'a Registry, Epoch),
         claim: &Claim,
     ) -> Result<Pass<'a>, Refusal> {
-        let now = cx.genesis.epoch_at(cx.unix_ms);
-        let likely = epochs.range(claim.epoch.max(now)..).next();
-        let likely = likely.or(epochs.last_key_value());
-        let (_, open) = likely.ok_or(RefusalCode::Recovering.retry_after(cx.tuning.silence_ms))?;
-        let registry = &open.lanes.registry;
-        let judged = self.judge(cx, registry, claim);
+        let judged = self.judge(cx, (registry, now), claim);
         let mut former_keys = registry.former_keys(claim.submitter);
         let has_changed = judged.is_err() || !former_keys.is_empty();
         let may_be_repeat = has_changed
@@ -67,10 +75,10 @@ impl Desk {
     fn judge(
         &self,
         cx: &mut Context,
-        registry: &Registry,
+        (registry, now): (&Registry, Epoch),
         claim: &Claim,
     ) -> Result<PublicKey, Refusal> {
-        let (key, now) = (*registry.signer(claim)?, cx.genesis.epoch_at(cx.unix_ms));
+        let key = *registry.signer(claim)?;
         let until = |cx: &Context, epoch| cx.genesis.start_ms(epoch).saturating_sub(cx.unix_ms);
         let early_ms = until(cx, claim.epoch);
         if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
