@@ -23,6 +23,35 @@ room for. The API held a second copy of the room's rule, and the simulator ran n
 
 The window's control law is as it was. It had been tuned against two dozen cases, and its tests moved to the new crate with the same numbers.
 
+### What it changed in the simulator
+
+These are single runs of the simulator's tests, with the clients from before [the one rule](one-rule.md). They show all the changes on this page together.
+
+| | before | after |
+|---|---|---|
+| a stranger with 20,000 keys: honest votes counted | 98.0% | 100% |
+| a wave that queues: receipt p99, ms | 1,087 | 1,085 |
+| a wave whose eight busiest validators fail: p99 | 2,243 | 2,071 |
+| a wave with f frozen and one slow: counted | 99.85% | 99.94% |
+| a late wave on a slow mesh: counted | 99.52% | 99.49% |
+| a quarter of the votes in the last 200 ms: worst lag; those counted; p99 | 528; 99.1%; 433 | 507; 98.8%; 459 |
+| an overload that validators cannot read: the third epoch after it; worst lag | 86%; 4.5 s | **69%; 6.7 s** |
+
+So a mesh that is short of processor time carries no more than it did. The last row is [an open bug](bugs/load/unread-overload-outlasts-itself.md), and got worse. We guess that this is the price of checking all that is admitted.
+
+### Size
+
+| lines of code, without tests or comments | before | after |
+|---|---|---|
+| the room, window, requests, admission, ration and worth | 795 | |
+| the crate, of which standby is 54 | | 748 |
+| the API's part, and a connection's account | 288 | 386 |
+| the rest of the desk: screening, routing, crowds and packing | 1,261 | 1,484 |
+| **in all** | **2,344** | **2,618** |
+| named timers | 2 | 2 |
+
+**We meant it to shrink, and it grew by 12%.** About 130 lines are new behaviour: standby, the bound on replays at the cutoff, and the header for late votes. Packing could not move to the crate, since it needs the lanes.
+
 ### Options
 
 These were weighed by argument.
