@@ -39,7 +39,9 @@ impl Desk {
         let (ticket, size) = (request.ticket, request.submissions.len());
         let now = cx.genesis.epoch_at(cx.unix_ms);
         if refusal.is_some() || size == 0 {
-            for bundle in bundles(&request.submissions).filter(|_| ticket != Ticket::ORPHANS) {
+            let keeps =
+                refusal.is_some_and(|it| self.is_outage(now, it)) && ticket != Ticket::ORPHANS;
+            for bundle in bundles(&request.submissions).filter(|_| keeps) {
                 self.standby.keep(now, ring(cx), &bundle);
             }
             // A validator that is not serving may have an old registry. It skips the screening, so
@@ -199,6 +201,12 @@ impl Desk {
                 _ => cx.out.useful.push((waiter.ticket, waiter.bundle.len())),
             }
         }
+    }
+
+    /// Whether votes that get this refusal go on standby. A validator that is only behind keeps none. The
+    /// others are serving its clients, and it would pack their votes again before it had seen the copies.
+    pub(super) fn is_outage(&mut self, now: Epoch, refusal: Refusal) -> bool {
+        refusal.code != RefusalCode::Recovering || !self.standby.is_empty_in(now)
     }
 
     /// Admits the bundles on standby whose turn has come, unless some lane has them by now. They take only

@@ -165,7 +165,7 @@ impl Desk {
 
     /// Refuses the bundles whose deadlines have passed. A closed lane ends every wait, since those votes
     /// would take the places of the next epoch's. They may try there only if the window was not what
-    /// kept them out, or if they have no wait of their own.
+    /// kept them out, or if they may have receipts already.
     fn expire(
         &mut self,
         cx: &mut Context,
@@ -177,7 +177,7 @@ impl Desk {
         let refusal = BusyReason::WaitedTooLong.retry_after(self.retry_ms(cx));
         for class in Class::ALL {
             for mut entry in queue.extract(class, |it| is_closed || it.deadline < cx.now) {
-                if is_closed && (beat.places > 0 || entry.item.waits_until.is_none()) {
+                if is_closed && (beat.places > 0 || class == Class::Promised) {
                     self.checked.push(entry.item);
                 } else if !self.serve_without_packing(cx, space, beat, &mut entry.item) {
                     self.turn_out(cx, &entry.item, refusal);
