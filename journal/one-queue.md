@@ -37,7 +37,10 @@ These are single runs of the simulator's tests, with the clients from before [th
 | a quarter of the votes in the last 200 ms: worst lag; those counted; p99 | 528; 99.1%; 433 | 507; 98.8%; 459 |
 | an overload that validators cannot read: the third epoch after it; worst lag | 86%; 4.5 s | **69%; 6.7 s** |
 
-So a mesh that is short of processor time carries no more than it did. The last row is [an open bug](bugs/load/unread-overload-outlasts-itself.md), and got worse. We guess that this is the price of checking all that is admitted.
+So a mesh that is short of processor time carries no more than it did. The last row is [an open bug](bugs/load/unread-overload-outlasts-itself.md), and got worse. Copies now skip the queue, and when
+their patience ran out they joined it with no deadline, and moved on from epoch to epoch. A cutoff now ends their wait too, if the window is full. With that and the newer clients, the row is 82% and 3.5 s.
+
+**The aim of 85% at three and ten times the capacity is not met.** The one case that we played [collapses after the first](bugs/load/overload-on-thin-links-collapses.md).
 
 ### Size
 
@@ -72,12 +75,21 @@ After an outage, clients have spent their retries, or are waiting to try again. 
 validators, and all of them pack it when the quorum returns. So all validators sweep one ring of submitters, each from its own point, and take a round trip and two beats to reach the next one's point. With 25 validators
 around the world that is about 7 s for the whole ring. By arithmetic, 97% of the votes that nine of them hold are reached in the first 2 s.
 
+In the simulator, nine of 25 froze for an epoch, and returned with 9 s of the next left. Its 8,976 votes had each been refused by four validators, and their clients had given up. All were counted, at 24.6 deliveries each, where 24 is the least.
+
+*Wrong guess:* that every refusal of a whole request should keep its votes. A validator that is only behind would pack again what the others had already served, so it keeps none.
+
 Votes on standby are unchecked, since the registry may be out of date. A forger can fill it, and it then gains nothing, but costs one worker at most.
 
 ## The end of the cutoff's overtime
 
 A lane stays open while a rush is still being read, and closed at the first pause. Under load there was never a pause, since one request in a hundred comes late. Now a rush goes on only while 1/128 of what is waiting arrives
 in each pause. We did not ask the sockets whether they had been read up to the cutoff, since the simulator could not check that.
+
+## Work by request
+
+A request's answers are found by index, where each vote took several searches of a tree. Whether we have a quorum is judged once for a run of requests, and not with seven passes over the peers for each. We have not
+measured either. Each vote still gets a receipt with a path of its own, which the API then shortens.
 
 ## What it costs
 
