@@ -91,6 +91,7 @@ won, and our wrong guesses.
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
 | [beat.md](beat.md) | fewer parcels in a quiet lane |
 | [parcel-form.md](parcel-form.md) | the forms in which memory and the write-ahead log keep a parcel |
+| [old-proofs.md](old-proofs.md) | the index by which a stored batch gives proofs |
 | [parcel-encoding.md](parcel-encoding.md) | encoding a parcel once for all peers |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
 | [quic-window.md](quic-window.md) | QUIC's window, for waves and after loss |
@@ -110,6 +111,7 @@ won, and our wrong guesses.
 | [operators-trial.md](operators-trial.md) | a new operator's trial of every drill, from the guides alone |
 | [time-to-compute.md](time-to-compute.md) | giving snapshotters time between a block and its cutoff |
 | [starting.md](starting.md) | how clients start in a large network, on a slow link or behind a proxy |
+| [light-start.md](light-start.md) | starting from a summary of the genesis |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
 | [fleet-outbox.md](fleet-outbox.md) | a fleet stores what it was given, until its end is reported |
 | [scores.md](scores.md) | a key's score that no server can change |
