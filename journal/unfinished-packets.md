@@ -1,6 +1,6 @@
 # Unfinished: the beat's cost, and checks in a full mesh
 
-This commit has trial switches, which are letters in the variable `SW`. They pass `cargo check`, and **have never been run.** Compare them with
+The commit "Keep trial switches for the beat and for slow checkers", which was then reverted, has trial switches, which are letters in the variable `SW`. They pass `cargo check`, and **have never been run.** Compare them with
 `tidemark bench --workload quarry --rtt data/world-rtt.csv`, or with `STEADY=1 SLOWNESS=470 cargo bench -p tidemark-protocol --bench wave`.
 
 | letter | what it does | what we expect |

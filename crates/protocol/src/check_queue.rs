@@ -110,8 +110,8 @@ impl CheckQueue {
         let left_ms = cx.genesis.cutoff_ms(task.epoch).saturating_sub(cx.unix_ms);
         let (came, due_at) = match beat::next_within(cx, queue.spare_ms.min(left_ms)) {
             _ if urgent => (cx.now, cx.now),
-            Some(wait_ms) if task.size() < WORTH_A_PARCEL * if crate::sw('L') { 2 } else { 1 } => (cx.now + wait_ms, cx.now + wait_ms),
-            _ => (cx.now, cx.now + if crate::sw('G') { 0 } else if crate::sw('g') { 2 } else { cx.tuning.gather_ms() }),
+            Some(wait_ms) if task.size() < WORTH_A_PARCEL => (cx.now + wait_ms, cx.now + wait_ms),
+            _ => (cx.now, cx.now + cx.tuning.gather_ms()),
         };
         if queue.tasks.is_empty() || due_at < queue.due_at {
             queue.due_at = due_at;

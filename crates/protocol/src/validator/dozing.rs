@@ -21,9 +21,9 @@ impl Validator {
         let spare = |peer| PeerDoze::new(shared.queue.spare_ms(peer));
         is_calm.then(|| Doze {
             era: cx.era(),
-            nap_ms: (shared.peers.distance_ms() / NAPS_IN_A_ROUND_TRIP).min(if crate::sw('N') { 3 } else { cx.tuning.gather_ms() }),
+            nap_ms: (shared.peers.distance_ms() / NAPS_IN_A_ROUND_TRIP).min(cx.tuning.gather_ms()),
             longest_ms: 2 * cx.tuning.fill_ms,
-            large_parcel: beat::WORTH_A_PARCEL * if crate::sw('L') { 2 } else { 1 },
+            large_parcel: beat::WORTH_A_PARCEL,
             peers: cx.committee().members().map(spare).collect(),
             missing_acks: (self.epochs.values())
                 .flat_map(|open| open.missing_acks(cx))
