@@ -208,3 +208,5 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | The tests of the waiting room and of leftovers | Admission is [one queue](../docs/overload.md). They read what was packed from the lane. | As strict. At an overloaded cutoff, exactly one window is still packed and one refused, but no longer all of one request. |
 | The tests of the rate limit, the window and the forecast | They moved. Three went with the loans that they described, and have successors. | The rate limit's have the same names and assertions, but its bound on memory is now shown through a real server. Of the others the reviewer read only their author's account. |
 | Python's `test_a_liars_outcomes_do_not_freeze_the_client` | Its mock refuses a statement, so that the client comes to the lie. | As strict, and it has a twin for statements. |
+| The fingerprints in `stored`; Python's `forge.py` | The limits can now state a time to compute. Neither label has been released. The forger leaves that field out, as the encoding does when it is 0. | Not read by anyone else. No assertion changed, and the folders of earlier releases still open. |
+| The replaying liar's four seeds; the relay's test of an empty account; the tests of a summary; `the_time_to_compute_cannot_be_amended` | The seeds run side by side. The relay's test also reads its metrics. The last three were new, and failed on their own mistakes: a wrong number for a key, a missing `--epoch`, and a running log's writes. | Not read by anyone else. No limit or seed changed. |

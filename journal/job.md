@@ -41,4 +41,5 @@ The main number is the largest crowd whose worst epoch counts 99.9%, and then it
 | `d05a93ad`, with the cures for lost and wrong answers | 7.21, 6.99, 7.87 | 7.46, 7.74, 7.57 |
 | `7704b04a`, with columns, one queue, and fewer wake-ups and certificates | 6.64, 6.57, 6.95 | 5.68, 5.41, 5.66 |
 
-That is 15% less, and not half. The second commit's receipt p99 is 6 ms longer.
+That is 15% less, and not half. The second commit's receipt p99 is 6 ms longer. Under `wave --scale 3 --fleets 0.75 --spread` it is 22% less, with `9fa50db7`. All were without AVX-512.
+[performance.md](../docs/performance.md#on-one-machine) has those runs. The core has grown to about 49,000 lines and 188 timers, where we aimed for 44,000 and 125.
