@@ -154,7 +154,9 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 
 ### Lost data and wrong answers, with at most 8 faulty validators
 
-We know of none.
+| bug | a fix | expected failure |
+|---|---|---|
+| [A summary whose timing was edited moves a vote to another epoch](bugs/clients/edited-summary-moves-a-vote.md) | not tried | `test_a_summary_whose_timing_was_edited_is_refused` |
 
 ### Lost data and wrong answers, after more than 8 have failed
 
