@@ -153,3 +153,8 @@ This is one validator's machine, for 3 s of a wave:
 
 A client cost the validators 0.9 ms of processor time in each epoch, all of them together, where it had cost 3.5. One eight-core machine kept 8,000 clients on time with half its cores.
 The load now makes each client before its first request is due, and its workers keep freed pages. We did not measure those apart from the library's own savings, which are probably most of that gain.
+
+### After the cure for that storm
+
+A client in a crowd now has at most two tries under way while none is answered, and a slow first request no longer sends it to the anchor log. Validators also send fewer packets.
+Does a crowd of 400,000 now recover, and does 250,000 hold when 8 fail? The storm needs real loss and round trips, so this took the same machines again.
