@@ -210,3 +210,6 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | Python's `test_a_liars_outcomes_do_not_freeze_the_client` | Its mock refuses a statement, so that the client comes to the lie. | As strict, and it has a twin for statements. |
 | The fingerprints in `stored`; Python's `forge.py` | The limits can now state a time to compute. Neither label has been released. The forger leaves that field out, as the encoding does when it is 0. | Not read by anyone else. No assertion changed, and the folders of earlier releases still open. |
 | The replaying liar's four seeds; the relay's test of an empty account; the tests of a summary; `the_time_to_compute_cannot_be_amended` | The seeds run side by side. The relay's test also reads its metrics. The last three were new, and failed on their own mistakes: a wrong number for a key, a missing `--epoch`, and a running log's writes. | Not read by anyone else. No limit or seed changed. |
+| `votes_that_were_refused_in_an_outage_are_counted…` | It was new. It went from 7 validators to 25, whose clients give up. It demands 99% and 36 copies, where it had all and 12. | It now shows that the validators count the votes, and not the clients' retries. **Weaker** in its share, and the old set-up is gone. |
+| `an_overload_is_counted_to_capacity_and_ends_when_it_ends` | A new expected failure. | It expects a message that none of its own assertions gives, so those have yet to be reached. |
+| `one_liar_that_replays_to_every_desk…`, again | Its four seeds run side by side. | The same seeds and limits. |

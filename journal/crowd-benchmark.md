@@ -158,3 +158,27 @@ The load now makes each client before its first request is due, and its workers 
 
 A client in a crowd now has at most two tries under way while none is answered, and a slow first request no longer sends it to the anchor log. Validators also send fewer packets.
 Does a crowd of 400,000 now recover, and does 250,000 hold when 8 fail? The storm needs real loss and round trips, so this took the same machines again.
+
+We got other machines, which are an older kind of EPYC (family 25, model 17, with AVX-512). We did not note the first set's model, but it had one more instruction set. So the rows above do not compare with these,
+and we ran the earlier commit here once as a control. The others are of "List the pages on a light start and on old proofs".
+
+| clients | counted, first epoch | counted, worst later one | receipt p99: first, later | later outcome p99 | asks | connections a client |
+|---|---|---|---|---|---|---|
+| **150,000, 8 failing** | all | **all** | 2,873, 4,479 | 3,211 | 1.17 | 1.01 |
+| 200,000, 8 failing | all | 93.6% | 3,161, 9,799 | 14,799 | 2.13 | 2.41 |
+| 300,000 | 90.0% | 99.911% | 12,051, 4,878 | 4,357 | 1.77 | 1.13 |
+
+The audit found no broken promise in those three. The run of 300,000 had only 1 to 4 s in which to sign ahead, and its load was 21 ms late at the p99.
+Two more runs were not audited, so we know only how many entries their batches had, for each 100 votes that were sent in that epoch. Late votes are among them.
+
+| | epoch 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| 250,000, 8 failing in the third | 100 | 100 | 99 | 64 | 16 |
+| the control: 300,000, before the cure | 87 | 64 | 45 | 19 | 14 |
+
+- **The cure ends the storm of a first wave.** On the same machines, 300,000 collapsed without it and recovered in one epoch with it. That is one run of each, and the commits differ in other ways too.
+- **It does not end the storm that follows a failure.** With 8 frozen, 250,000 still collapsed, and 200,000 got worse two epochs after the failure. The frozen validators' machines were still being called tens of thousands of times a second.
+- **A storm still fills the anchor log's connections,** though now only once clients have failed, some seconds later. A reader saw batches up to 52 s late.
+- With all 25 up, 250,000 were all listed in their first two epochs. We did not run that crowd for five, nor 400,000 again.
+
+So these machines held 150,000 with 8 failing, and the earlier ones 200,000. The target of 400,000 is missed, and by more when validators fail.

@@ -42,4 +42,6 @@ The main number is the largest crowd whose worst epoch counts 99.9%, and then it
 | `7704b04a`, with columns, one queue, and fewer wake-ups and certificates | 6.64, 6.57, 6.95 | 5.68, 5.41, 5.66 |
 
 That is 15% less, and not half. The second commit's receipt p99 is 6 ms longer. Under `wave --scale 3 --fleets 0.75 --spread` it is 22% less, with `9fa50db7`. All were without AVX-512.
-[performance.md](../docs/performance.md#on-one-machine) has those runs. The core has grown to about 49,000 lines and 188 timers, where we aimed for 44,000 and 125.
+[performance.md](../docs/performance.md#on-one-machine) has those runs. Under `cutoff`, the last moment's votes counted 99.83, 99.90 and 99.76%, against 99.83, 99.24 and 99.23% at `20459948`. With `--singles` that was 96.5, 99.0 and 97.5%, against 95.8, 97.5 and 95.7%.
+
+The core has grown to about 49,000 lines and 188 timers, where we aimed for 44,000 and 125.
