@@ -6,7 +6,8 @@
 //!
 //! A liar may keep quiet about a handover, whose leavers' keys it holds, or about a rescue that was a last
 //! resort, which can replace [settled](crate::settled) batches. So the client also asks the anchor log
-//! before it believes anything that is not [fresh](FRESH).
+//! before it believes anything that is not [fresh](FRESH). In a large [crowd](crate::crowd), a fresh receipt
+//! stands in for the log's word about the epochs in which the client has been voting.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
@@ -18,6 +19,7 @@ use tidemark_types::{Epoch, Genesis, Handover, Teller};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::crowd::Crowd;
 use crate::timers::{FRESH, QUICK_LOOK};
 use crate::{Server, room, unix_ms};
 
@@ -39,6 +41,7 @@ pub(crate) struct KnownEras {
     pub final_before: watch::Sender<(u64, Epoch)>,
     /// Roughly how many vote in an epoch. Until a batch shows that, it is how many keys there are.
     pub voters: AtomicU32,
+    pub crowd: Crowd,
     /// The last epoch that no server could settle, and when. It is locked during a search.
     pub sought_in_vain: Mutex<Option<(Epoch, Instant)>>,
     /// The bytes that the client's [long replies](crate::room) may take together.
@@ -57,6 +60,7 @@ impl KnownEras {
             in_office: RwLock::default(),
             is_untried: AtomicBool::new(true),
             final_before: watch::Sender::default(),
+            crowd: Crowd::default(),
             sought_in_vain: Mutex::default(),
             long_replies: room::Budget::default(),
         })
@@ -104,16 +108,37 @@ impl KnownEras {
             }
             false
         };
-        Box::pin(async { timeout(QUICK_LOOK, learn).await.unwrap_or(false) })
+        Box::pin(async {
+            self.crowd.put_off_the_log(self.voters.load(Relaxed));
+            let has_answered = timeout(QUICK_LOOK, learn).await.unwrap_or(false);
+            // The log has no room for a crowd's idle connections.
+            if self.crowd.is_member() {
+                self.log.hang_up();
+            }
+            has_answered
+        })
     }
 
     /// The eras against which to verify what was signed for an epoch.
     pub async fn to_verify(self: &Arc<Self>, epoch: Epoch) -> Arc<Genesis> {
-        let age_ms = unix_ms().saturating_sub(self.genesis().cutoff_ms(epoch));
-        if Duration::from_millis(age_ms) > FRESH {
+        if !self.is_fresh(epoch) && !self.has_voted_since(epoch) {
             self.ask_log_unless_lately().await;
         }
         self.genesis()
+    }
+
+    fn is_fresh(&self, epoch: Epoch) -> bool {
+        let age_ms = unix_ms().saturating_sub(self.genesis().cutoff_ms(epoch));
+        Duration::from_millis(age_ms) <= FRESH
+    }
+
+    /// Whether a member of a crowd had the present era's receipts by this epoch, and has a fresh one now. A
+    /// quorum then still works in that era, so no rescue has ended it.
+    pub fn has_voted_since(&self, epoch: Epoch) -> bool {
+        let genesis = self.genesis();
+        let era = genesis.at(genesis.epoch_at(unix_ms())).number();
+        let epochs = self.crowd.receipted_epochs(era);
+        epochs.is_some_and(|it| *it.start() <= epoch && self.is_fresh(*it.end()))
     }
 
     /// Asks the log, unless this has done so in the last [`FRESH`].

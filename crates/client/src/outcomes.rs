@@ -16,10 +16,10 @@ use tidemark_types::outcome::Excerpt;
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, Invalid, SignedHeader, SubmitterId, ValidatorId, decode, encode,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::timers::{EARLIEST, LONGEST_WAIT, OVERDUE, PAUSE};
-use crate::{Client, Error, Server, unix_ms};
+use crate::{Client, EraRoster, Error, Server, crowd, unix_ms};
 
 /// How many of one request's redeemable claims are asked about at once.
 const LISTINGS_AT_ONCE: usize = 16;
@@ -41,6 +41,12 @@ fn requests(claims: &[Claim]) -> Vec<Vec<Claim>> {
     .collect()
 }
 
+/// How long after the cutoff the first server has to itself. A late batch is late for every client, and they
+/// should not all ask again at once.
+fn first_hedge() -> Duration {
+    OVERDUE.mul_f64(rand::random_range(1.0..2.0))
+}
+
 impl Client {
     /// Waits until the fate of each submission is settled, verifies the proofs, and returns the
     /// fates. None is `Pending` or `Unknown`.
@@ -48,6 +54,7 @@ impl Client {
     /// Call it as soon as the submissions are sent. It asks `first`, which answers the moment that
     /// the batch is [settled](Self::is_settled), and it asks others if that one fails, lies or stays silent. A late
     /// submission is settled only by a later batch, and an absent one only after the late window.
+    /// A lone client in a large crowd asks another validator only once that has served its next vote, or after 12 to 18 s.
     /// The call fails if no validator gives a valid answer, and may then be repeated. If their
     /// trouble may pass, it first keeps trying for [`patience`](crate::Options::patience).
     pub async fn outcomes(&self, claims: &[Claim], first: ValidatorId) -> Result<Vec<Fate>, Error> {
@@ -157,11 +164,11 @@ impl Client {
                         Hash::tagged("awaited", &last.header.hash()),
                         self.known.newest(),
                     );
-                    let wait = self.until_settled(
-                        &last,
-                        &server,
-                        OVERDUE.mul_f64(rand::random_range(1.0..2.0)),
-                    );
+                    let hedge = match self.known.crowd.is_member() {
+                        true => crowd::patience(),
+                        false => first_hedge(),
+                    };
+                    let wait = self.until_settled(&last, &server, hedge);
                     Box::pin(self.verified.get_or_insert_async(&key, wait)).await?;
                 }
                 Ok::<_, Error>((server, proved))
@@ -194,34 +201,92 @@ impl Client {
         if until_cutoff() > EARLIEST {
             sleep(until_cutoff().saturating_sub(EARLIEST)).await;
         }
-        let (roster, mut others) = (self.roster(), self.keepers());
-        others.reverse();
+        let (roster, crowd) = (self.roster(), &self.known.crowd);
+        let (is_in_a_crowd, mut served) = (crowd.is_member(), crowd.served.subscribe());
+        let mut others = self.keepers_for_outcomes(&roster);
         others.retain(|other| other.url() != first.url());
 
-        let ask = |validator| async move {
-            self.proved_by(&validator, claims, wait_for)
-                .await
-                .map(|proved| (validator, proved))
-        };
-        let mut asking = FuturesUnordered::from_iter([ask(first)]);
-        // A late batch is late for every client, and they should not all ask again at once.
-        let mut hedge = OVERDUE.mul_f64(rand::random_range(1.0..2.0));
-        let mut errors = Vec::new();
-        loop {
-            match timeout(until_cutoff() + hedge, asking.next()).await {
-                Ok(Some(Ok(answer))) => return Ok(answer),
-                Ok(Some(Err(error))) => errors.push(error),
-                Ok(None) => {
-                    // Every validator failed, perhaps because the committee has changed. Ask the
-                    // anchor log, so that the next call uses the new one.
-                    self.has_moved_on_from(roster.era.number()).await;
-                    let error = self.commonest(errors).unwrap_or(Error::SharedUrls);
-                    return Err(Box::pin(self.unless_doubted(error, &roster)).await);
+        let ask = |server| async move { (self.proved_by(&server, claims, wait_for).await, server) };
+        let mut awaited = vec![first.clone()];
+        let mut asking = FuturesUnordered::from_iter([ask(first.clone())]);
+        let (mut hedge, mut errors, mut has_failed) = (first_hedge(), Vec::<Error>::new(), false);
+        let mut next_at = Instant::now() + until_cutoff() + hedge;
+        let calm_ms = cutoff_ms + crowd::patience().as_millis() as u64;
+        let calm_at = Instant::now() + Duration::from_millis(calm_ms.saturating_sub(unix_ms()));
+        while !(awaited.is_empty() && others.is_empty()) {
+            let is_answered = awaited.is_empty();
+            let turn = async {
+                sleep_until(next_at).await;
+                if is_in_a_crowd && !others.last().is_some_and(|it| self.is_at_hand(it)) {
+                    sleep_until(calm_at).await;
+                    // Silence and refusals that pass may be due to the crowd itself.
+                    if !is_answered || errors.last().is_some_and(Error::passes) {
+                        crowd.turn_to_call().await;
+                    }
                 }
-                Err(_) => hedge = LONGEST_WAIT.min(2 * hedge),
+            };
+            let next = tokio::select! {
+                biased;
+                Some((answer, server)) = asking.next() => {
+                    match answer {
+                        Ok(answer) => {
+                            if is_in_a_crowd && !server.is(&first) {
+                                server.url().clone_into(&mut self.last_reader.lock());
+                                roster.keeper.note_read(&server);
+                            }
+                            return Ok((server, answer));
+                        }
+                        Err(error) => errors.push(error),
+                    }
+                    awaited.retain(|it| !it.is(&server));
+                    (next_at, has_failed) = (Instant::now(), true);
+                    continue;
+                }
+                // That validator is alive, and the client is connected to it.
+                _ = served.changed(), if is_in_a_crowd => {
+                    let roster = self.roster();
+                    roster.keeper.last().map(|it| roster.server(it).clone())
+                }
+                () = turn, if !others.is_empty() => {
+                    if !std::mem::take(&mut has_failed) {
+                        hedge = LONGEST_WAIT.min(2 * hedge);
+                    }
+                    next_at = Instant::now() + until_cutoff() + hedge;
+                    others.pop()
+                }
+                // It would take minutes to ask them all in turn.
+                () = sleep_until(calm_at + self.options.patience), if is_in_a_crowd && is_answered => break,
+            };
+            if let Some(next) = next.filter(|next| !awaited.iter().any(|it| it.is(next))) {
+                others.retain(|it| !it.is(&next));
+                awaited.push(next.clone());
+                asking.push(ask(next));
             }
-            asking.extend(others.pop().map(ask));
         }
+        // Every validator failed, perhaps because the committee has changed. Ask the
+        // anchor log, so that the next call uses the new one.
+        self.has_moved_on_from(roster.era.number()).await;
+        let error = self.commonest(errors).unwrap_or(Error::SharedUrls);
+        Err(Box::pin(self.unless_doubted(error, &roster)).await)
+    }
+
+    /// Whom to ask for outcomes, the best last. In a crowd, those that signed our latest receipt were alive then.
+    fn keepers_for_outcomes(&self, roster: &EraRoster) -> Vec<Server> {
+        let mut servers = self.keepers();
+        servers.reverse();
+        if self.known.crowd.is_member() {
+            let signers = self.known.crowd.signers(roster.era.number());
+            let signers = signers & roster.committee().everyone();
+            let has_signed =
+                |server: &Server| signers.iter().any(|it| roster.server(it).is(server));
+            servers.sort_by_cached_key(|it| (self.is_at_hand(it), has_signed(it)));
+        }
+        servers
+    }
+
+    /// Whether a server gave our last outcome or other read, on a connection that is still open.
+    fn is_at_hand(&self, server: &Server) -> bool {
+        *self.last_reader.lock() == server.url() && server.open_connections() > 0
     }
 
     /// One server's answer: from the statement of the batch of `wait_for` if it has that, and otherwise

@@ -62,6 +62,11 @@ pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(40);
 /// How long before the cutoff outcomes may be asked for at the earliest, so that enough of those
 /// 30 s fall after the cutoff.
 pub(crate) const EARLIEST: Duration = Duration::from_secs(15);
+/// How long after the cutoff a member of a large crowd waits at least for its own validator's outcome, and the
+/// least time between two connections that it opens for outcomes. Its next vote has usually been served by then.
+pub(crate) const CROWD_PATIENCE: Duration = Duration::from_secs(12);
+/// The mean time between two calls that a whole crowd makes to the anchor log, while its validators are silent.
+pub(crate) const LOG_CALL_GAP: Duration = Duration::from_millis(1);
 /// The pause before outcomes are asked for again, when no validator could answer.
 pub(crate) const PAUSE: Duration = Duration::from_secs(1);
 
@@ -90,6 +95,8 @@ const _: () = {
     assert!(ATTESTED.as_millis() < HEDGE.as_millis());
     // A quick look has time to try more than one server.
     assert!(2 * HEDGE.as_millis() <= QUICK_LOOK.as_millis());
+    // A second validator's outcome comes in time to be believed without the anchor log.
+    assert!(CROWD_PATIENCE.as_millis() * 3 / 2 < FRESH.as_millis());
     // A request for outcomes is still open when its batch has long been overdue.
     assert!(EARLIEST.as_millis() + 2 * OVERDUE.as_millis() < LONGEST_WAIT.as_millis());
 };

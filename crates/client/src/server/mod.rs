@@ -163,6 +163,11 @@ impl Server {
         self.0.lines.open()
     }
 
+    /// Whether its client is a member of a large [crowd](crate::crowd).
+    fn is_in_a_crowd(&self) -> bool {
+        (self.0.known.as_ref()).is_some_and(|it| it.crowd.is_member())
+    }
+
     /// Closes its connections, once the requests that are under way have ended.
     pub(crate) fn hang_up(&self) {
         self.0.lines.renew();

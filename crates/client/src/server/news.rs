@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use hyper::Response;
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Handover, Teller};
+use tidemark_types::{Epoch, Handover, Teller};
 use tokio::time::{Instant, sleep};
 
 use super::{LATEST_HEADER, MAX_HEADERS_BYTES, Server, parse};
 use crate::Error;
 use crate::connection::Body;
 use crate::eras::KnownEras;
-use crate::timers::{ERA_DISBELIEF, HEDGE};
+use crate::timers::{ERA_DISBELIEF, HEDGE, TIMEOUT};
 
 impl Server {
     /// Reads the reply from a route that tells of eras. The replies that wait for this news may leave
@@ -18,7 +18,13 @@ impl Server {
     async fn read_news(&self, route: &str, reply: Response<Body>) -> Result<Bytes, Error> {
         let read = |reply: Response<_>| self.read_all(reply.into_body(), MAX_HEADERS_BYTES);
         let again = async {
-            sleep(HEDGE).await;
+            // A member of a crowd has few replies, so the server is more likely to be busy.
+            sleep(if self.is_in_a_crowd() {
+                TIMEOUT / 2
+            } else {
+                HEDGE
+            })
+            .await;
             let reply = self.get_apart(route).await.ok();
             read(reply.filter(|it| it.status().is_success())?)
                 .await
@@ -54,7 +60,10 @@ impl Server {
                 let reply = self.read_news(LATEST_HEADER, reply).await?;
                 latest = parse(&reply).ok().map(|reply: BatchReply| reply.batch);
             }
-            if !known.believe(&handovers, Teller::Other(latest.as_ref())) {
+            // Otherwise a liar could send its part of a crowd to the log.
+            if !known.believe(&handovers, Teller::Other(latest.as_ref()))
+                && !known.has_voted_since(Epoch(u64::MAX))
+            {
                 known.ask_log().await;
             }
             asked_in_vain.take_if(|_| known.newest() > newest);

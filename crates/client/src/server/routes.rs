@@ -358,7 +358,12 @@ impl Server {
         if let Some(known) = &self.0.known {
             let until_cutoff_ms = known.genesis().cutoff_ms(epoch).saturating_sub(unix_ms());
             let until_cutoff = patience.min(Duration::from_millis(until_cutoff_ms));
-            (request.extensions_mut()).insert(Due(Instant::now() + until_cutoff + OVERDUE));
+            // A crowd's replies take seconds to send, and its next votes will show whether the server lives.
+            let due = match self.is_in_a_crowd() {
+                true => patience,
+                false => until_cutoff + OVERDUE,
+            };
+            (request.extensions_mut()).insert(Due(Instant::now() + due));
         }
         let reply = async {
             let _turn = self.0.lines.waits.acquire().await;

@@ -1,0 +1,122 @@
+//! What a lone client does without, because a large crowd would do it at the same moment.
+//!
+//! Whatever makes one client open a connection makes hundreds of thousands do so, and their handshakes then
+//! keep the next votes waiting. Only a vote is that urgent. So a member of a crowd takes turns for any other
+//! connection, to a validator or to the anchor log. See journal/patient-outcomes.md.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_types::{Epoch, Genesis, Receipt, ValidatorSet};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::timers::{CROWD_PATIENCE, FRESH, LOG_CALL_GAP};
+
+/// One client's part in the crowd.
+#[derive(Default)]
+pub(crate) struct Crowd {
+    state: Mutex<State>,
+    /// Changes whenever a request for receipts has been served.
+    pub served: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Whether it last voted as a lone client in a large crowd. Readers and fleets are few, and never wait.
+    is_member: bool,
+    receipts: Option<Receipts>,
+    /// When it may next open a connection for an outcome.
+    calls_at: Option<Instant>,
+    /// When it may next ask the anchor log whether the committee has left.
+    asks_log_at: Option<Instant>,
+}
+
+/// What the receipts of one era have shown.
+struct Receipts {
+    era: u64,
+    /// From the first's epoch to the latest's.
+    epochs: RangeInclusive<Epoch>,
+    /// When the latest came.
+    came_at: Instant,
+    /// Who signed the latest, and so was alive then.
+    signers: ValidatorSet,
+}
+
+/// How long a member waits for its own validator. Each draws its own time.
+pub(crate) fn patience() -> Duration {
+    CROWD_PATIENCE.mul_f64(rand::random_range(1.0..1.5))
+}
+
+impl Crowd {
+    pub fn is_member(&self) -> bool {
+        self.state.lock().is_member
+    }
+
+    pub fn set_member(&self, is_member: bool) {
+        self.state.lock().is_member = is_member;
+    }
+
+    /// Notes a receipt that was verified against these eras.
+    pub fn note_receipt(&self, eras: &Genesis, receipt: &Receipt) {
+        let Receipt::Acked { parcel, .. } = receipt else {
+            return;
+        };
+        let (receipts, epoch) = (&mut self.state.lock().receipts, parcel.header.epoch);
+        let era = eras.at(epoch).number();
+        match receipts.as_mut().filter(|it| it.era == era) {
+            // It may be a replay.
+            Some(known) if epoch < *known.epochs.end() => {}
+            known => {
+                *receipts = Some(Receipts {
+                    era,
+                    epochs: known.map_or(epoch, |it| *it.epochs.start())..=epoch,
+                    came_at: Instant::now(),
+                    signers: parcel.acks.signers,
+                });
+            }
+        }
+    }
+
+    /// The validators of this era that signed its latest receipt.
+    pub fn signers(&self, era: u64) -> ValidatorSet {
+        let state = self.state.lock();
+        let receipts = state.receipts.as_ref().filter(|it| it.era == era);
+        receipts.map(|it| it.signers).unwrap_or_default()
+    }
+
+    /// The epochs from a member's first receipt in this era to its latest, if that has only just come.
+    pub fn receipted_epochs(&self, era: u64) -> Option<RangeInclusive<Epoch>> {
+        let state = self.state.lock();
+        let receipts = state.receipts.as_ref().filter(|it| it.era == era)?;
+        (state.is_member && receipts.came_at.elapsed() <= FRESH).then(|| receipts.epochs.clone())
+    }
+
+    /// Waits until it may open a connection for an outcome, however many outcomes it awaits.
+    pub async fn turn_to_call(&self) {
+        loop {
+            let at = {
+                let (calls_at, now) = (&mut self.state.lock().calls_at, Instant::now());
+                match calls_at.filter(|at| now < *at) {
+                    Some(at) => at,
+                    None => return *calls_at = Some(now + patience()),
+                }
+            };
+            sleep_until(at).await;
+        }
+    }
+
+    /// Notes that it has heard the committee, or has called the anchor log. Its next turn there is drawn
+    /// from so long a time that the log can answer all these voters within it.
+    pub fn put_off_the_log(&self, voters: u32) {
+        let wait = FRESH + (LOG_CALL_GAP * voters).mul_f64(rand::random());
+        self.state.lock().asks_log_at = Some(Instant::now() + wait);
+    }
+
+    /// Whether it must bear with silent validators, and not ask the anchor log whether they have left.
+    pub fn spares_the_log(&self) -> bool {
+        let state = self.state.lock();
+        state.is_member && Some(Instant::now()) < state.asks_log_at
+    }
+}

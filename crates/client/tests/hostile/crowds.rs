@@ -1,0 +1,191 @@
+//! A lone client in a large crowd, which opens connections for nothing but its votes if it can help it.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tidemark_client::{First, Submitter, Suspects, unix_ms};
+use tidemark_types::RefusalCode::Recovering;
+use tidemark_types::api::{Problem, StatementRequest};
+use tidemark_types::*;
+use tokio::time::{sleep, timeout};
+
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
+
+const CLAIM: Claim = Claim {
+    project: ProjectId(0),
+    epoch: NOW,
+    submitter: SubmitterId(0),
+    hash: Hash::ZERO,
+};
+
+/// So many validators, with 100,000 submitters. The epoch [`NOW`] has just begun, and lasts this long.
+pub fn crowded(size: u8, epoch_ms: u32) -> Network {
+    static KEYS: LazyLock<Vec<PublicKey>> = LazyLock::new(|| {
+        let key = |it: u32| SecretKey::from_seed(Hash::of(&it.to_le_bytes()).0).public();
+        (1..100_000).map(key).collect()
+    });
+    let mut network = Network::new(size, 0).with_coin();
+    let mut charter = network.genesis.charter().clone();
+    charter.submitters.extend(&*KEYS);
+    charter.epoch_ms = epoch_ms;
+    charter.start_ms = unix_ms() - NOW.0 * u64::from(epoch_ms);
+    network.genesis = Genesis::trusted(charter).unwrap().into();
+    network
+}
+
+/// Every validator gives receipts. `withholds` gives the reply of one that has no statement.
+fn mesh(
+    network: Network,
+    withholds: impl Fn(&Asked) -> Option<Reply> + Send + Sync + 'static,
+) -> Mesh {
+    let mut listed = vec![&[][..]; NOW.0 as usize];
+    listed.push(&[CLAIM]);
+    let outcomes = network.outcomes(network.chain(&listed).pop().unwrap());
+    let script = move |network: &Network, asked: &Asked| match &*asked.route {
+        "submissions" => receipts(network, asked),
+        "statement" => withholds(asked).unwrap_or_else(|| {
+            let request: StatementRequest = decode(&asked.body).unwrap();
+            Reply::Binary(encode(&outcomes.prove(&request.submitters, 9).unwrap()))
+        }),
+        _ => Reply::json(&[(); 0]),
+    };
+    Mesh::start(network, &[], script).with_statements()
+}
+
+fn receipts(network: &Network, asked: &Asked) -> Reply {
+    let now = network.genesis.epoch_at(unix_ms());
+    let receipts = network.receipts(&asked.submit.submissions, now);
+    Reply::answers(receipts.into_iter().map(Ok))
+}
+
+/// Votes in the epoch in progress, at this validator.
+async fn vote_at(mesh: &Mesh, submitter: &Submitter, validator: u8) -> bool {
+    let signed = submitter.sign(CLAIM.project, mesh.client.current_epoch(), CLAIM.hash);
+    let (signed, first) = ([signed.unwrap()], First::One(ValidatorId(validator)));
+    let suspects = Suspects::default();
+    let ended = mesh.client.submit_to(None, &signed, first, &suspects);
+    ended.await.answers[0].is_ok()
+}
+
+async fn until_after_the_cutoff(mesh: &Mesh, seconds: u64) {
+    let at_ms = mesh.client.genesis().cutoff_ms(NOW) + 1000 * seconds;
+    sleep(Duration::from_millis(at_ms.saturating_sub(unix_ms()))).await;
+}
+
+fn servers_asked(mesh: &Mesh) -> BTreeSet<usize> {
+    mesh.log().iter().map(|it| it.server).collect()
+}
+
+fn recovering() -> Reply {
+    Reply::problem(&Problem::new(Recovering, "Later.").retry_after(1000))
+}
+
+#[tokio::test]
+async fn an_outcome_that_is_slow_or_refused_follows_the_next_vote_and_opens_no_connection() {
+    let play = async |trouble: fn() -> Reply| {
+        let mesh = mesh(crowded(7, 12_000), move |it| (it.server == 0).then(trouble));
+        let submitter = mesh.submitter();
+        assert!(vote_at(&mesh, &submitter, 0).await);
+        let next_vote = async {
+            until_after_the_cutoff(&mesh, 7).await;
+            assert_eq!(servers_asked(&mesh), [0].into());
+            assert!(vote_at(&mesh, &submitter, 4).await);
+        };
+        let (fates, ()) = tokio::join!(submitter.outcomes(&[CLAIM]), next_vote);
+        assert_eq!(fates.unwrap(), [Fate::Backed]);
+        assert!(unix_ms() < mesh.client.genesis().cutoff_ms(NOW.next()));
+        assert_eq!(servers_asked(&mesh), [0, 4].into());
+    };
+    tokio::join!(
+        play(|| Reply::Hang),
+        play(recovering),
+        play(|| Reply::Body(502, String::new()))
+    );
+}
+
+#[tokio::test]
+async fn a_liar_that_gives_receipts_withholds_an_outcome_for_under_twenty_seconds() {
+    let mesh = mesh(crowded(7, 4000), |it| {
+        (it.server == 0).then_some(Reply::Hang)
+    });
+    let submitter = mesh.submitter();
+    assert!(vote_at(&mesh, &submitter, 0).await);
+    let votes = async {
+        for seconds in (1..20).step_by(4) {
+            until_after_the_cutoff(&mesh, seconds).await;
+            assert!(vote_at(&mesh, &submitter, 0).await);
+        }
+        until_after_the_cutoff(&mesh, 20).await;
+    };
+    tokio::select! {
+        fates = submitter.outcomes(&[CLAIM]) => assert_eq!(fates.unwrap(), [Fate::Backed]),
+        () = votes => panic!("it is still withheld"),
+    }
+    let asked = servers_asked(&mesh);
+    assert!(asked.len() == 2 && !asked.contains(&ANCHOR), "{asked:?}");
+}
+
+#[tokio::test]
+async fn in_an_outage_all_its_waits_together_open_a_connection_only_every_twelve_seconds() {
+    let mesh = mesh(crowded(7, 2000), |_| Some(recovering()));
+    let submitter = mesh.submitter();
+    assert!(vote_at(&mesh, &submitter, 0).await);
+    let wait = || submitter.outcomes(&[CLAIM]);
+    tokio::select! {
+        _ = async { tokio::join!(wait(), wait(), wait(), wait()) } => {}
+        () = until_after_the_cutoff(&mesh, 23) => {}
+    }
+    let asked = servers_asked(&mesh);
+    assert!(asked.len() == 2 && !asked.contains(&ANCHOR), "{asked:?}");
+}
+
+#[tokio::test]
+async fn a_vote_that_nobody_answers_sends_only_a_client_with_no_receipt_to_the_anchor_log() {
+    let calls_after =
+        async |served: usize| {
+            let mesh = Mesh::start(crowded(4, 600_000), &[], move |network, asked| match asked
+                .server
+            {
+                ANCHOR => Reply::json(&[(); 0]),
+                _ if asked.turn < served => receipts(network, asked),
+                _ => Reply::Hang,
+            });
+            let submitter = mesh.submitter();
+            for turn in 0..3 {
+                assert_eq!(vote_at(&mesh, &submitter, 0).await, turn < served);
+            }
+            mesh.log().iter().filter(|it| it.server == ANCHOR).count()
+        };
+    assert_eq!(tokio::join!(calls_after(0), calls_after(1)), (1, 0));
+}
+
+#[tokio::test]
+async fn a_fresh_receipt_spares_the_anchor_log_only_for_epochs_in_which_the_client_has_voted() {
+    let calls = async |votes_before: bool, votes_after: bool| {
+        let mesh = mesh(crowded(4, 2000), |_| None);
+        let submitter = mesh.submitter();
+        assert!(!votes_before || vote_at(&mesh, &submitter, 0).await);
+        until_after_the_cutoff(&mesh, 21).await;
+        assert!(!votes_after || vote_at(&mesh, &submitter, 0).await);
+        let fates = timeout(Duration::from_secs(8), submitter.outcomes(&[CLAIM])).await;
+        assert_eq!(fates.unwrap().unwrap(), [Fate::Backed]);
+        mesh.log().iter().filter(|it| it.server == ANCHOR).count()
+    };
+    let calls = tokio::join!(calls(true, true), calls(true, false), calls(false, true));
+    assert_eq!(calls, (0, 1, 1));
+}
+
+#[tokio::test]
+async fn a_liar_that_names_an_era_sends_no_client_with_fresh_receipts_to_the_anchor_log() {
+    let mesh = Mesh::start(crowded(4, 600_000), &[], |network, asked| {
+        match (&*asked.route, asked.turn) {
+            ("submissions", 0) => receipts(network, asked),
+            ("submissions", _) => Reply::InEra(1, receipts(network, asked).into()),
+            _ => Reply::json(&[(); 0]),
+        }
+    });
+    let submitter = mesh.submitter();
+    assert!(vote_at(&mesh, &submitter, 0).await && vote_at(&mesh, &submitter, 0).await);
+    assert_eq!(servers_asked(&mesh), [0].into());
+}
