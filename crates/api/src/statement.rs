@@ -90,6 +90,22 @@ impl Statements {
         if let Some(answer) = self.answer_now(epoch) {
             return answer;
         }
+        let history = self.validator.history();
+        if epoch <= history.next().plus(MOST_AHEAD)
+            && let Some(answer) = self.wait(epoch).await
+        {
+            return answer;
+        }
+        // Only a validator that has every final batch may deny one, and it may have just caught up.
+        self.validator.confirm().await.map_err(|it| it.0)?;
+        match epoch < history.next() {
+            true => (self.answer_now(epoch)).unwrap_or_else(|| Err(no_statement())),
+            false => Err(not_final()),
+        }
+    }
+
+    /// The answer, if it comes in time.
+    async fn wait(self: &Arc<Self>, epoch: Epoch) -> Option<Answer> {
         let mut answer = (self.awaited.lock().entry(epoch))
             .or_insert_with(|| {
                 tokio::spawn(self.clone().wait_for_all(epoch));
@@ -97,8 +113,7 @@ impl Statements {
             })
             .subscribe();
         let given = timeout(OUTCOME_WAIT, answer.wait_for(Option::is_some)).await;
-        let given = given.ok().and_then(|it| it.ok()?.clone());
-        given.unwrap_or_else(|| Err(not_final()))
+        given.ok()?.ok()?.clone()
     }
 
     /// The answer, unless it is worth waiting for.
@@ -110,7 +125,7 @@ impl Statements {
         } else if let Some(outcomes) = history.outcomes.of(epoch) {
             return Some(Ok(outcomes));
         } else if epoch >= next {
-            return (epoch > next.plus(MOST_AHEAD)).then(|| Err(not_final()));
+            return None;
         }
         let batch = (history.recent(epoch)).filter(|_| epoch >= next.minus(Statement::KEPT));
         let will_come = batch.is_some_and(|it| Statement::is_made_for(&history.genesis(), &it));

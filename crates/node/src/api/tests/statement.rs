@@ -63,4 +63,6 @@ async fn requests_for_nobody_for_too_many_or_far_ahead_or_to_one_that_is_behind_
     assert!(refusal(u64::MAX, 1).await.is(RequestCode::NotFinal));
     api.enter(Phase::Recovering, true);
     assert!(refusal(0, 1).await.is(RefusalCode::Recovering));
+    // It may be that far behind.
+    assert!(refusal(109, 1).await.is(RefusalCode::Recovering));
 }
