@@ -118,6 +118,7 @@ export class Client {
     let found = await mesh.read("what became of the submission", ask, {
       ...options,
       needs: () => needed,
+      isOutcome: true,
       urls: () => mesh.keepers(),
     });
     if (found.fate === "redeemable") {
@@ -133,7 +134,7 @@ export class Client {
         .read("a later listing", askForListing, once)
         .catch((error) => (error?.code === "unavailable" ? found : Promise.reject(error)));
     }
-    for (const { batch } of found.proofs.slice(-1)) await settle(mesh, batch, options);
+    for (const { batch } of found.proofs.slice(-1)) await settle(mesh, batch, { ...options, isOutcome: true });
     return found;
   }
 

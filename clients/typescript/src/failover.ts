@@ -1,6 +1,7 @@
 // Gets a receipt by the rule of "Failing over" in docs/api.md: ask the next validator once the last has had its time,
 // and all f + 1 by the round's end. It starts at the validator that served last.
 
+import { LARGE_CROWD } from "./crowd.js";
 import { type Era, faults } from "./eras.js";
 import { ensure, explained, type Reason, TidemarkError } from "./errors.js";
 import { Problem, reasonOf } from "./http.js";
@@ -18,7 +19,6 @@ const LONG_MS = 2000;
 const LONG_ROUND_MS = 3 * LONG_MS;
 /** However patient it is, a round ends this long before the cutoff. */
 const LAST_CALL_MS = 1000;
-const LARGE_CROWD = 50_000;
 /** The fewest tries that are spread over an outage's epoch. */
 const TRIES_IN_AN_OUTAGE = 9;
 /** An overload that has cost a vote is taken to last until this many have been served. */
@@ -129,7 +129,7 @@ export class Failover {
       giveUpAfter(Math.min(untilCutoff(), LONG_MS));
     };
 
-    const hearNews = () => void mesh.hearNews().then(() => mesh.era.number > era.number && race.win(mesh.era));
+    const hearNews = () => void mesh.wonder().then(() => mesh.era.number > era.number && race.win(mesh.era));
 
     const round = (tries: number) => {
       const [leftMs, number] = [untilCutoff(), ++rounds];
@@ -161,7 +161,7 @@ export class Failover {
     const end = async (refusal?: Reason) => {
       if (late.length > 0) return giveUp();
       isEnding = true;
-      await mesh.hearNews();
+      await (refusal ? mesh.hearNews() : mesh.wonder());
       const isBelieved = refusal && (await mesh.isInOffice(era, race.signal));
       const isHandedOver = refusal?.code === "handed_over";
       const next = isHandedOver ? mesh.network.eras.all.find((it) => it.number > era.number) : mesh.era;

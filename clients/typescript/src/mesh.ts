@@ -1,5 +1,6 @@
 // Where the servers are, and the news of handovers and rescues that they bring.
 
+import { Crowd, FRESH_MS, isRecent, patienceMs } from "./crowd.js";
 import { type Era, type Eras, faults, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensure, ensureInput, explained, type Reason } from "./errors.js";
 import { field } from "./formats.js";
@@ -11,8 +12,6 @@ import type { BatchHeader, Council, Member } from "./types.js";
 
 /** The longest wait for an answer that the client can do without, such as news of a rescue. */
 export const QUICK_LOOK_MS = 2000;
-/** For how long after its cutoff a batch is believed without asking for such news, and how long the news lasts. */
-const FRESH_MS = 20_000;
 /** How many calls of a burst begin before the replies that have come are read. */
 const CALLS_A_TURN = 8;
 const LATEST_HEADER = "batches/latest?results=false";
@@ -39,8 +38,8 @@ export interface ReadOptions {
   wait?: boolean;
 }
 
-/** A read's options, with the epoch whose batch must be final before it can succeed. */
-export type Read = ReadOptions & { needs?: () => number } & Partial<
+/** A read's options, with the epoch whose batch must be final before it can succeed, and whether every voter makes it. */
+export type Read = ReadOptions & { needs?: () => number; isOutcome?: boolean } & Partial<
     Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs" | "width" | "isHopeless">
   >;
 
@@ -63,6 +62,7 @@ export function checkOptions(options: MeshOptions): string[] {
 
 export class Mesh {
   readonly network: Network;
+  readonly crowd: Crowd;
   readonly patienceMs: number;
   readonly maxReplyBytes: number;
   /** Whether it was given validators. If not, it stays with the servers that it was given. */
@@ -95,6 +95,7 @@ export class Mesh {
     checkOptions(options);
     const { validators, anchor, servers = [] } = options;
     this.network = network;
+    this.crowd = new Crowd(network);
     this.patienceMs = options.patienceMs ?? DEFAULTS.patienceMs;
     this.maxReplyBytes = options.maxReplyBytes ?? DEFAULTS.maxReplyBytes;
     this.maxLagMs = options.maxLagMs ?? DEFAULTS.maxLagMs;
@@ -153,7 +154,16 @@ export class Mesh {
 
   /** Every server but the anchor log, which keeps no entries. */
   keepers(): string[] {
-    return this.urls(this.served).filter((url) => url !== this.#anchor);
+    const urls = this.urls(this.served).filter((url) => url !== this.#anchor);
+    if (!this.crowd.isMember) return urls;
+    const [{ era }, { signers }] = [this, this.crowd];
+    const validators = era.council.validators.filter((_, at) => signers.includes(at));
+    const alive = [
+      this.served,
+      this.#lastServer,
+      ...this.validators({ ...era, council: { ...era.council, validators } }),
+    ];
+    return urls.sort((a, b) => +alive.includes(b) - +alive.includes(a));
   }
 
   /** Spreads a burst of calls over turns of the event loop. If all began in one, our own work would make every server seem silent. */
@@ -174,13 +184,18 @@ export class Mesh {
       dueMs() > Date.now()
         ? explained("not_final", `Epoch ${needs?.()} has not ended, and no server proved ${what}.`, reasons)
         : explained("unavailable", `No server proved ${what}.`, reasons);
-    this.#firstNews ??= this.hearNews();
+    // A member of a crowd asks whoever serves its votes, and others only after a long wait, and in turns.
+    const waitMs = options.isOutcome && this.crowd.isMember && !once ? patienceMs() : 0;
+    const mayAsk = (url: string, reasons: Reason[]) =>
+      waitMs === 0 || url === this.served || (Date.now() >= dueMs() + waitMs && this.crowd.takesTurn(reasons));
+    if (waitMs === 0 || !this.crowd.hasVotedSince(needs?.() ?? 0)) this.#firstNews ??= this.hearNews();
     const { url, answer } = await search({
       urls: options.urls ?? (() => this.urls()),
       ask: async (url, ...rest) => ({ url, answer: await ask(url, ...rest) }),
-      patienceMs: options.patienceMs ?? this.patienceMs,
+      mayAsk,
+      patienceMs: (options.patienceMs ?? this.patienceMs) + waitMs,
       dueMs: once ? undefined : dueMs,
-      onDelay: () => this.hearNews(),
+      onDelay: () => this.wonder(),
       failure,
       once,
       headStartMs,
@@ -221,7 +236,8 @@ export class Mesh {
       signal.throwIfAborted();
       if (isAhead()) {
         this.#disbelievedMs.set(url, Date.now());
-        await this.#askLog();
+        // Otherwise a liar could send its part of a crowd to the log.
+        if (!this.crowd.hasVotedSince(Infinity)) await this.#askLog();
       }
     }
     if (!ok) throw await exchange.problem(status);
@@ -302,7 +318,8 @@ export class Mesh {
   async unlessReplaced<V>(verify: () => V, epochOf: (value: V) => number): Promise<V> {
     const [eras, value] = [this.network.eras, verify()];
     await this.#firstNews;
-    if (Date.now() - this.network.cutoffMs(epochOf(value)) > FRESH_MS) await this.hearNews();
+    const epoch = epochOf(value);
+    if (Date.now() - this.network.cutoffMs(epoch) > FRESH_MS && !this.crowd.hasVotedSince(epoch)) await this.hearNews();
     return this.network.eras === eras ? value : verify();
   }
 
@@ -316,7 +333,13 @@ export class Mesh {
     return this.#news.heard;
   }
 
+  /** The same, when validators are slow or fail, unless a whole crowd would ask. */
+  async wonder(): Promise<void> {
+    if (!this.crowd.sparesTheLog) await this.hearNews();
+  }
+
   async #askLog(): Promise<boolean> {
+    this.crowd.putOffTheLog();
     return this.#anchor !== undefined && this.#quickLook(this.#anchor);
   }
 
@@ -341,9 +364,4 @@ export class Mesh {
       return false;
     }
   }
-}
-
-/** A time in the future counts as old, since the clock has then been set back. */
-function isRecent(ms = -Infinity): boolean {
-  return ms <= Date.now() && Date.now() - ms <= FRESH_MS;
 }

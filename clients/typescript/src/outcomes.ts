@@ -1,5 +1,6 @@
 // Outcomes from a batch's statement, which proves all of a submitter's votes with one signature and one Merkle path.
 
+import { PASSING } from "./crowd.js";
 import { ensure } from "./errors.js";
 import { reasonOf } from "./http.js";
 import { type Mesh, QUICK_LOOK_MS } from "./mesh.js";
@@ -10,8 +11,6 @@ import type { Claim, Fate } from "./types.js";
 /** A server waits silently for the batch, and would pass for dead if it were asked much sooner than this. */
 const EARLIEST_MS = 8000;
 const MOST_SUBMITTERS = 1024;
-/** The troubles after which another server is asked for the statement. After any other, the longer proofs are used. */
-const PASSING = ["unreachable", "silent", "busy", "recovering"];
 
 /** The fates that statements show. Any other claim, such as an old or an absent one, needs the longer proofs. */
 export async function statedFates(mesh: Mesh, claims: Claim[], signal?: AbortSignal): Promise<Map<Claim, Fate>> {
@@ -58,6 +57,7 @@ async function listedIn(
     ensure(proof.statement.statement.epoch === epoch && !hasRetired(network, epoch), "It sent another statement.");
     return new Map(claims.flatMap((claim, at) => (fates[at] ? [[claim, fates[at]] as const] : [])));
   };
+  // After a trouble that passes, another server is asked for the statement. After any other, the longer proofs are used.
   const ask = (url: string, signal: AbortSignal) =>
     read(url, signal).catch((error) =>
       PASSING.includes(reasonOf(url, error).code) ? Promise.reject(error) : undefined,
@@ -65,6 +65,7 @@ async function listedIn(
   const options = {
     signal,
     needs: () => epoch,
+    isOutcome: true,
     // Observers have no statements.
     urls: () => mesh.keepers().filter((url) => mesh.validators().includes(url)),
     // A late batch is late for every client, and they should not all ask again at once.

@@ -62,6 +62,8 @@ export interface Search<V> {
   urls(): string[];
   /** One server's answer, once it has been verified. If it may be long, `onProgress` is told how much of it has come. */
   ask(url: string, signal: AbortSignal, onProgress: (bytes: number) => void): Promise<V>;
+  /** Whether one more server may be asked now, beside those that these reasons are for. */
+  mayAsk?(url: string, reasons: Reason[]): boolean;
   /** Whether these reasons, one for each server that was asked, show that waiting cannot help. */
   isHopeless?(reasons: Reason[]): boolean;
   /** The error for a search that has found nothing. */
@@ -101,6 +103,7 @@ export function search<V>(plan: Search<V>): Promise<V> {
   function enlist(count: number): void {
     const unasked = plan.urls().filter((url) => !reasons.has(url));
     for (const url of unasked.slice(0, count)) {
+      if (reasons.size > 0 && plan.mayAsk?.(url, [...reasons.values()]) === false) return;
       reasons.set(url, { url, code: "silent", message: "It did not answer." });
       void ask(url, FIRST_PAUSE_MS);
     }

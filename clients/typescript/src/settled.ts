@@ -47,6 +47,10 @@ function firstSuccessor({ epoch, digests, schedule }: BatchHeader): number {
 /** Waits until a verified header is settled. It throws if a rescue has replaced it. */
 export async function settle(mesh: Mesh, batch: SignedHeader, options: Read): Promise<void> {
   if (options.wait === false) return seek(mesh, batch, ATTESTED_MS, options);
+  if (options.isOutcome && mesh.crowd.isMember) {
+    const nearby = { ...options, needs: () => batch.header.epoch, urls: () => mesh.keepers() };
+    return seek(mesh, batch, LONGEST_WAIT_MS, nearby);
+  }
   if (await isSettled(mesh, batch, options.signal)) return;
   // Every client may now be waiting for the next batch. So each asks one server, until that is overdue.
   const headStartMs = Math.max(0, mesh.network.cutoffMs(firstSuccessor(batch.header)) + QUICK_LOOK_MS - Date.now());

@@ -100,7 +100,10 @@ export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Regi
     await mesh.turn();
     signal?.throwIfAborted();
     signed.record(claim, allowSecondHash === true, network);
-    return failover.send(sign(network, claim, seed), signal);
+    mesh.crowd.hasVoted = true;
+    const receipted = await failover.send(sign(network, claim, seed), signal);
+    mesh.crowd.noteReceipt(receipted);
+    return receipted;
   }
 
   return { publicKey, submit };

@@ -1,0 +1,92 @@
+// What a client does without, because a large crowd would do it at the same moment. Only a vote is urgent
+// enough for a handshake, so a member takes turns for any other connection, to a validator or to the anchor log.
+
+import type { Reason } from "./errors.js";
+import type { Network } from "./network.js";
+import type { Receipted } from "./types.js";
+
+export const LARGE_CROWD = 50_000;
+/** For how long after its cutoff a batch is believed without asking for news, and how long the news lasts. */
+export const FRESH_MS = 20_000;
+/** The troubles that may be due to the crowd itself. */
+export const PASSING = ["unreachable", "silent", "busy", "recovering"];
+/** The least wait for its own validator's outcome, and between two connections that it opens for outcomes. */
+const PATIENCE_MS = 12_000;
+/** The mean time between two calls that a whole crowd makes to the anchor log, while its validators are silent. */
+const LOG_CALL_GAP_MS = 1;
+
+/** Each member draws its own time. */
+export const patienceMs = (): number => PATIENCE_MS * (1 + Math.random() / 2);
+
+/** A time in the future counts as old, since the clock has then been set back. */
+export function isRecent(ms = -Infinity, forMs = FRESH_MS): boolean {
+  return ms <= Date.now() && Date.now() - ms <= forMs;
+}
+
+/** When something last happened, and for how long it must not happen again. */
+type Rest = [sinceMs: number, forMs: number];
+
+export class Crowd {
+  readonly #network: Network;
+  /** Readers are few, and never wait. */
+  hasVoted = false;
+  /** The epochs of one era's first and latest receipts, when the latest came, and who signed it. */
+  #receipts?: { era: number; first: number; last: number; cameMs: number; signers: number[] };
+  #call: Rest = [-Infinity, 0];
+  #log: Rest = [-Infinity, 0];
+
+  constructor(network: Network) {
+    this.#network = network;
+  }
+
+  get isMember(): boolean {
+    return this.hasVoted && this.#network.voters >= LARGE_CROWD;
+  }
+
+  /** Whether it must bear with silent validators, and not ask the anchor log whether they have left. */
+  get sparesTheLog(): boolean {
+    return this.isMember && isRecent(...this.#log);
+  }
+
+  /** The present era's validators that signed the latest receipt, and so were alive then. */
+  get signers(): number[] {
+    return this.#present?.signers ?? [];
+  }
+
+  get #present() {
+    return this.#receipts?.era === this.#network.eras.at(this.#network.epochAt()).number ? this.#receipts : undefined;
+  }
+
+  noteReceipt({ receipt, deadline }: Receipted): void {
+    const era = this.#network.eras.at(deadline).number;
+    const known = this.#receipts?.era === era ? this.#receipts : { first: deadline, last: deadline };
+    // An older one may be a replay.
+    if (receipt.kind !== "acked" || deadline < known.last) return;
+    const { signers } = receipt.parcel.acks;
+    this.#receipts = { era, first: known.first, last: deadline, cameMs: Date.now(), signers: [...signers] };
+    if (deadline >= this.#network.epochAt()) this.putOffTheLog();
+  }
+
+  /** Its next turn at the log is drawn from so long a time that the log can answer the whole crowd within it. */
+  putOffTheLog(): void {
+    this.#log = [Date.now(), FRESH_MS + Math.random() * LOG_CALL_GAP_MS * this.#network.voters];
+  }
+
+  /**
+   * Whether a member had the present era's receipts by this epoch, and has a fresh one now. A quorum then still works
+   * in that era, so no rescue has ended it.
+   */
+  hasVotedSince(epoch: number): boolean {
+    const known = this.#present;
+    if (!known || !this.isMember || known.first > epoch) return false;
+    return isRecent(known.cameMs) && Date.now() - this.#network.cutoffMs(known.last) <= FRESH_MS;
+  }
+
+  /** Whether it may open a connection for an outcome, after these servers have failed. That uses up its turn. */
+  takesTurn(reasons: Reason[]): boolean {
+    if (!reasons.some(({ code }) => PASSING.includes(code) || code === "pending")) return true;
+    if (isRecent(...this.#call)) return false;
+    this.#call = [Date.now(), patienceMs()];
+    return true;
+  }
+}
