@@ -1,0 +1,43 @@
+# An outcome is not worth a handshake
+
+## The problem
+
+In [the field](crowd-benchmark.md#a-second-trial-in-the-field), a storm of handshakes followed the freezing of 8 validators, and did not end. A reader saw the anchor log's batches 52 s late.
+By reading, these things made a whole crowd connect for something other than a vote, and all of them just after a cutoff, when the next wave begins:
+
+| what happened | what each client did |
+|---|---|
+| The statement took over 2 s, as 15,000 do on one uplink. | It pinged its validator, and a second later opened a second connection to it as a probe. |
+| It took 2 to 4 s. | It asked a random validator, which was frozen one time in three. |
+| Its validator said `busy` or `recovering`, or closed the connection. | It asked the next at once. In an outage that is all 25 and then the log, again every second. |
+| A vote failed, or nine validators were slow. | It asked the log for handovers, and kept that connection open. |
+| An outcome came over 20 s after its cutoff. | The same. |
+| A liar named an era that it could not prove. | The same, every 20 s. |
+
+## The options
+
+| | |
+|---|---|
+| A longer hedge, which grows with the batch | Not built. It covers only the second row, and a frozen validator's clients still make two connections, one for the outcome and one for the vote. |
+| The validator sends signs of life while it works | Not built. That is a packet for each client, when packets are shortest, and a liar can send them too. |
+| **The outcome follows the next receipt.** Any other connection takes turns. | Chosen. A receipt proves that its validator is alive, and the connection is paid for. |
+
+A *member* of a crowd is a lone client that has voted among 50,000 or more. Readers, fleets and small networks behave as before.
+
+- **The wait is 12 to 18 s.** By then the next vote has been served. It is under the 20 s after which an outcome needs the log's word, and the 24 s for which a statement is kept.
+- **The turns belong to the client,** and not to each outcome, or an outage would multiply them. At worst 400,000 make about 1,000 handshakes a second at each validator.
+- **The turn goes to a signer of the last receipt.** With 8 frozen, those are exactly the 17 that live.
+- **A refusal that is no sign of load,** such as `not_kept`, needs no turn once the wait is over. Otherwise it would take minutes to learn that nobody has an old batch.
+- **The log** is left alone for 20 s and up to 1 ms for each voter, after each receipt and each call. A member hangs up after its answer.
+- **A fresh receipt stands in for the log's word** that no rescue has happened, but only for the epochs since the member's first receipt. Whoever could forge that receipt could forge the member's fresh outcomes too.
+
+## What it costs
+
+- A validator that gives receipts and withholds outcomes delays them by 12 to 18 s, where it was 2 to 4. So does a dead one, for a client that does not vote again.
+- If a whole committee leaves, and none of it tells a member so, that member may take 7 minutes to ask the log. A handover is announced epochs ahead in every honest reply, so its own validator must have lied.
+
+## What still calls the log
+
+- A client that has never had a receipt calls it once, when f + 1 have failed it. It may know only validators that have left.
+- So does one that f + 1 refuse for good, and one that looks up a remembered name after two epochs with no receipt. Both would otherwise risk a wrong answer.
+- A TypeScript client calls it before its first read, unless that is of its own outcome.
