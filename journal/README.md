@@ -154,9 +154,7 @@ A fix was *tried* if one was built and fell short. After a *partial* one, the re
 
 ### Lost data and wrong answers, with at most 8 faulty validators
 
-| bug | a fix | expected failure |
-|---|---|---|
-| [A summary whose timing was edited moves a vote to another epoch](bugs/clients/edited-summary-moves-a-vote.md) | not tried | `test_a_summary_whose_timing_was_edited_is_refused` |
+None is known.
 
 ### Lost data and wrong answers, after more than 8 have failed
 

@@ -130,7 +130,7 @@ export const charter: Format<T.Charter> = struct({
   assignments: list(list(u32)),
   registrar,
 });
-export const summary: Format<T.Summary> = struct({
+export const summary: Format<Omit<T.Summary, "summary_hash">> = struct({
   genesis: hash,
   start_ms: u64,
   epoch_ms: u32,
@@ -278,6 +278,11 @@ export function tagged(name: string, ...value: Uint8Array[]): string {
 /** What is signed. `scope` is the hash of the genesis, or of an era. */
 export function message(name: string, scope: string, value: Uint8Array): Uint8Array {
   return concatBytes(P.string(u8).encode(`tidemark/v1/${name}`), hexToBytes(scope), value);
+}
+
+/** It begins with zeros, so that it can be told from a genesis's. */
+export function summaryHash(encoding: Uint8Array): string {
+  return `00000000${tagged("summary", encoding).slice(8)}`;
 }
 
 export function batchHash(value: T.BatchHeader): string {

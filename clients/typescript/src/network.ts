@@ -9,8 +9,6 @@ import { parseHash, textOf } from "./input.js";
 import { lookUp, pagedRoot, proves, provesAll } from "./merkle.js";
 import type * as T from "./types.js";
 
-/** How a summary's hash begins, so that it can be told from a genesis's. */
-const SUMMARY_MARK = "00000000";
 /** How many votes a voter is taken to cast in an epoch. */
 const USUAL_VOTES = 3;
 
@@ -44,7 +42,9 @@ export class Network {
         const encoding = F.encodeUntrusted(F.summary, json, "summary");
         const { genesis: hash, submitters, ...rest } = F.summary.decode(encoding);
         [this.genesis, this.hash] = [{ ...rest, submitters: [], described: [], assignments: [] }, hash];
-        [this.provedBy, voters] = [SUMMARY_MARK + F.tagged("summary", encoding).slice(SUMMARY_MARK.length), submitters];
+        [this.provedBy, voters] = [F.summaryHash(encoding), submitters];
+        const isIntact = F.field(json, "summary_hash") === this.provedBy;
+        ensure(isIntact, "The summary was changed after it was written: get a new copy.");
       }
       ensure(this.genesis.epoch_ms > 0, "Its epochs have no length.");
       this.#eras = Eras.founding(this.genesis, this.hash);

@@ -40,6 +40,8 @@ export type Charter = {
 };
 /** A genesis without its registry. `genesis` is the hash of the whole, and the two numbers count what is left out. */
 export type Summary = Omit<Charter, "submitters" | "described" | "assignments"> & {
+  /** The hash of the other fields. It shows an edit, though not a forgery. */
+  summary_hash: string;
   genesis: string;
   submitters: number;
 };

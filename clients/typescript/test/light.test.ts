@@ -1,13 +1,19 @@
 import { expect, test } from "vitest";
+import * as F from "../src/formats.js";
 import { Client, Network } from "../src/index.js";
+import type { Summary } from "../src/types.js";
 import { charter, HASH, History, keyOf, SEED } from "./forge.js";
 import { type Handler, refusing, type Server, serveAll, telling, urls } from "./servers.js";
 
 const genesis = charter({ now: 30, size: 7 });
 const history = new History(genesis).agree(...Array(30).fill(HASH));
 const { submitters, described: _, assignments: __, ...rest } = genesis;
-const summary = { ...rest, genesis: history.network.hash, submitters: submitters.length };
-const summaryHash = new Network(summary).provedBy;
+const withHash = (fields: Omit<Summary, "summary_hash">): Summary => ({
+  ...fields,
+  summary_hash: F.summaryHash(F.summary.encode(fields)),
+});
+const summary = withHash({ ...rest, genesis: history.network.hash, submitters: submitters.length });
+const summaryHash = summary.summary_hash;
 const vote = { project: "eth-usdc", hash: HASH, time: new Date() };
 
 /** A validator that gives every name and key that the genesis has a number that is `off` by so much. */
@@ -63,9 +69,31 @@ test("a reader with no validators believes no server's number, and fetches the g
 });
 
 test("a summary is proved only by its own hash, although it names the genesis's", async () => {
-  const forged = { ...summary, validators: summary.validators.slice(0, 4) };
+  const forged = withHash({ ...summary, validators: summary.validators.slice(0, 4) });
   const [liar] = await serveAll((_, response) => response.end(JSON.stringify(forged)));
   for (const hash of [{ summaryHash }, { genesisHash: history.network.hash }]) {
     await expect(Client.connect({ ...hash, servers: [liar.url] })).rejects.toMatchObject({ code: "unavailable" });
+  }
+});
+
+test("a summary with any field edited is refused, but not one that was only saved again", () => {
+  const edits: { [Name in keyof Summary]: Summary[Name] | undefined } = {
+    summary_hash: undefined,
+    genesis: HASH,
+    start_ms: summary.start_ms + 1,
+    epoch_ms: summary.epoch_ms + 1,
+    limits: { ...summary.limits, compute_ms: 12_000 },
+    validators: summary.validators.slice(1),
+    coin: `${summary.coin}00`,
+    projects: summary.projects + 1,
+    submitters: summary.submitters + 1,
+    registrar: HASH,
+  };
+  for (const [name, value] of Object.entries(edits)) {
+    expect(() => new Network({ ...summary, [name]: value }), name).toThrow("changed after it was written");
+  }
+  const saved = `\ufeff${JSON.stringify(summary, null, "\t").replaceAll("\n", "\r\n")}`;
+  for (const form of [saved, Buffer.from(saved)]) {
+    expect(new Network(form).provedBy).toBe(summaryHash);
   }
 });

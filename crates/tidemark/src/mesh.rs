@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::{Client, Directory};
 use tidemark_types::{Amendment, Edition, Hash};
 
@@ -63,13 +63,15 @@ impl MeshArgs {
             self.mesh.display()
         );
         let client = Client::open(&Directory::load(&self.mesh)?)?;
-        ensure!(
-            self.network
-                .is_none_or(|network| client.genesis().is_proved_by(network)),
-            "{} is for another network",
-            self.mesh.display()
-        );
-        Ok(client)
+        let (genesis, mesh) = (client.genesis(), self.mesh.display());
+        match self.network.filter(|it| !genesis.is_proved_by(*it)) {
+            None => Ok(client),
+            Some(hash) if hash == genesis.hash() => bail!(
+                "{mesh} names a summary, which the genesis's hash cannot prove: give --network the \
+                 summary's hash, which begins with eight zeros"
+            ),
+            Some(_) => bail!("{mesh} is for another network"),
+        }
     }
 
     /// The hash of the network, if one server's URL is all that we know of where it is.

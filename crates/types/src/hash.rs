@@ -11,6 +11,12 @@ crate::hex::hex_bytes! {
     Hash, 32, or from_cid, "baf(kr|yb)ei[a-h][a-z2-7]{50}[aeimquy4]|Qm[1-9A-HJ-NP-Za-km-z]{44}", "a SHA-256 CID (Qm..., bafybei... or bafkrei...)"
 }
 
+impl Default for Hash {
+    fn default() -> Self {
+        Self::ZERO
+    }
+}
+
 impl Hash {
     /// The placeholder where there is nothing to hash: the predecessor of a lane's first parcel,
     /// and the root of an empty tree.

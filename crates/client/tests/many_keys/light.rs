@@ -128,6 +128,7 @@ async fn a_summary_with_other_contents_is_refused_although_it_names_the_true_gen
     let (mesh, urls) = mesh(|network, asked| {
         let mut forged = Summary::clone(&network.genesis.summary());
         forged.validators.truncate(4);
+        forged.summary_hash = forged.hash();
         (asked.route == "summary").then(|| Reply::json(&forged))
     });
     let genesis = mesh.client.genesis();

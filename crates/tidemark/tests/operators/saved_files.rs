@@ -2,7 +2,7 @@
 
 use crate::wrong_answers::founded_with_a_registrar;
 
-fn saved_forms(text: &str) -> [Vec<u8>; 3] {
+pub fn saved_forms(text: &str) -> [Vec<u8>; 3] {
     let windows = format!("\u{feff}{}", text.replace('\n', "\r\n"));
     let wide = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
     [text.replace('\n', "\r").into(), wide, windows.into()]

@@ -2,6 +2,9 @@
 //!
 //! The genesis's hash covers every submitter's key, so a client that has only that hash must read them all.
 //! A summary cannot be checked against it, and so has a hash of its own, which a client takes on trust instead.
+//!
+//! An edited genesis has another hash, so nothing signed under it verifies. An edited summary would still name
+//! the true genesis, and could move a vote to another epoch. So it carries its own hash, which every reader checks.
 
 use std::sync::Arc;
 
@@ -23,6 +26,9 @@ impl Summary {
 impl Genesis {
     /// A genesis that verifies all that the whole one does, but whose registry is empty.
     pub fn from_summary(summary: Summary) -> Result<Self, GenesisError> {
+        if summary.summary_hash != summary.hash() {
+            return Err(GenesisError::Edited);
+        }
         let charter = Charter {
             start_ms: summary.start_ms,
             epoch_ms: summary.epoch_ms,
@@ -63,7 +69,8 @@ impl Genesis {
     pub fn summary(&self) -> Arc<Summary> {
         let charter = &self.charter;
         self.only_summary.clone().unwrap_or_else(|| {
-            Arc::new(Summary {
+            let mut summary = Summary {
+                summary_hash: Hash::ZERO,
                 genesis: self.hash(),
                 start_ms: charter.start_ms,
                 epoch_ms: charter.epoch_ms,
@@ -73,7 +80,9 @@ impl Genesis {
                 projects: charter.projects,
                 submitters: charter.submitters.len() as u32,
                 registrar: charter.registrar.clone(),
-            })
+            };
+            summary.summary_hash = summary.hash();
+            Arc::new(summary)
         })
     }
 
