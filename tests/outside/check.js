@@ -12,15 +12,15 @@ const {
 /** Each kind of violation, and the promises in README.md that it breaks. */
 const KINDS = {
   rival_batches: 'B13', replaced_served: 'B14', unsigned_batch: 'B5', wrong_contents: 'B14',
-  invalid_receipt: 'B15', void_receipt: 'B15', receipt_not_honoured: 'B16', receipt_thrown_away: 'B16 B27', never_redeemed: 'D66', wrong_late_mark: 'B16', too_few_digests: 'B6',
+  invalid_receipt: 'B15', void_receipt: 'B15', receipt_not_honoured: 'B16', receipt_thrown_away: 'B16 B27', never_redeemed: 'D107', wrong_late_mark: 'B16', too_few_digests: 'B6',
   listed_twice: 'B17', never_signed: 'B4', wrong_conflict_mark: 'B17', wrong_result: 'B4 B18', wrong_totals: 'B4',
   overdue_counted: 'D104', result_without_quorum: 'D105', void_without_cause: 'D106',
   out_of_order: 'B19', broken_link: 'B19', gap_not_empty: 'B19', early_batch: 'D15', batch_lost: 'B20', history_missing: 'D36', log_rewritten: 'B5 B20', entries_lost: 'B28',
   receipt_without_quorum: 'B21', batch_without_quorum: 'B21', not_refused: 'D9', slow_resume: 'B22', stalled: 'B22',
-  stale_answer: 'B24 B26', ready_too_soon: 'B26 D21', wrongly_refused: 'B24 D30', wrong_fate: 'D19', wrong_statement: 'B14 D19', voted_too_soon: 'B25',
+  stale_answer: 'B24 B26', ready_too_soon: 'B26 D21', wrongly_refused: 'B24 D30', wrong_fate: 'D19', wrong_statement: 'B14 D19 D121', voted_too_soon: 'B25',
   never_recovered: 'D36', slow_recovery: 'D36', not_allowed: 'D51', wrong_registry: 'D52', wrong_amendment: 'D52', amendment_stalled: 'D53', false_success: 'D57',
   wrong_handover: 'D61', observer_differs: 'D26', honest_accused: 'D42', died_unasked: 'D44', false_verdict: 'D4', secret_taken: 'D45', procedure_failed: 'D59 D64',
-  denied_without_quorum: 'D75', cacheable: 'D76',
+  denied_without_quorum: 'D75', cacheable: 'D76', window_misjudged: 'D12 P80', wrong_summary: 'D124', wrong_epoch: 'D125',
   bundle_split: 'D77', no_retry_time: 'D78', kept_waiting: 'D79', turned_away: 'D80',
   vote_lost: 'D82', voted_twice: 'D83', false_report: 'D84', wrong_score: 'D85',
   minority_obeyed: 'D89', wrong_agreed: 'D90', false_confirmation: 'D91', wrong_projects: 'D92', follower_cut: 'D93', shut_out: 'D47', follower_shut_out: 'D47',
@@ -310,6 +310,8 @@ class Audit {
     for (const event of this.all('stuck')) this.flag('procedure_failed', event.why, event.at);
     for (const { text, at } of this.all('secret taken')) this.flag('secret_taken', text, at);
     for (const _ of this.all('planted')) this.count('batches that an impostor has served');
+    for (const { count } of this.all('gateways killed')) this.count('gateways killed', count);
+    for (const { lie } of this.all('gateway lied')) this.count(`a gateway's lies: ${lie}`);
     for (const { command } of this.all('refused')) this.count(`refusals by ${command}`);
     for (const { what, allowed, status, text, at } of this.all('verdict')) {
       if (!allowed.includes(status)) this.flag('false_verdict', `verify exits ${status} on ${what}: ${text}`, at);
@@ -668,7 +670,9 @@ class Audit {
     };
     for (const event of this.all('probe')) {
       const { what, epoch, said } = event;
-      if (what === 'ready' && ['not_final', 'recovering'].includes(said)) stale('ready_too_soon', event, epoch, 'ready, and yet it lacks');
+      // That takes two requests. If we killed a validator in between, its gateway is right to say `recovering` to the second.
+      const died = () => this.all('fault').some((fault) => fault.action === 'kill' && fault.servers.includes(event.source) && fault.begun < event.at && fault.at > (event.since ?? event.sent));
+      if (what === 'ready' && (said === 'not_final' || (said === 'recovering' && !died()))) stale('ready_too_soon', event, epoch, 'ready, and yet it lacks');
       if (what !== 'ready' && said === 'not_final') stale('stale_answer', event, epoch, `not_final for ${what === 'latest' ? 'the latest, despite' : 'the'}`);
       if (what === 'latest' && said < epoch) stale('stale_answer', event, epoch, `its latest is ${said}, despite`);
       this.count(`probes answered with ${Number.isInteger(said) ? 'a batch' : said}`);
@@ -735,11 +739,11 @@ class Audit {
 
   /**
    * Every `busy` has a retry time. While a scene keeps up a `crush`, with a quorum at hand, nobody is kept past their wait
-   * or their cutoff, and nobody is turned away at once by a queue that they had ample time for.
+   * or their cutoff, nobody is turned away at once by a queue that they had ample time for, and the load is not called an outage.
    */
   waitingRoom() {
     const crushes = this.all('crush').map(({ from, at }) => ({ from, to: at }));
-    for (const { validator, sent, at, waitMs = DEFAULT_WAIT_MS, items } of this.all('ask').filter((ask) => this.honest(ask.validator))) {
+    for (const { client, validator, sent, at, waitMs = DEFAULT_WAIT_MS, items } of this.all('ask').filter((ask) => this.honest(ask.validator))) {
       const busy = items.find(({ code }) => code === 'busy');
       const evidence = `${validator}, asked in ${this.when(sent)} with a wait of ${waitMs} ms, gave ${(busy ?? items[0]).code ?? 'a receipt'} after ${at - sent} ms`;
       if (busy && !(busy.retryMs >= 0)) this.flag('no_retry_time', evidence, at);
@@ -747,6 +751,7 @@ class Audit {
       const timeLeft = (now) => Math.max(0, Math.min(sent + waitMs, this.net.time(items[0].claim.epoch + 1)) - now);
       const overrun = at - sent - timeLeft(sent);
       if (overrun > OVERDUE_MS + (items.every(({ code }) => code) ? 0 : FLIGHT_MS)) this.flag('kept_waiting', evidence, at);
+      if (client === 'crowd' && items.some(({ code }) => ['recovering', 'no_quorum'].includes(code))) this.flag('wrongly_refused', evidence, at);
       if (busy && 2 * busy.retryMs < timeLeft(at)) this.flag('turned_away', `${evidence}, for a queue of ${busy.retryMs} ms`, at);
       this.count(`in a crush, with a wait of ${waitMs} ms: ${(busy ?? items[0]).code ?? 'receipts'} ${at - sent > 1000 ? 'after' : 'within'} 1 s`);
       this.figures.longest_overrun_ms = Math.max(this.figures.longest_overrun_ms ?? 0, overrun);
@@ -840,7 +845,10 @@ class Audit {
       if (code) this.flag(what === 'stream' ? 'follower_shut_out' : 'shut_out', `${source} gave ${code} to a new client's ${what} in ${this.when(at)}`, at);
       this.count(`a new client's ${what} at a full server: ${code ?? 'served'}`);
     }
-    for (const { source, admitted, cut, behind, refusals, at } of this.all('followers')) {
+    for (const { source, admitted, cut, behind, refusals, race = [], at } of this.all('followers')) {
+      // An address loses a stream only while it holds more than another, so it never ends two below the rest.
+      if (race.some(({ held, lost }) => lost && race.some((other) => other.held > held + 1))) this.flag('follower_cut', `${source} left its addresses at ${JSON.stringify(race)}`, at);
+      this.count('followers who lost a race', race.reduce((sum, { lost }) => sum + lost, 0));
       if (cut + behind) this.flag('follower_cut', `of ${admitted} followers, ${source} cut off ${cut}, and left ${behind} without a batch`, at);
       for (const { code, retryMs } of refusals) {
         if (code !== 'busy') this.flag('wrongly_refused', `${source} gave a follower ${code}`, at);

@@ -197,11 +197,11 @@ class Reader {
    */
   async probe(source, client, epoch = this.anchored.findLastIndex((time) => time < Date.now() - STALE_MS)) {
     if (epoch < 0) return;
-    const get = (path) => this.get(source, path, { agent: false, timeoutMs: ASK_MS });
+    const [since, get] = [Date.now(), (path) => this.get(source, path, { agent: false, timeoutMs: ASK_MS })];
     const ask = async (what, asked) => {
       const [sent, { status, json }] = [Date.now(), await get(`/v1/batches/${asked}?results=false`)];
       if (status === 200) this.mesh.note('report', { source, via: 'probe', sent, asked: asked === 'latest' ? json.epoch : asked, ...json });
-      if (status) this.mesh.note('probe', { source, sent, what, epoch, said: json?.code ?? json?.epoch });
+      if (status) this.mesh.note('probe', { source, since, sent, what, epoch, said: json?.code ?? json?.epoch });
     };
     await Promise.all([
       ask('batch', epoch),

@@ -37,6 +37,11 @@ module.exports = (scene) => {
         await s.act('kill', victims);
         const ballast = victims.map((server) => smallDisk(s, server, kind));
         await s.start(victims);
+        // operators.md: when everything has been copied, it waits for the word that this was a move and no restore.
+        if (name === 'all') {
+          await s.expect('the log', 2, () => s.reader.isUp('anchor'));
+          await mesh.vouch((await s.reader.get('anchor', '/v1/status')).json.roll_call, '--moved');
+        }
         await s.resumed();
         /** D39: a failed write ends the process with status 1. Any other end stays `died_unasked`. */
         const excuse = (begun) => mesh.events.filter((e) => e.type === 'died' && e.status === 1 && victims.includes(e.server)).forEach((e) => {

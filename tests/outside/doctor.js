@@ -132,7 +132,8 @@ const ROOM_LIES = [
   ['bundle_split', ({ event }) => (event((e) => e.flaw === 'part').items[0].code = undefined)],
   ['bundle_split', ({ event }) => (event((e) => e.items?.[0].code === 'unbundle').items[0].code = 'bad_signature')],
   ['no_retry_time', ({ event }) => (event(isBusy).items[0].retryMs = undefined)],
-  ['kept_waiting', ({ event }) => (event((e) => isBusy(e) && e.waitMs === 0).at += 3100)],
+  ['kept_waiting', ({ event }) => (event((e) => isBusy(e) && e.client === 'crowd' && e.waitMs === 0).at += 3100)],
+  ['wrongly_refused', ({ event }) => (event((e) => isBusy(e) && e.client === 'crowd').items[0].code = 'recovering')],
   ['turned_away', ({ event }) => (Object.assign(event((e) => isBusy(e) && e.client === 'crowd'), { waitMs: 12000 }).items[0].retryMs = 1)],
 ];
 const FLEET_LIES = [
@@ -165,13 +166,14 @@ const READER_LIES = [
 ];
 const FOLLOWER_LIES = [
   ['follower_cut', ({ event }) => Object.assign(event(is('new client')), event(is('followers')), { cut: 1 })],
+  ['follower_cut', ({ event }) => (event(is('followers')).race = [{ held: 10, lost: 1 }, { held: 12, lost: 0 }])],
   ['shut_out', ({ event }) => (event((e) => e.what === 'submission' && !e.code).code = 'busy')],
   ['follower_shut_out', ({ event }) => (event((e) => e.what === 'stream' && !e.code).code = 'busy')],
 ];
 
-/** Lies for the records of the scenes `rescue-redeems`, `release`, `tls`, `proposal`, `chain` and `typescript`. Each gets those of the kinds that it has noted. */
+/** Lies for the records of the scenes `rescue-redeems`, `late-repeats`, `summary`, `release`, `tls`, `proposal`, `chain` and `typescript`. Each gets those of the kinds that it has noted. */
 const NOTED_LIES = [
-  ...['never_redeemed', 'format_misread', 'tls_failed', 'ceremony_failed', 'not_posted', 'wrong_on_chain'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'observed' && e.kind === kind).got = WRONG)]),
+  ...['never_redeemed', 'window_misjudged', 'wrong_summary', 'wrong_epoch', 'format_misread', 'tls_failed', 'ceremony_failed', 'not_posted', 'wrong_on_chain'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'observed' && e.kind === kind).got = WRONG)]),
   ...['wrong_on_chain', 'library_fooled'].map((kind) => [kind, ({ event }) => (event((e) => e.type === 'told' && e.result).result.backers += 1)]),
   ['library_fooled', ({ event }) => (event((e) => e.type === 'told' && e.fate).fate = 'pending')],
 ];

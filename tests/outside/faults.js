@@ -264,6 +264,7 @@ async function main() {
     for (const round of operators.rounds) traffic.probe(epoch, round);
   });
   enquire(mesh, reader, client);
+  const harassed = mesh.harassGateways(() => Date.now() > traffic.end);
   const stuck = until(net.time(EPOCHS)).then(() => need(false, 'the schedule was not finished'));
   await Promise.race([harm(mesh, roles, { reader, client, traffic, operators, start }), stuck]).catch((error) => {
     mesh.note('stuck', { why: error.message });
@@ -271,7 +272,7 @@ async function main() {
   });
   await until(traffic.end);
   mesh.note('traffic ends');
-  await traffic.settled();
+  await Promise.all([traffic.settled(), harassed]);
   await readEverything(mesh, reader, client, operators);
   await mesh.stop();
   clearTimeout(overrun);

@@ -53,13 +53,13 @@ class Fleet {
     return this.submitters.flatMap((submitter) => projects.map((project) => ({ project, epoch, submitter, hash: sha256(`${epoch} ${text} ${submitter % 5 === 0}`) })));
   }
 
-  /** Gives our notes of these votes. */
-  vote(claims) {
+  /** Gives our notes of these votes. Their block is from the middle of their epoch, unless `blockTime` says when. */
+  vote(claims, blockTime) {
     const { mesh } = this;
     return claims.map((claim) => {
       mesh.note('fleet vote', { claim });
       this.#votes.push(mesh.events.at(-1));
-      this.#child.stdin.write(`${Math.round(mesh.net.time(claim.epoch + 0.5) / 1000)} ${claim.submitter} ${claim.project} ${claim.hash}\n`);
+      this.#child.stdin.write(`${Math.round((blockTime ?? mesh.net.time(claim.epoch + 0.5)) / 1000)} ${claim.submitter} ${claim.project} ${claim.hash}\n`);
       return this.#votes.at(-1);
     });
   }
@@ -102,7 +102,7 @@ async function play(s, flags = []) {
   }
 }
 
-module.exports = (scene) => {
+function scenes(scene) {
   const setting = { waves: true, moreKeys: KEYS, epochMs: 6000 };
   scene('fleet', 'a fleet is killed in every epoch and then offered second hashes; every key is scored', { ...setting, doctor: true }, play);
   scene('fleet-liar', 'the same, while 1 of 4 lies', { ...setting, liars: [0], plans: ['mix'] }, play);
@@ -113,4 +113,6 @@ module.exports = (scene) => {
     await play(s);
     await s.act('resume', [0]);
   });
-};
+}
+
+module.exports = Object.assign(scenes, { Fleet, KEYS });

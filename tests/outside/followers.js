@@ -40,20 +40,32 @@ async function newClient(s, localAddress) {
   return follower;
 }
 
+/**
+ * Marks as `outrun` those who have been cut, from the last group in which nobody was refused on. Until then the addresses were level.
+ * Gives how many streams each address has `held`, and how many it has `lost` in that way.
+ */
+function raceOf(all, addresses) {
+  const firstFull = AT_ONCE * Math.floor(all.findIndex(({ code }) => code) / AT_ONCE);
+  for (const one of all.slice(firstFull - AT_ONCE)) one.outrun = one.cut;
+  return range(addresses).map((k) => all.filter(({ code }, i) => !code && i % addresses === k))
+    .map((own) => ({ held: own.filter(({ cut }) => !cut).length, lost: own.filter(({ outrun }) => outrun).length }));
+}
+
 module.exports = (scene) => {
-  for (const [name, addresses] of [['followers', 4], ['followers-one-address', 1], ['followers-many-addresses', FOLLOWERS]]) {
-    scene(name, `${FOLLOWERS} readers at ${addresses} addresses follow one of 4, another is killed, and new clients come`, { doctor: name === 'followers' }, async (s) => {
+  for (const [name, addresses] of [['followers', 4], ['followers-racing', 4], ['followers-one-address', 1], ['followers-many-addresses', FOLLOWERS]]) {
+    scene(name, `${FOLLOWERS} readers at ${addresses} addresses ${name === 'followers-racing' ? 'race to ' : ''}follow one of 4, another is killed, and new clients come`, { doctor: addresses === 4 }, async (s) => {
       await s.wait(2);
       const all = [];
-      // If a few addresses raced for the last places, the winner would hold more, and D93 would let it lose a stream.
+      // One at a time, the addresses stay level, and none may lose a stream. If they race, D93 lets the winner lose its lead.
       const atOnce = () => (name === 'followers' && all.length >= NEARLY_FULL ? 1 : AT_ONCE);
       while (all.length < FOLLOWERS) all.push(...await Promise.all(range(atOnce()).map((i) => follow(s.mesh.apiPort(0), address(1, (all.length + i) % addresses)))));
-      const [admitted, refusals] = [all.filter(({ code }) => !code), all.filter(({ code }) => code)];
+      const race = name === 'followers-racing' ? await sleep(500).then(() => raceOf(all, addresses)) : undefined;
+      const [admitted, refusals] = [all.filter(({ code, outrun }) => !code && !outrun), all.filter(({ code }) => code)];
       await s.act('kill', [3]);
       await s.wait(3);
       const [cut, behind] = [admitted.filter((one) => one.cut).length, admitted.filter((one) => !one.cut && !one.batches).length];
       if (!refusals.length && !cut) throw new RangeError('every follower fitted, so the server may not have been full');
-      s.mesh.note('followers', { source: 0, admitted: admitted.length, cut, behind, refusals });
+      s.mesh.note('followers', { source: 0, admitted: admitted.length, cut, behind, refusals, race });
       for (const i of range(20)) all.push(await sleep(500).then(() => newClient(s, address(2, i))));
       for (const one of all) one.leave?.();
       await s.start([3]);

@@ -7,6 +7,7 @@ const fs = require('node:fs');
 const tcp = require('node:net');
 const os = require('node:os');
 const path = require('node:path');
+const { setTimeout: sleep } = require('node:timers/promises');
 const { parseArgs, promisify } = require('node:util');
 const { Network, need, publicHex, secretKey, sha256 } = require('./formats');
 
@@ -65,6 +66,7 @@ const relayedHost = (i) => `127.0.1.${i + 1}`;
 class Mesh {
   #running = new Map();
   #relays = [];
+  /** For each validator, the pair of gateways that share its address. */
   #gateways = new Map();
   #hidden = false;
   #watch;
@@ -254,17 +256,44 @@ class Mesh {
   #hasGateway = (server) => this.opts.gateways && !this.#hidden && Number.isInteger(server) && !this.liars.includes(server);
 
   /** A gateway outlives all that befalls its validator, so it has every chance to say something stale. */
-  #startGateway(server) {
-    const [name, port] = [`gateway-${server}`, this.apiPort(server)];
+  #startGateway(server, twin) {
+    const [name, port] = [`gateway-${server}-${twin}`, this.apiPort(server)];
     const config = path.join(this.dir, `${name}.toml`);
     fs.writeFileSync(config, `validator = "http://${BEHIND_GATEWAY}:${port}"\nlisten = "127.0.0.1:${port}"\n`);
     const child = this.#spawn(name, this.opts.latest ?? this.opts.bin, ['gateway', '--config', config], this.dir);
-    this.#gateways.set(server, child.once('exit', (status, signal) => this.note('died', { server: name, status, signal })));
+    return child.once('exit', (status, signal) => this.note('died', { server: name, status, signal }));
+  }
+
+  /** Kills these twins of each validator's gateways, and starts them again after `downMs`. */
+  async crashGateways(servers, twins, downMs) {
+    const victims = servers.filter((server) => this.#gateways.has(server)).flatMap((server) => twins.map((twin) => [server, twin]));
+    await Promise.all(victims.map(([server, twin]) => {
+      const child = this.#gateways.get(server)[twin];
+      return child.removeAllListeners('exit').kill('SIGKILL') && once(child, 'exit');
+    }));
+    this.note('gateways killed', { count: victims.length });
+    await sleep(downMs);
+    for (const [server, twin] of victims) this.#gateways.get(server)[twin] = this.#startGateway(server, twin);
+  }
+
+  /**
+   * Until `isOver`, kills one gateway of a third of the validators, once in each epoch. Every other time it is at the cutoff.
+   * The audit makes no allowance for that, since each has a twin.
+   */
+  async harassGateways(isOver) {
+    const [draw, { epoch_ms: epochMs }] = [random(`${this.opts.seed} gateways`), this.net.genesis];
+    for (let epoch = 1; this.opts.gateways; epoch++) {
+      const time = this.net.time(epoch) + (epoch % 2 ? 300 * draw() - 200 : 0.6 * epochMs * draw());
+      while (Date.now() < time && !isOver()) await sleep(10);
+      if (isOver()) return;
+      const guarded = [...this.#gateways.keys()];
+      await this.crashGateways(draw.some(Math.ceil(guarded.length / 3), guarded), [draw.below(2)], 0.2 * epochMs * draw());
+    }
   }
 
   start(servers) {
     this.servers = [...new Set([...this.servers, ...servers])];
-    for (const server of servers) if (this.#hasGateway(server) && !this.#gateways.has(server)) this.#startGateway(server);
+    for (const server of servers) if (this.#hasGateway(server) && !this.#gateways.has(server)) this.#gateways.set(server, range(2).map((twin) => this.#startGateway(server, twin)));
     for (const server of servers) {
       const child = this.#spawn(this.name(server), ...this.#command(server), this.folder(server));
       this.#running.set(server, child.once('exit', (status, signal) => {
@@ -340,7 +369,7 @@ class Mesh {
   }
 
   /** Gives the anchor log its operator's word, for this roll call. */
-  vouch = (rollCall) => run(this.opts.bin, ['vouch', rollCall, '--data-dir', this.disk('anchor')]);
+  vouch = (rollCall, ...flags) => run(this.opts.bin, ['vouch', rollCall, ...flags, '--data-dir', this.disk('anchor')]);
 
   /** Puts back disks that were only mislaid: the backup was taken when the server had stopped. */
   findDisks = (servers) => this.rollBack(servers);
@@ -429,7 +458,7 @@ class Mesh {
     await this.kill([...this.#running.keys()]);
     await this.wipe([...this.all, 'anchor', ...OBSERVERS]);
     fs.rmSync(path.join(this.dir, 'backups'), { recursive: true, force: true });
-    for (const child of [...this.#relays, ...this.#gateways.values()]) child.removeAllListeners('exit').kill('SIGKILL');
+    for (const child of [...this.#relays, ...this.#gateways.values()].flat()) child.removeAllListeners('exit').kill('SIGKILL');
   }
 }
 

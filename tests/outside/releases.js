@@ -14,11 +14,12 @@ function fingerprint(folder) {
 
 async function takeOver(s) {
   const { mesh, reader } = s;
-  // The earlier release takes a bundle for a forgery, and keys only as bare hex.
-  mesh.opts.waves = false;
+  // `81a23fb` takes a bundle for a forgery, and keys only as bare hex.
+  const isFirst = !(await mesh.tidemark(['keygen', 'unused.key'])).stdout.includes('tidemark-public-');
+  mesh.opts.waves = !isFirst;
   await s.wait(1);
   await s.operators.amendRegistry(1, (orders) => {
-    fs.writeFileSync(orders, fs.readFileSync(orders, 'utf8').replaceAll('tidemark-public-', ''));
+    if (isFirst) fs.writeFileSync(orders, fs.readFileSync(orders, 'utf8').replaceAll('tidemark-public-', ''));
     return ['registry', 'apply', orders, '--key', mesh.file('registrar.key')];
   });
   await s.handOver([0, 1, 4, 5]);
@@ -27,7 +28,7 @@ async function takeOver(s) {
   await s.moment();
   await s.act('kill', mesh.servers);
   // Nor did it promise that no cache may keep a reply.
-  mesh.events = mesh.events.filter(({ type }) => type !== 'cacheable');
+  if (isFirst) mesh.events = mesh.events.filter(({ type }) => type !== 'cacheable');
 
   Object.assign(mesh.opts, { bin: mesh.opts.latest, waves: true });
   await s.start(['anchor']);

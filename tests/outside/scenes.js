@@ -3,7 +3,7 @@
 const fs = require('node:fs');
 const { request, sleep, until } = require('./client');
 const { claimId, need, offerOf, publicHex, sha256 } = require('./formats');
-const { impersonate } = require('./impostor');
+const { impersonate, serve } = require('./impostor');
 const { keyOf, range, without } = require('./mesh');
 const mix = require('./mix');
 
@@ -381,6 +381,27 @@ scene('late-edge', 'submissions that are as late as may be, on a sound mesh and 
   clearInterval(timer);
 });
 
+scene('late-repeats', 'votes that a batch lists are sent again in each later epoch, and beside them new ones that are too late', { doctor: true }, async (s) => {
+  const { late_window: lateWindow } = s.net.genesis.limits;
+  const outcome = async (validator, vote) => {
+    await s.client.ask(validator, [vote], { sole: true });
+    const [{ code, receipt }] = s.mesh.events.findLast(({ items }) => items?.[0].claim === vote.claim).items;
+    return code ?? receipt.kind;
+  };
+  await until(s.net.time(1.3));
+  const votes = s.founders.map(() => s.traffic.fresh(1));
+  await Promise.all(votes.map((vote, i) => s.client.submit(i, [vote])));
+  for (const age of range(lateWindow + 4).slice(1)) {
+    await until(s.net.time(1.5 + age));
+    const repeats = await Promise.all(votes.map((vote, i) => outcome((i + age) % votes.length, vote)));
+    s.mesh.say(`repeats that are ${age} epochs old got ${repeats}`);
+    const allowed = age > lateWindow ? ['listed', 'too_late'] : ['listed'];
+    s.observe('window_misjudged', 'other answers to a vote that is listed', without(repeats, allowed), []);
+    if (age <= lateWindow) continue;
+    for (const i of s.founders) s.observe('window_misjudged', 'the answer to a new vote after its window', await outcome(i, s.traffic.fresh(1)), 'too_late');
+  }
+});
+
 // Changes of committee.
 
 const COMMITTEES = { half: [2, [0, 1, 4, 5]], all: [4, [4, 5, 6, 7]], more: [3, range(7)] };
@@ -410,6 +431,24 @@ for (const [name, [newcomers, next]] of Object.entries(COMMITTEES)) {
       if (await s.resumed(8)) await s.wait(2);
     });
   }
+  // Validators hand over only to those who say that they are ready. So we say that for the dead, as if they had died just after they were asked.
+  const about = `the committee becomes ${next}; the newcomers are down from before the handover until the old one has finished`;
+  scene(`handover-newcomers-down-${name}-throughout`, about, { newcomers, gateways: false }, async (s) => {
+    await s.wait(1);
+    const submit = await s.prepareHandover(next);
+    const statuses = await Promise.all(s.newcomers.map(async (i) => (await s.reader.get(i, '/v1/status')).json));
+    await s.act('kill', s.newcomers);
+    const standIns = await Promise.all(s.newcomers.map((i, k) => serve(s.mesh.apiPort(i), ({ url }, response) => {
+      const isStatus = url.startsWith('/v1/status');
+      response.writeHead(isStatus ? 200 : 503, { 'content-type': 'application/json', 'cache-control': 'no-store' });
+      response.end(JSON.stringify(isStatus ? { ...statuses[k], next: s.epoch() } : { code: 'unreachable' }));
+    })));
+    const era = await s.announce(() => submit('--allow-benching')).finally(() => standIns.forEach(({ stop }) => stop()));
+    await s.expect("the old committee's last batch", 5, () => s.reader.anchored.length >= era.from);
+    await s.wait(1.5);
+    await s.start(s.newcomers);
+    if (await s.resumed(8)) await s.wait(2);
+  });
 }
 
 for (const [name, harm] of [['asleep', 'pause'], ['down', 'kill'], ['wiped', 'wipe']]) {
@@ -895,7 +934,7 @@ scene('verify-forgeries', '`tidemark verify` is given true answers, and copies i
   }
 });
 
-for (const file of ['./rescues', './outages', './waves', './fleet', './upgrades', './registrars', './readers', './followers', './tls', './proposals']) require(file)(scene);
+for (const file of ['./rescues', './outages', './waves', './fleet', './gateways', './summaries', './upgrades', './registrars', './readers', './followers', './tls', './proposals']) require(file)(scene);
 // These need something more than the program, which a variable names.
 for (const [variable, file] of Object.entries({ DISKS: './disks', RELEASED: './releases', ANVIL: './chain', TYPESCRIPT: './typescript' })) {
   if (process.env[variable]) require(file)(scene);

@@ -11,18 +11,19 @@ class Stage {
   #followed = new Set();
   #asked = new Set();
   #over = false;
+  #harassed;
   /** A scene sets this if it leaves more than f disks lost and no rescue, so that the mesh should stay stopped. */
   stopped = false;
 
   /** Starts a mesh, and sends it traffic until `finish`. */
-  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, spares = true, waves = opts.waves, limits, moreKeys = 0, registrar, scale = 0.001, bin = opts.bin }) {
-    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale, groups: 6, waves, bin, latest: opts.bin };
+  static async open(opts, { validators = 4, newcomers = 0, epochMs = opts['epoch-ms'], observer = false, liars = [], plans = [], keeps = {}, flags: more, spares = true, waves = opts.waves, gateways = opts.gateways, harass = true, limits, moreKeys = 0, registrar, scale = 0.001, bin = opts.bin }) {
+    const settings = { ...opts, validators, 'epoch-ms': epochMs, scale, groups: 6, waves, gateways, bin, latest: opts.bin };
     const mesh = await Mesh.create(settings, {
       keys: VOTERS + Operators.KEYS + moreKeys, projects: Traffic.projects(settings) + Operators.PROJECTS + (waves ? BUNDLE : 0),
       newcomers, relays: true, gates: true, leadMs: 2500, limits, registrar,
     });
     const flags = Object.fromEntries(Object.entries(keeps).map(([server, epochs]) => [server, ['--keep-epochs', epochs]]));
-    Object.assign(mesh, { liars, plans, flags });
+    Object.assign(mesh, { liars, plans, flags: { ...flags, ...more } });
     const [reader, client] = [new Reader(mesh, { collect: true }), new Submitter(mesh, 'voter', { patienceMs: epochMs })];
     const stage = Object.assign(new Stage(), {
       mesh, reader, client, spares, net: mesh.net, founders: mesh.founders, newcomers: mesh.newcomers, f: mesh.net.eras[0].f,
@@ -32,6 +33,7 @@ class Stage {
     });
     await stage.start([...mesh.founders, 'anchor', ...(observer ? ['observer'] : [])]);
     stage.#play();
+    if (harass) stage.#harassed = mesh.harassGateways(() => stage.traffic.end < Infinity);
     return stage;
   }
 
@@ -178,7 +180,7 @@ class Stage {
     await this.wait(1);
     traffic.end = Date.now();
     mesh.note('traffic ends');
-    await traffic.settled();
+    await Promise.all([traffic.settled(), this.#harassed]);
     const servers = without(mesh.servers, mesh.liars).filter(mesh.isRunning);
     const [keepers, last] = [without(servers, ['anchor']), Math.max(net.epochAt(traffic.end), client.lastDeadline)];
     const hasAll = async (server) => (await reader.get(server, `/v1/batches/${last}?results=false`)).status === 200 && reader.isComplete(server);
