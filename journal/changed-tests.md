@@ -19,7 +19,7 @@ Each change since `30db6329` was checked by a reviewer who did not write the cha
 | `an_amendment_is_taken_only_with_its_registrars_signature`, `a_refilled_log_does_not_deny_an_amendment_that_its_batches_name` | Moved to `amendments.rs`. The second, renamed, deletes the log's copy. | A batch now [waits for its amendment](bugs/rescues/rescue-without-the-amendment-halts.md). | The same verdicts. |
 | The anchor log's fixture | Its network starts in 2096. | From 1970, every batch would be [overdue](bugs/freshness/cut-off-log-answers-as-current.md). | The same assertions. `overdue.rs` has the other case. |
 | `hand_over_to_absentees`, in `disks/successors.rs` | Stand-ins give the dead newcomers' statuses until the handover. | Validators [now ask](bugs/handovers/stranger-submits-held-back-handover.md). | As strict: the newcomers still miss the handover. |
-| The outside scenes `handover-newcomers-down-*` | They demand no handover while the newcomers are down, and kill them again after it. | They demanded that same bug. | The old ones were wrong. Only `successors.rs` now has newcomers that miss the handover. |
+| The outside scenes `handover-newcomers-down-*` | They demand no handover while the newcomers are down, and kill them again after it. | They demanded that same bug. | The old ones were wrong, but their successors were **weaker:** no newcomer missed the handover. Restored as `handover-newcomers-down-*-throughout`, where stand-ins give the dead newcomers' statuses. |
 | `long_replies_pass_whole_through_a_narrow_socket_and_little_is_gathered` | Exactly 32 KiB for short replies, and 16 to 32 for long ones. | Long writes are [no longer gathered](bugs/bounds/unsent-replies-escape-the-budget.md). | The same upper bound. |
 | The simulator's `NoStaleDenial`, and the outside checks of denials and last agreed hashes | No time is excused. | They excused [the bug](bugs/freshness/final-batch-is-denied.md). | Stricter. |
 | The simulator's mark `LongBehind` | It became `Behind`, by any time at all. | It shared the excuse's limit. | **Weaker:** the sweep no longer showed that processes fall seconds behind. Restored in `6b977fa1`, at 6 s. |
@@ -43,7 +43,7 @@ Each change since `30db6329` was checked by a reviewer who did not write the cha
 | `each_folder_of_format_3_serves_what_it_did_after_its_upgrade_and_after_a_restart`, `an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it`, `a_network_of_format_3_goes_on_and_honours_every_receipt`, and `stored` | Each of the three is now a pair of tests, `format_3` and `format_4`. The label is `validator 5`. | Outlines are a new file. | Stricter. |
 | `nor_may_it_replace_a_key_with_a_new_one_and_revoke_that` | Now `nor_may_it_replace_a_key_with_a_new_one_and_take_that_away`. | [Replacing it again](bugs/registry/replaced-key-registers-again.md) did the same harm. | Stricter: its old case, and three more. |
 | The outside checks *not_refused*, *kept_waiting*, *turned_away*, *slow_recovery*, and those of stale answers | 2 s for 3; 0.9 s, or 2.4 for a receipt, for 3; five epochs for six. They cover requests that state no wait, and servers that were not harmed. | They allowed [more than the documents](contradictions.md). | Stricter. |
-| The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. That move was **weaker,** since a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. The part still waits. But `cb542e48` has since made receipts resume sooner, and the unchanged check then passed four runs of four on a busy machine. |
+| The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. That move was **weaker,** since a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. `cb542e48` has since made receipts resume sooner, and the unchanged check then passed five runs of five on a busy machine. Restored: the part runs beside the meshes again. |
 | The benchmark, and the tests that run it | None any more. For a while, the load waited for a slow start's batches. | On slow links it measured a mesh that was still starting. | That wait was **weaker,** since it hid [an open bug](bugs/load/epoch-opens-too-late.md). `04665b97` took it out. |
 | `nor_can_links_that_all_slow_down_at_once`, `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue` | No longer expected to fail. | They are fixed. | Stricter. |
 | `patient_keys_that_fill_the_room_leave_half_the_window_to_clients_that_state_no_wait`, and its fixture | 278 are packed, not 298. The scripted peers' silence does not count as a slow link. | The window [widens less](bugs/load/queue-lengthens-the-flight.md). | As exact, and still half. |
@@ -83,7 +83,7 @@ Each change since `30db6329` was checked by a reviewer who did not write the cha
 | `get_receipt`, in the fleet's tests | It tries again on `Undecided`. | That is [the new error](bugs/clients/cut-off-fleet-fails-a-counted-vote.md) for an unanswered vote. | Only the set-up. It also covers a refusal, but still ends only with a receipt. |
 | The simulator's watch of recoveries | A validator whose loss had gone unnoticed counts as forgetful once it says `recovering`. | It [blamed a right recovery](bugs/tests/watch-misses-a-late-recovery.md). | The old one was wrong. Only a validator that really lost something is excused, until it next votes. |
 | The planted bug of a rescue's late wait | It is planted in another line. | That code changed. | The same fault. Its author saw the same tests catch it. |
-| The outside scene `followers` | Its last 800 followers come one at a time. | It [flagged a cut that D93 allows](bugs/tests/followers-race-for-the-last-places.md). | The old one was wrong. The check is the same, but no scene now has a few addresses racing for the last places. |
+| The outside scene `followers` | Its last 800 followers come one at a time. | It [flagged a cut that D93 allows](bugs/tests/followers-race-for-the-last-places.md). | The old one was wrong. The check is the same, but it was **weaker** while no scene had a few addresses racing for the last places. Restored as `followers-racing`, where an address may lose only its lead. |
 | `a_cached_header_is_noticed_after_any_other_fields` | Two more kinds of field. | [They were misread](bugs/bounds/pollers-age.md). | Stricter. |
 | `a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1` | It waits until every server has a batch. | [One with none](bugs/tests/test-asks-a-server-with-no-batch.md) answers alike in every network. | The old set-up was wrong. The same assertions. |
 | `no_command_prints_a_password_even_one_in_the_wrong_place`, `an_observer_serves_a_leavers_folder…`, `more_than_f_validators_are_not_moved…`, `test_only_a_run_that_fails_leaves_the_reports…` | More cases. The second's leaver first gets a batch of its successors. | They cover a later fix too. | Stricter. |
@@ -134,6 +134,7 @@ These statements in the guides gave way to a fix:
 | The first batch with a new program completes an upgrade. | [Three batches with every validator](reversible-upgrades.md#cost) do. Until then, a repair can take an epoch longer. |
 | After a rescue, those who lost their disks are `voting` at once. | They vote at once, but [say `recovering`](bugs/rescues/readyz-hides-the-last-copy.md) while the history is scarce. |
 | A rescued mesh waits at least 3 s for what absent disks kept. | [2 s](bugs/tests/rescue-check-measures-its-neighbours.md), if nobody in touch can add to it. It still waits for a whole epoch. |
+| After the late window you get `too_late`, even if a batch lists your vote (P80). | A repeat may still get a true receipt. The old sentence was wrong when it was written: `30db6329` already looked in its recent batches before it looked at the clock. A refusal there would only hide a receipt that the vote has earned. The scene `late-repeats` checks what remains. |
 | A TypeScript read tries for 30 s. | [Up to five times that](bugs/clients/ts-hedging-floods-slow-link.md) while a long reply keeps arriving. |
 
 ## Since `20459948`
@@ -208,8 +209,13 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | The tests of the waiting room and of leftovers | Admission is [one queue](../docs/overload.md). They read what was packed from the lane. | As strict. At an overloaded cutoff, exactly one window is still packed and one refused, but no longer all of one request. |
 | The tests of the rate limit, the window and the forecast | They moved. Three went with the loans that they described, and have successors. | The rate limit's have the same names and assertions, but its bound on memory is now shown through a real server. Of the others the reviewer read only their author's account. |
 | Python's `test_a_liars_outcomes_do_not_freeze_the_client` | Its mock refuses a statement, so that the client comes to the lie. | As strict, and it has a twin for statements. |
-| The fingerprints in `stored`; Python's `forge.py` | The limits can now state a time to compute. Neither label has been released. The forger leaves that field out, as the encoding does when it is 0. | Not read by anyone else. No assertion changed, and the folders of earlier releases still open. |
-| The replaying liar's four seeds; the relay's test of an empty account; the tests of a summary; `the_time_to_compute_cannot_be_amended` | The seeds run side by side. The relay's test also reads its metrics. The last three were new, and failed on their own mistakes: a wrong number for a key, a missing `--epoch`, and a running log's writes. | Not read by anyone else. No limit or seed changed. |
+| The fingerprints in `stored`; Python's `forge.py` | The limits can now state a time to compute. Neither label has been released. The forger leaves that field out, as the encoding does when it is 0. | As exact. A fingerprint may change under a label that no release has, and limits with no time to compute keep their bytes. The forger would sign wrongly for a network that has one, which would fail a test and not pass it. So no Python test forges for such a network. |
+| The replaying liar's four seeds; the relay's test of an empty account; the tests of a summary; `the_time_to_compute_cannot_be_amended` | The seeds run side by side. The relay's test also reads its metrics. The last three were new, and failed on their own mistakes: a wrong number for a key, a missing `--epoch`, and a running log's writes. | The relay's test is stricter: both old assertions stay, and three are new. The summary's tests were mended before their first commit, so only their present form could be read. That demands refusals and exact counts. The last one compared the whole folder before and after, and now demands only that no draft was written. That is **weaker,** but the first form could not pass beside a running log. |
 | `votes_that_were_refused_in_an_outage_are_counted…` | It was new. It went from 7 validators to 25, whose clients give up. It demands 99% and 36 copies, where it had all and 12. | It now shows that the validators count the votes, and not the clients' retries. **Weaker** in its share, and the old set-up is gone. |
 | `an_overload_is_counted_to_capacity_and_ends_when_it_ends` | A new expected failure. | It expects a message that none of its own assertions gives, so those have yet to be reached. |
 | `one_liar_that_replays_to_every_desk…`, again | Its four seeds run side by side. | The same seeds and limits. |
+| `a_request_on_a_new_connection_does_not_hold_its_loan_through_a_long_queue` | Deleted. A deposit is now repaid once the signature is checked, so a new connection's wait need not be cut short. | Rightly deleted, since it demanded that cut. `a_vote_is_reported_as_useful_before_it_queues…` shows the early report, and `new_connections_do_not_wait_for_the_receipts…` what a repayment frees. No one test joins the two through the driver. |
+| `only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_waste` | Deleted with the table of recent receipts. | As strict. `only_the_clients_own_faults_are_waste` has its four codes and one more, and reads the balance itself. Its first half is in `only_what_is_genuine_new_and_within_its_quota_is_reported…`, where a repeat earns nothing. |
+| *ready_too_soon* in `tests/outside/check.js` | It asks `/readyz`, and then for a batch. Twice we killed a validator between the two, and its gateway rightly said `recovering`. That is now allowed, and only then. | Changed by the checker's keeper. It awaits a second reader. |
+| The scenes `disk-full-all-*` | Their set-up copies every folder at once, and a mesh of copies now waits for `vouch --moved`. They give that word, as the guide says. No fault, limit or check changed. | The same. |
+| The doctor's lie *kept_waiting*, and the scene `release` | The lie delays one of the crowd's requests, and no longer one that may lie outside the crush. The scene excuses `81a23fb` as before, and `20459948` nothing. | The same. |
