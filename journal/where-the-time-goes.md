@@ -6,3 +6,90 @@ With 8 of 25 validators frozen at a crest, a crowd of 150,000 lone clients holds
 And how far is each phase of an epoch from the hardware's limit, at the target of 400,000?
 
 One machine cannot say. The validators have 100 cores between them, the crowd needs 320 more to send on time, and the storm needs real loss and round trips.
+
+## The method
+
+The machines and links are those of [the earlier trials](crowd-benchmark.md#a-second-trial-in-the-field): 25 validators with four cores and 200 Mbit/s, and 40 eight-core machines for the clients.
+The processors were AMD EPYC, family 25, model 17, with AVX-512. These are virtual machines, which share their hosts with other tenants, and whose packets pass through a tunnel that runs on their own cores.
+So speeds differ between machines and between runs.
+
+Each run has five epochs of `--workload crowd --tls --spread`. Everyone connects in the first. At the third crest, the 8 validators that hold the most connections are frozen.
+The earlier trials froze validators 0 to 7, which is milder: clients drift away from slow machines, so the 8 busiest are among the fastest. At 220,000 they had 44% of the clients.
+
+Every machine noted, four times a second, each thread's time on a processor and in the queue for one (`schedstat`), its stolen and idle time, its packets, and the kernel's TCP counters. Validators' metrics were read twice a second.
+
+### The limit
+
+An epoch's work is a wave of votes that lasts 2.9 s, and then a batch and its outcomes. We count the least time from the first vote to the last receipt, and from the cutoff to the last outcome.
+
+| with 17 validators up | 220,000 | 400,000 | how it is counted |
+|---|---|---|---|
+| clients of each | 12,900 | 23,500 | spread evenly |
+| the wave's bytes | 2.3 s | 4.2 s | 4.5 kB a client at 200 Mbit/s: 2.2 to peers, 2.0 of receipt, and a 1 kB handshake for the third who move |
+| the wave's computing | 1.2 s | 2.2 s | 0.37 ms a client on four whole cores, from the costs of signatures, TLS and HTTP/2 measured alone |
+| **first vote to last receipt** | **3.2 s** | **4.5 s** | the longest of those and the wave itself, and 0.33 s for a round trip to a quorum |
+| cutoff to anchored batch | 0.8 s | 0.8 s | five steps between validators, and the trip to the log |
+| **cutoff to last outcome** | **1.3 s** | **1.7 s** | that, and 0.95 kB a client |
+
+With all 25 up and everyone connecting, the wave's limits are 3.2 and 3.6 s, and the outcomes' 0.8 and 1.1 s.
+
+## Before the cures, at `a83b4b98`
+
+The seed was 81. The run of 220,000 counted 99.86%, all, 87%, 77% and 47% in its five epochs, and its audit found no broken promise.
+The run of 400,000 collapsed in its first epoch, with all 25 up. **It was not audited,** because 6 of the 40 loads had not ended 90 s after the last cutoff. Its receipts and outcomes are those of the other 34.
+
+Times are in seconds. Three figures are when half of the machines had finished, when 90% had, and when the last had. The machines are the clients' 40, except for the final batch, where they are the 17 validators that stayed up.
+
+| | 220,000, all connecting | 220,000, 8 frozen | 400,000, all connecting |
+|---|---|---|---|
+| **From the wave's first vote** | | | |
+| the limit | 3.2 | 3.2 | 3.6 |
+| connecting: 95% of the epoch's calls were made | 6.4, 6.4, 6.9 | went on to the cutoff | went on to the cutoff |
+| receipts: 97% of a machine's requests had one | 6.7, 7.0, 8.2 | never, on over half | never |
+| **From the cutoff** | | | |
+| the limit for outcomes | 0.8 | 1.3 | 1.1 |
+| the batch was final | 1.5, 2.0, 3.7 | 2.6, 2.7, 3.0 | 1.2, 1.3, 3.7 |
+| the log anchored it | 1.5 | 4.2 | 4.7 |
+| a reader had it | 3.4, 4.2, 4.4 | 19, 51, 52 | never |
+| outcomes: 99% of a machine's were verified | 6.7, 7.1, 8.2 | 33, 35, 35 | 15, 18, 23 |
+| **One request: typical, and slowest 1%** | | | |
+| receipt | 2.0, 5.8 | 3.6, none came | 7.5, none came |
+| of that, inside the validator (mean) | 0.4 | 1.2 | 0.5 |
+| outcome | 5.1, 7.0 | 7.2, 34 | 2.1, 15 |
+| calls that a client began | 2.4 | 4.8 | 6.8 |
+| **A validator's four cores, until 90% had receipts or the cutoff came** | | | |
+| computing: API | 27% | 21% | 23% |
+| computing: driver | 6% | 6% | 5% |
+| computing: workers | 5% | 4% | 3% |
+| computing: links and other threads | 5% | 5% | 4% |
+| sending and receiving: the tunnel | 17% | 18% | 20% |
+| the rest of the kernel | 9% | 11% | 13% |
+| waiting: stolen by other tenants | 25% | 22% | 23% |
+| waiting: idle, for the disk | 1% | 1% | 1% |
+| waiting: idle, for packets or peers | 5% | 12% | 8% |
+| **Meanwhile** | | | |
+| share of the uplink in use | 41% | 34% | 36% |
+| packets a second, in and out | 56,000 | 58,000 | 81,000 |
+| share of the time in which a sync was under way | 56% | 45% | 51% |
+
+A sync took about 12 ms, beside the other work. Threads of the validator stood in the queue for a processor for about twice as long as they ran.
+
+**Why the last were last.** In the first column it was slower machines. Four validators lost 1.7 to 2.8 cores to other tenants, where the typical one lost 0.6. They had nine tenths of the requests that got no receipt before the cutoff,
+and two of them were last with the batch. The last clients' machines had lost over half of their cores. In the second column it was the fault: 36% of the frozen validators' clients had no receipt by the cutoff, and 7% of the others.
+In the third there was no tail, since every machine had too much to do.
+
+### What fills first, and who calls
+
+**The machines were busy, mostly with work that nobody needed.** A validator got about 1.7 cores. It could pass about 40,000 packets a second each way, which fills the tunnel's one thread, and finish 3,000 to 4,500 handshakes. Its uplink was under half full.
+
+1. **Clients call a second validator even when none is down.** In the second epoch all were connected and all 25 were up, yet each client began 1.6 calls, within 2 s of sending.
+   That epoch's wave took 29 packets each way for each client, of which 2.7 were between peers. An outcome took 1.2. At 400,000, 17 validators have time for about 15.
+2. **After the freeze, everyone calls.** The 95,000 clients that had lost their validator needed 5,600 handshakes from each survivor, which is under 2 s of work. The crowd began a million calls.
+   Connections to live validators went from 0.6 to 1.9 a client, and reached the limit of 18,976 within 5 s. From then on a validator evicted 2,000 to 3,000 a second, and never caught up.
+3. **Clients keep calling the frozen.** To the end of the run, each had about one call to them under way. The kernel repeats an unanswered call every second, so the crowd's 195,000 calls a second came with 460,000 repeats.
+   At 400,000 that was all that was left: a survivor was called 39,000 times a second, accepted 250, and had 1.6 cores idle.
+4. **The anchor log is called from 6 s after the freeze,** and its readers then wait 20 s or more.
+
+*Wrong guess:* that the wait for outcomes opens many of the connections. At each cutoff, calls fell from about 150,000 a second to under 50,000, until the next wave.
+
+**The tunnels make a collapse last longer than a real network would.** They queue what they cannot carry, where a router would drop it. The anchor log was still getting 15,000 calls a second 70 s after the clients had stopped making them.
