@@ -23,16 +23,15 @@ use crate::metrics::labelled;
 use crate::report::Report;
 use crate::timers::ANSWER_GRACE;
 
-/// The driver's answer, or `busy` if it has no room, has stopped, or is stuck. It keeps the deadline for
-/// a request itself, but not while it waits for a disk that hangs.
-async fn in_time<T>(answer: oneshot::Receiver<T>) -> Result<T, Refusal> {
+/// The driver's answer. If it has no room, that is `busy`. If it has stopped or is stuck, that is no sign of
+/// load. It keeps the deadline for a request itself, but not while it waits for a disk that hangs.
+async fn in_time<T>(inbox: &Inbox, answer: oneshot::Receiver<T>) -> Result<T, Refusal> {
     let patience = Duration::from_millis(Tuning::default().request_ms) + ANSWER_GRACE;
-    let reason = match timeout(patience, answer).await {
-        Ok(Ok(answer)) => return Ok(answer),
-        Ok(Err(_)) => BusyReason::QueueFull,
-        Err(_) => BusyReason::WaitedTooLong,
-    };
-    Err(reason.retry_after(250))
+    match timeout(patience, answer).await {
+        Ok(Ok(answer)) => Ok(answer),
+        Ok(Err(_)) if !inbox.is_closed() => Err(BusyReason::QueueFull.retry_after(250)),
+        _ => Err(RefusalCode::Recovering.retry_after(250)),
+    }
 }
 
 /// A handle to a running validator or observer. It shows only what is already synced to disk.
@@ -73,9 +72,9 @@ impl Handle {
             deposit,
             answer,
         });
-        let answers = in_time(answers)
+        let answers = in_time(&self.inbox, answers)
             .await
-            .unwrap_or_else(|busy| vec![Err(busy); count]);
+            .unwrap_or_else(|refusal| vec![Err(refusal); count]);
 
         let receipts = answers.iter().flatten().count();
         if receipts > 0 {
@@ -201,7 +200,7 @@ impl Handle {
             let found = question(machine);
             Box::new(move || drop(answer.send(found)))
         }));
-        in_time(answered).await
+        in_time(&self.inbox, answered).await
     }
 }
 

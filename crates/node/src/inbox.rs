@@ -180,6 +180,11 @@ impl Inbox {
         }
     }
 
+    /// Whether the driver is stopping.
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closed
+    }
+
     /// Queues an amendment, or drops it if too many wait.
     pub fn amendment(&self, signed: Arc<SignedAmendment>) {
         self.put(|state| {

@@ -52,14 +52,12 @@ busy_reasons! {
     Streams = "streams",
     /// A connection was closed while it awaited a reply, to make room for others.
     Evicted = "evicted",
-    /// The queue to the thread that runs the protocol is full, or the server is stopping.
+    /// The queue to the thread that runs the protocol is full.
     QueueFull = "queue_full",
     /// The waiting room will not clear within the request's wait, or before its cutoff.
     TooManyWaiting = "too_many_waiting",
     /// The submission waited too long for a place in a parcel, or for its acks.
     WaitedTooLong = "waited_too_long",
-    /// A quorum is in touch, but this validator or too many of its peers are waiting for their disks.
-    DisksStalled = "disks_stalled",
     /// This validator's lane can carry no more in this epoch.
     LaneFull = "lane_full",
     /// Another lane has carried the submission for a while, and the limit on building receipts for

@@ -7,11 +7,11 @@ went on by their own timers, and a plain HTTP client hung.
 
 **Cause.** The protocol keeps the deadline of 15 s, and the driver holds every answer until its step is synced.
 
-**Fix.** Whoever waits for the driver gives up 1.5 s after that deadline, with `busy`. That covers `/v1/evidence` and a
+**Fix.** Whoever waits for the driver gives up 1.5 s after that deadline, with `busy`, which [later became](../load/a-thaw-passes-for-an-overload.md) `recovering`. That covers `/v1/evidence` and a
 pending fate too.
 
 **What was weighed.** Refusing at once while the driver is late would turn a wave away for one slow sync.
 
 **Cost.** One timer for each request.
 
-**Test.** `a_validator_whose_disk_hangs_says_busy_in_time`, in `crates/node/src/api/tests/submitting.rs`.
+**Test.** `a_validator_whose_disk_hangs_refuses_in_time`, in `crates/node/src/api/tests/submitting.rs`.

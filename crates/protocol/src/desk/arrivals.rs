@@ -39,8 +39,7 @@ impl Desk {
         let (ticket, size) = (request.ticket, request.submissions.len());
         let now = cx.genesis.epoch_at(cx.unix_ms);
         if refusal.is_some() || size == 0 {
-            let keeps =
-                refusal.is_some_and(|it| self.is_outage(now, it)) && ticket != Ticket::ORPHANS;
+            let keeps = self.is_in_outage(ledger) && ticket != Ticket::ORPHANS;
             for bundle in bundles(&request.submissions).filter(|_| keeps) {
                 self.standby.keep(now, ring(cx), &bundle);
             }
@@ -161,7 +160,7 @@ impl Desk {
     pub fn on_checked(&mut self, cx: &mut Context, job: u64, verdicts: Verdicts) {
         self.sieve = verdicts.sieve;
         let (since, waiters) = self.checking.remove(&job).unwrap_or((cx.now, Vec::new()));
-        self.check_ms = cx.now - since;
+        self.check_ms = cx.now - since.max(self.outage_at);
         let mut again = Vec::new();
         for (mut waiter, verdict) in waiters.into_iter().zip(verdicts.each) {
             let Verdict::Forged { but_for } = verdict else {
@@ -203,10 +202,18 @@ impl Desk {
         }
     }
 
-    /// Whether votes that get this refusal go on standby. A validator that is only behind keeps none. The
-    /// others are serving its clients, and it would pack their votes again before it had seen the copies.
-    pub(super) fn is_outage(&mut self, now: Epoch, refusal: Refusal) -> bool {
-        refusal.code != RefusalCode::Recovering || !self.standby.is_empty_in(now)
+    /// Notes that we have no working quorum, or have just been paused. The time that this takes is no sign
+    /// of load, so the window must not narrow for it.
+    pub fn note_outage(&mut self, cx: &Context) {
+        self.outage_in = Some(cx.genesis.epoch_at(cx.unix_ms));
+        (self.outage_at, self.check_ms) = (cx.now, 0);
+    }
+
+    /// Whether the epoch of our last outage has no batch yet. Until it has, the votes that we cannot take go
+    /// on standby. A validator that is only behind keeps none. The others are serving its clients, and it
+    /// would pack their votes again before it had seen the copies.
+    pub(super) fn is_in_outage(&self, ledger: &Ledger) -> bool {
+        self.outage_in >= Some(ledger.first_open())
     }
 
     /// Admits the bundles on standby whose turn has come, unless some lane has them by now. They take only

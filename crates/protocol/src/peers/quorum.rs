@@ -60,6 +60,11 @@ impl Peers {
         self.listened_ms(cx) + self.paused_ms < cx.now
     }
 
+    /// Whether that pause has lasted as long as a silence that we would hold against a peer.
+    pub fn have_we_been_silent(&self, cx: &Context) -> bool {
+        (self.ticked_at).is_some_and(|at| cx.now >= at + self.silence_ms(cx))
+    }
+
     /// The serving peers that we hear, if we have only just been held up ourselves. That they do not
     /// hear us is then no fault of theirs or of the links.
     fn kept_waiting(&self, cx: &Context) -> ValidatorSet {

@@ -403,7 +403,7 @@ async fn new_connections_do_not_wait_for_the_receipts_of_what_is_already_packed(
 
 /// The driver holds its answers until its disk has synced, and here it never gives them.
 #[tokio::test(start_paused = true)]
-async fn a_validator_whose_disk_hangs_says_busy_in_time() {
+async fn a_validator_whose_disk_hangs_refuses_in_time() {
     let api = Fixture::start();
     let submit = api.handle.submit(
         vec![api.submission(0)],
@@ -416,8 +416,19 @@ async fn a_validator_whose_disk_hangs_says_busy_in_time() {
     let (answers, evidence) = tokio::time::timeout(Duration::from_secs(17), both)
         .await
         .unwrap();
-    assert_eq!(answers[0].as_ref().unwrap_err().code, RefusalCode::Busy);
-    assert_eq!(evidence.unwrap_err().code, RefusalCode::Busy);
+    let refusals = [answers[0].clone().unwrap_err(), evidence.unwrap_err()];
+    assert_eq!(refusals, [RefusalCode::Recovering.retry_after(250); 2]);
+}
+
+/// In a scheduled upgrade, all the validators stop together.
+#[tokio::test]
+async fn a_validator_that_is_stopping_is_not_busy() {
+    let api = Fixture::start();
+    api.handle.inbox.close();
+    let votes = vec![api.submission(0)];
+    let answers = (api.handle).submit(votes, false, ValidatorSet::EMPTY, None, None);
+    let refusal = answers.await.remove(0).unwrap_err();
+    assert_eq!(refusal.code, RefusalCode::Recovering);
 }
 
 #[tokio::test]

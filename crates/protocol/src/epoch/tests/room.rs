@@ -205,6 +205,7 @@ fn votes_that_are_refused_without_a_quorum_are_packed_if_one_returns_before_thei
         RefusalCode::NoQuorum.retry_after(1),
         scene.votes(3, 1, None),
     );
+    scene.desk.note_outage(&scene.cx);
     scene.desk.refuse_all(&mut scene.cx, refusal);
     let inputs = (&scene.epochs, &scene.ledger);
     (scene.desk).admit(&mut scene.cx, inputs, request, Some(refusal), true);
