@@ -160,7 +160,7 @@ impl Desk {
     pub fn on_checked(&mut self, cx: &mut Context, job: u64, verdicts: Verdicts) {
         self.sieve = verdicts.sieve;
         let (since, waiters) = self.checking.remove(&job).unwrap_or((cx.now, Vec::new()));
-        self.check_ms = cx.now - since.max(self.outage_at);
+        self.check_ms = cx.now - since;
         let mut again = Vec::new();
         for (mut waiter, verdict) in waiters.into_iter().zip(verdicts.each) {
             let Verdict::Forged { but_for } = verdict else {
@@ -202,11 +202,10 @@ impl Desk {
         }
     }
 
-    /// Notes that we have no working quorum, or have just been paused. The time that this takes is no sign
-    /// of load, so the window must not narrow for it.
+    /// Notes that we have no working quorum, or have just been paused.
     pub fn note_outage(&mut self, cx: &Context) {
         self.outage_in = Some(cx.genesis.epoch_at(cx.unix_ms));
-        (self.outage_at, self.check_ms) = (cx.now, 0);
+        self.settles_at = cx.now + cx.tuning.silence_ms;
     }
 
     /// Whether the epoch of our last outage has no batch yet. Until it has, the votes that we cannot take go

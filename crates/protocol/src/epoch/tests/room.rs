@@ -222,6 +222,30 @@ fn votes_that_are_refused_without_a_quorum_are_packed_if_one_returns_before_thei
 }
 
 #[test]
+fn a_parcel_that_was_in_flight_during_a_pause_makes_no_queue_of_what_came_meanwhile() {
+    let mut scene = Scene::overloaded();
+    scene.cx.now += 4_000;
+    scene.desk.note_outage(&scene.cx);
+    assert_eq!(scene.offer(2, 4 * WINDOW, PATIENT), None);
+    assert_eq!(scene.land(1).len(), 4 * WINDOW);
+    assert_eq!(scene.offer(3, 1, Some(0)), None);
+}
+
+#[test]
+fn a_deadline_that_passed_in_a_pause_is_no_sign_of_load() {
+    for (late_ms, code) in [(0, RefusalCode::Busy), (1_000, RefusalCode::Recovering)] {
+        let mut scene = Scene::idle(Limits::for_submitters(20));
+        let deadline = scene.cx.now + scene.cx.tuning.request_ms;
+        assert_eq!(scene.offer(0, 1, None), None);
+        scene.pass(80);
+        scene.cx.now = deadline + late_ms;
+        scene.run(0);
+        let answer = scene.cx.out.replies.remove(0).answers.remove(0);
+        assert_eq!(answer.unwrap_err().code, code);
+    }
+}
+
+#[test]
 fn under_load_a_trickle_of_stragglers_does_not_keep_the_lane_open() {
     let mut scene = Scene::idle(Limits {
         submitter_quota: 10_000,
