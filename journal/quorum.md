@@ -19,7 +19,7 @@ The second came from the fix of [an earlier form of the first](bugs/freshness/sl
 - **Count acks alone.** An idle lane has none. And in a wave acks are late because the processors are full, so refusing all that waits would throw away timely votes.
 - **Ask the three questions in order.** We built only this one. It is `crates/protocol/src/peers/quorum.rs`, and [the protocol's page](../docs/protocol.md) has its table.
 
-After 1.5 s nobody can tell a stall of 2 s from a hang. So both are refused then, but as `busy`, which is true of both. A disk that is always slow is another matter, and its owner knows it.
+After 1.5 s nobody can tell a stall of 2 s from a hang. So both are refused then, but not as `no_quorum`. We chose `busy`, which [proved wrong](bugs/load/a-thaw-passes-for-an-overload.md), and it is now `recovering`. A disk that is always slow is another matter, and its owner knows it.
 So a repeat now says how long its sender's syncs usually take, which is the shorter of the last two.
 
 ## Wrong guesses
@@ -31,7 +31,7 @@ We also thought that the age of the oldest parcel without a certificate would sh
 The wait now goes on until a certificate comes.
 
 The first version still blamed the quorum for a stall of our own disk, once it had lasted 7.5 s. The repeats end after 6 s, the peers' heartbeats stop echoing ours, and that looked like a cut.
-Repeating for ever would cure it, but a hung validator would then stay `reachable` on every status page, and would hold each vote for 15 s. So a validator that hears a serving quorum, and has been held up itself within the last 1.5 s, says `busy`.
+Repeating for ever would cure it, but a hung validator would then stay `reachable` on every status page, and would hold each vote for 15 s. So a validator that hears a serving quorum, and has been held up itself within the last 1.5 s, says the same as for a stall.
 The price is that a cut in one direction, at a validator whose disk keeps stalling too, is named by the second of its two causes.
 
 ## The cost
