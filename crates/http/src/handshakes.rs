@@ -1,66 +1,171 @@
-//! Decides when a TLS handshake may begin.
+//! Decides which TLS handshake begins next, and when.
 //!
 //! A handshake costs as much as several requests, and brings more work. If it went ahead of the work
-//! that has been admitted, those clients would give up and make handshakes elsewhere, and so feed the
-//! overload. So handshakes queue, and slow down while there is a backlog. They never stop, or whoever
-//! kept up a backlog could lock newcomers out. See journal/serving.md.
+//! that is waiting, those clients would give up and make handshakes elsewhere, and so feed the
+//! overload. So callers queue, and the queue slows down while the server is behind. It never stops, or
+//! whoever kept the server busy could lock newcomers out.
+//!
+//! The newest caller goes first. In a long queue the oldest is always about to hang up, so serving
+//! that one would fill the server with handshakes that lead to nothing. See journal/storms.md.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::timers::{HANDSHAKE_GAP, SHORT_BACKLOG};
 
-/// One turn for each thread.
-pub(crate) struct Handshakes(Semaphore);
+/// How many handshakes begin for each thread, before the requests that are ready meanwhile have run.
+const AT_ONCE: u32 = 2;
+
+/// The callers that wait for a handshake, by their order of arrival.
+#[derive(Default)]
+pub(crate) struct Handshakes {
+    waiting: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+    arrivals: AtomicU64,
+    has_callers: Notify,
+}
+
+/// A place in the queue. Dropping it leaves the queue.
+struct Place<'a>(&'a Handshakes, u64);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
+}
 
 impl Handshakes {
-    pub fn new() -> Self {
-        Self(Semaphore::new(Handle::current().metrics().num_workers()))
+    /// Waits for a turn, which [`give_turns`](Self::give_turns) gives.
+    pub async fn wait(&self) {
+        let (place, (give, turn)) = (
+            Place(self, self.arrivals.fetch_add(1, Relaxed)),
+            oneshot::channel(),
+        );
+        self.waiting.lock().insert(place.1, give);
+        self.has_callers.notify_one();
+        turn.await.expect("only a turn takes it from the queue");
     }
 
-    /// Waits for a turn, and says whether the handshake is still wanted then. One that is not delays nobody.
-    pub async fn wait(&self, is_wanted: impl Fn() -> bool, backlog: impl Fn() -> Duration) -> bool {
-        let _turn = self.0.acquire().await;
-        if !is_wanted() {
-            return false;
+    /// Runs for ever, as a task on the threads that serve the requests. `backlog` says how long the work
+    /// that has left those threads will take to clear.
+    pub async fn give_turns(&self, backlog: impl Fn() -> Duration) {
+        let runtime = Handle::current().metrics();
+        let threads = runtime.num_workers() as u32;
+        let (gap, at_once) = (HANDSHAKE_GAP / threads, AT_ONCE * threads);
+        // When the next handshake of the newcomers' share is due.
+        let mut due = Instant::now();
+        loop {
+            while self.waiting.lock().is_empty() {
+                self.has_callers.notified().await;
+            }
+            let is_held_up = backlog() > SHORT_BACKLOG;
+            // Tasks go to the common queue when a thread's own is full, and when another thread of the
+            // process wakes them, as with a receipt. Yielding does not let those go first.
+            let is_behind = is_held_up || runtime.global_queue_depth() > 0;
+            let now = Instant::now();
+            due = due.max(now - gap * (at_once - 1));
+            for _ in 0..at_once {
+                if is_behind && due > now {
+                    break;
+                }
+                let Some((_, newest)) = self.waiting.lock().pop_last() else {
+                    break;
+                };
+                // One that has just left needs no turn.
+                _ = newest.send(());
+                due = (due + gap).min(now + gap);
+            }
+            match is_held_up {
+                true => sleep(HANDSHAKE_GAP).await,
+                false => yield_now().await,
+            }
         }
-        match backlog() > SHORT_BACKLOG {
-            true => sleep(HANDSHAKE_GAP).await,
-            // The requests that are ready on this thread go first.
-            false => yield_now().await,
-        }
-        true
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+
+    use futures_util::FutureExt;
     use futures_util::future::join_all;
-    use tokio::time::Instant;
+    use tokio::task::JoinSet;
 
     use super::*;
 
-    /// How long 100 handshakes wait, if only so many are still wanted.
-    async fn time_for(wanted: usize, backlog: Duration) -> Duration {
-        let (handshakes, start) = (Handshakes::new(), Instant::now());
-        let turns =
-            join_all((0..100).map(|number| handshakes.wait(move || number < wanted, || backlog)));
-        assert_eq!(turns.await.iter().filter(|it| **it).count(), wanted);
-        start.elapsed()
+    /// Queues 100 callers, of which only so many stay. Returns those in the order of their turns, and how
+    /// long that took.
+    async fn serve(staying: usize, backlog: Duration) -> (Vec<usize>, Duration) {
+        let (handshakes, order) = (Handshakes::default(), Mutex::new(Vec::new()));
+        let call = async |number| {
+            let mut turn = pin!(handshakes.wait());
+            assert!(turn.as_mut().now_or_never().is_none());
+            if number < staying {
+                turn.await;
+                order.lock().push(number);
+            }
+        };
+        let start = Instant::now();
+        tokio::select! {
+            biased;
+            _ = join_all((0..100).map(call)) => {}
+            () = handshakes.give_turns(|| backlog) => {}
+        }
+        assert!(handshakes.waiting.lock().is_empty());
+        (order.into_inner(), start.elapsed())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_backlog_slows_handshakes_and_never_stops_them() {
-        assert_eq!(time_for(100, SHORT_BACKLOG).await, Duration::ZERO);
-        assert_eq!(time_for(100, Duration::MAX).await, 100 * HANDSHAKE_GAP);
+        assert_eq!(serve(100, SHORT_BACKLOG).await.1, Duration::ZERO);
+        let slowed = serve(100, Duration::MAX).await.1;
+        assert_eq!(slowed, (100 - AT_ONCE) * HANDSHAKE_GAP);
     }
 
     #[tokio::test(start_paused = true)]
     async fn clients_that_have_left_take_none_of_the_newcomers_share() {
-        assert_eq!(time_for(3, Duration::MAX).await, 3 * HANDSHAKE_GAP);
+        let slowed = serve(3, Duration::MAX).await.1;
+        assert_eq!(slowed, (3 - AT_ONCE) * HANDSHAKE_GAP);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_newest_caller_goes_first() {
+        let (order, _) = serve(100, Duration::MAX).await;
+        assert_eq!(order, Vec::from_iter((0..100).rev()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_that_waits_for_the_threads_goes_before_all_but_the_newcomers_share() {
+        let (handshakes, done) = (Arc::<Handshakes>::default(), Arc::<AtomicUsize>::default());
+        let (runtime, work) = (Handle::current(), done.clone());
+        let receipts = move || {
+            for work in std::iter::repeat_n(work, 10_000) {
+                runtime.spawn(async move { work.fetch_add(1, Relaxed) });
+            }
+        };
+        std::thread::spawn(receipts).join().unwrap();
+        let mut callers = JoinSet::new();
+        for _ in 0..100 {
+            let (handshakes, done) = (handshakes.clone(), done.clone());
+            callers.spawn(async move {
+                handshakes.wait().await;
+                done.load(Relaxed)
+            });
+        }
+        tokio::spawn(async move { handshakes.give_turns(Duration::default).await });
+        let early = callers
+            .join_all()
+            .await
+            .into_iter()
+            .filter(|it| *it < 10_000);
+        assert_eq!(early.count(), AT_ONCE as usize);
     }
 }

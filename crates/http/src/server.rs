@@ -33,7 +33,7 @@ use crate::limits::{MAX_STREAMS, ServerLimits};
 use crate::ports::{Newcomer, Ports};
 use crate::slots::{Slot, TLS_BYTES};
 use crate::timers::PARTING;
-use crate::turns::{Backlog, Paced, Turns, has_hung_up};
+use crate::turns::{Backlog, Paced, Turns, has_hung_up, until_hung_up};
 use crate::{Account, Error, Site};
 
 /// The most that a request's line and headers may take.
@@ -65,13 +65,16 @@ pub async fn serve(
     let room = limits.connections.min(room_for_sockets());
     let clients = ConnectionTable::new(room, limits.held_bytes);
     let server = Arc::new(ConnectionServer {
-        handshakes: Handshakes::new(),
+        handshakes: Handshakes::default(),
         site: site.into(),
         withholder: Router::new().fallback(withhold).into(),
         limits,
         turns: Turns::start(&limits),
         count_busy: Box::new(count_busy),
     });
+
+    let (mut background, giver) = (JoinSet::new(), server.clone());
+    background.spawn(async move { giver.handshakes.give_turns(|| giver.site.backlog()).await });
 
     let mut connections = JoinSet::new();
     let mut newcomers = 0_u64;
@@ -200,20 +203,19 @@ impl ConnectionServer {
         client: &Arc<OpenConnection>,
         backlog: &Arc<Backlog>,
     ) -> Option<Box<TlsStream<Paced>>> {
-        // As with the queue to be accepted, we would otherwise work only for those about to leave.
+        let stale_at = client.connected + self.limits.accept_timeout;
         let is_fresh = || {
-            let is_stale = client.connected.elapsed() > self.limits.accept_timeout;
+            let is_stale = Instant::now() >= stale_at;
             if is_stale {
                 (self.count_busy)(BusyReason::StaleRequest);
             }
             !is_stale
         };
-        let is_wanted = || !has_hung_up(&newcomer.socket) && is_fresh();
-        (self
-            .handshakes
-            .wait(is_wanted, || self.site.backlog())
-            .await)
-            .then_some(())?;
+        tokio::select! {
+            biased;
+            () = until_hung_up(&newcomer.socket) => return None,
+            _ = timeout_at(stale_at, self.handshakes.wait()) => is_fresh().then_some(())?,
+        }
         client.update_slot(Slot::begin_handshake);
         backlog.begin_handshake();
 

@@ -149,6 +149,12 @@ pub(crate) fn has_hung_up(socket: &TcpStream) -> bool {
     matches!(readiness, Some(Ok(ready)) if ready.is_read_closed())
 }
 
+/// Resolves once that is so.
+pub(crate) async fn until_hung_up(socket: &TcpStream) {
+    // No socket of ours is watched for urgent data, so this waits only for the end, or for an error.
+    _ = socket.ready(Interest::PRIORITY).await;
+}
+
 /// A socket that is read in turns.
 pub(crate) struct Paced {
     socket: Shallow,
