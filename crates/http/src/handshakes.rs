@@ -9,7 +9,6 @@
 //! that one would fill the server with handshakes that lead to nothing. See journal/storms.md.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -23,20 +22,14 @@ use crate::timers::{HANDSHAKE_GAP, SHORT_BACKLOG};
 
 /// How many handshakes begin for each thread, before the requests that are ready meanwhile have run.
 const AT_ONCE: u32 = 2;
-/// With more than this unfinished, packets are being lost or replies are not being read.
-const MOST_UNDER_WAY: usize = 1024;
 
 /// The callers that wait for a handshake, by their order of arrival.
 #[derive(Default)]
 pub(crate) struct Handshakes {
-    waiting: Mutex<BTreeMap<u64, oneshot::Sender<UnderWay>>>,
+    waiting: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     arrivals: AtomicU64,
     has_callers: Notify,
-    under_way: UnderWay,
 }
-
-/// Each handshake holds a clone until it has ended.
-pub(crate) type UnderWay = Arc<()>;
 
 /// A place in the queue. Dropping it leaves the queue.
 struct Place<'a>(&'a Handshakes, u64);
@@ -49,14 +42,14 @@ impl Drop for Place<'_> {
 
 impl Handshakes {
     /// Waits for a turn, which [`give_turns`](Self::give_turns) gives.
-    pub async fn wait(&self) -> UnderWay {
+    pub async fn wait(&self) {
         let (place, (give, turn)) = (
             Place(self, self.arrivals.fetch_add(1, Relaxed)),
             oneshot::channel(),
         );
         self.waiting.lock().insert(place.1, give);
         self.has_callers.notify_one();
-        turn.await.expect("only a turn takes it from the queue")
+        turn.await.expect("only a turn takes it from the queue");
     }
 
     /// Runs for ever, as a task on the threads that serve the requests. `backlog` says how long the work
@@ -71,7 +64,7 @@ impl Handshakes {
             while self.waiting.lock().is_empty() {
                 self.has_callers.notified().await;
             }
-            let is_held_up = backlog() > SHORT_BACKLOG || self.is_window_full();
+            let is_held_up = backlog() > SHORT_BACKLOG;
             // Tasks go to the common queue when a thread's own is full, and when another thread of the
             // process wakes them, as with a receipt. Yielding does not let those go first.
             let is_behind = is_held_up || runtime.global_queue_depth() > 0;
@@ -85,7 +78,7 @@ impl Handshakes {
                     break;
                 };
                 // One that has just left needs no turn.
-                _ = newest.send(self.under_way.clone());
+                _ = newest.send(());
                 due = (due + gap).min(now + gap);
             }
             match is_held_up {
@@ -94,12 +87,85 @@ impl Handshakes {
             }
         }
     }
+}
 
-    pub fn is_long(&self) -> bool {
-        self.waiting.lock().len() > 64
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    /// Queues 100 callers, of which only so many stay. Returns those in the order of their turns, and how
+    /// long that took.
+    async fn serve(staying: usize, backlog: Duration) -> (Vec<usize>, Duration) {
+        let (handshakes, order) = (Handshakes::default(), Mutex::new(Vec::new()));
+        let call = async |number| {
+            let mut turn = pin!(handshakes.wait());
+            assert!(turn.as_mut().now_or_never().is_none());
+            if number < staying {
+                turn.await;
+                order.lock().push(number);
+            }
+        };
+        let start = Instant::now();
+        tokio::select! {
+            biased;
+            _ = join_all((0..100).map(call)) => {}
+            () = handshakes.give_turns(|| backlog) => {}
+        }
+        assert!(handshakes.waiting.lock().is_empty());
+        (order.into_inner(), start.elapsed())
     }
 
-    fn is_window_full(&self) -> bool {
-        Arc::strong_count(&self.under_way) > MOST_UNDER_WAY
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_slows_handshakes_and_never_stops_them() {
+        assert_eq!(serve(100, SHORT_BACKLOG).await.1, Duration::ZERO);
+        let slowed = serve(100, Duration::MAX).await.1;
+        assert_eq!(slowed, (100 - AT_ONCE) * HANDSHAKE_GAP);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn clients_that_have_left_take_none_of_the_newcomers_share() {
+        let slowed = serve(3, Duration::MAX).await.1;
+        assert_eq!(slowed, (3 - AT_ONCE) * HANDSHAKE_GAP);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_newest_caller_goes_first() {
+        let (order, _) = serve(100, Duration::MAX).await;
+        assert_eq!(order, Vec::from_iter((0..100).rev()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_that_waits_for_the_threads_goes_before_all_but_the_newcomers_share() {
+        let (handshakes, done) = (Arc::<Handshakes>::default(), Arc::<AtomicUsize>::default());
+        let (runtime, work) = (Handle::current(), done.clone());
+        let receipts = move || {
+            for work in std::iter::repeat_n(work, 10_000) {
+                runtime.spawn(async move { work.fetch_add(1, Relaxed) });
+            }
+        };
+        std::thread::spawn(receipts).join().unwrap();
+        let mut callers = JoinSet::new();
+        for _ in 0..100 {
+            let (handshakes, done) = (handshakes.clone(), done.clone());
+            callers.spawn(async move {
+                handshakes.wait().await;
+                done.load(Relaxed)
+            });
+        }
+        tokio::spawn(async move { handshakes.give_turns(Duration::default).await });
+        let early = callers
+            .join_all()
+            .await
+            .into_iter()
+            .filter(|it| *it < 10_000);
+        assert_eq!(early.count(), AT_ONCE as usize);
     }
 }

@@ -38,7 +38,7 @@ fn listen_on(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
     socket.set_reuseport(is_shared)?;
     take_both_families(&SockRef::from(&socket), address);
     socket.bind(address)?;
-    socket.listen(256)
+    socket.listen(16_384)
 }
 
 /// Opens a UDP port.

@@ -98,9 +98,6 @@ pub async fn serve(
                     newcomers += 1;
                     if newcomers.is_multiple_of(NEWCOMERS_IN_TURN) {
                         yield_now().await;
-                        while server.handshakes.is_long() {
-                            sleep(Duration::from_millis(1)).await;
-                        }
                     }
                 }
                 Err(error) => {
@@ -214,12 +211,11 @@ impl ConnectionServer {
             }
             !is_stale
         };
-        let turn = tokio::select! {
+        tokio::select! {
             biased;
             () = until_hung_up(&newcomer.socket) => return None,
-            turn = timeout_at(stale_at, self.handshakes.wait()) => turn,
-        };
-        let _under_way = is_fresh().then_some(turn.ok())??;
+            _ = timeout_at(stale_at, self.handshakes.wait()) => is_fresh().then_some(())?,
+        }
         client.update_slot(Slot::begin_handshake);
         backlog.begin_handshake();
 
