@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::timers::{GRACE, SHORTEST_LIFE, SQUATTING};
+use crate::timers::{GRACE, SHORTEST_LIFE, SLOW_HANDSHAKE, SQUATTING};
 
 /// The part of a slot for TLS: keys, a record that is being read, and what waits to be sent.
 pub(crate) const TLS_BYTES: usize = 16 << 10;
@@ -52,12 +52,15 @@ pub(crate) struct Slot {
 /// How much it would cost to close a connection. The first are closed first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Worth {
-    /// It is idle and has brought no vote of its own, or it has brought none for a long time. One that
-    /// has long queued for its handshake is such: closing it wastes no work, and causes no second handshake.
+    /// It is idle and has brought no vote of its own, or it has brought none for a long time.
     Unused,
+    /// It has just been accepted, and nothing has been spent on it.
+    Calling,
+    /// It is in its handshake, or has only just ended that or a request, and has brought no vote.
+    Unproved,
     /// It is a submitter's, which can connect again before its next vote.
     Idle,
-    /// It is new, or awaits a reply.
+    /// It awaits a reply, or is a submitter's that has just had one.
     Busy,
 }
 
@@ -157,13 +160,38 @@ impl Slot {
         self.found_no_place && !self.has_requests() && !self.is_submitter()
     }
 
+    /// Whether it has brought a new and genuine submission in the last epoch or two.
+    pub fn is_voting(&self, now: Instant) -> bool {
+        self.earned.is_some_and(|it| now - it <= SQUATTING)
+    }
+
     pub fn worth(&self, now: Instant) -> Worth {
-        let is_busy = self.has_requests() || self.idle(now) <= GRACE;
-        match self.earned {
-            Some(earned) if now - earned > SQUATTING => Worth::Unused,
-            _ if is_busy => Worth::Busy,
-            Some(_) => Worth::Idle,
-            None => Worth::Unused,
+        let is_in_handshake = self.tls_bytes > 0 && self.http_bytes == 0;
+        let grace = if is_in_handshake {
+            SLOW_HANDSHAKE
+        } else {
+            GRACE
+        };
+        let is_recent = self.idle(now) <= grace;
+        match self.is_submitter() {
+            true if !self.is_voting(now) => Worth::Unused,
+            _ if self.has_requests() => Worth::Busy,
+            true if is_recent => Worth::Busy,
+            true => Worth::Idle,
+            false if !is_recent => Worth::Unused,
+            false if self.fixed_bytes() == 0 => Worth::Calling,
+            false => Worth::Unproved,
+        }
+    }
+
+    /// Among connections of equal worth, a full server closes first the one for which this is greatest.
+    ///
+    /// Submitters vote in turn, once in each epoch. The one that has been idle longest is about to vote,
+    /// so it would call again at once and evict the next. The one that voted last can wait longest.
+    pub fn dispensability(&self, now: Instant) -> Duration {
+        match (self.worth(now), self.earned) {
+            (Worth::Idle, Some(earned)) => SQUATTING.saturating_sub(now - earned),
+            _ => self.idle(now),
         }
     }
 

@@ -9,8 +9,11 @@ pub const USUAL_IDLE: Duration = Duration::from_secs(60);
 pub const PARTING: Duration = Duration::from_secs(1);
 /// How long a connection has in which to begin a request, before it counts as idle.
 pub const GRACE: Duration = Duration::from_millis(500);
+/// The same for a TLS handshake, which may have lost a packet.
+pub const SLOW_HANDSHAKE: Duration = Duration::from_secs(2);
 /// After this long without a new submission, a submitter's connection is among the first to be evicted.
-pub const SQUATTING: Duration = USUAL_IDLE;
+/// It may miss one usual epoch.
+pub const SQUATTING: Duration = Duration::from_secs(30);
 /// A submitter is not asked to replace a connection that is younger than this.
 pub const SHORTEST_LIFE: Duration = Duration::from_mins(5);
 /// Handshakes begin freely while the work that has been admitted would clear within this time.

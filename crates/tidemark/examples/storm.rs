@@ -125,7 +125,11 @@ async fn main() -> Result<()> {
     let directory = Directory::load(mesh.as_ref())?;
     let client = Client::open(&directory)?;
     let genesis = client.genesis();
-    let tls = connector(*genesis.validator_key(ValidatorId(0)).expect("it is the first"))?;
+    let tls = connector(
+        *genesis
+            .validator_key(ValidatorId(0))
+            .expect("it is the first"),
+    )?;
     let to = directory.validators[0].trim_start_matches("https://");
     let first = genesis.epoch_at(unix_ms()).next().0;
 
@@ -138,7 +142,8 @@ async fn main() -> Result<()> {
             let projects = (0..3).map(|it| ProjectId((3 * index + it) % 100));
             let claims = Vec::from_iter(projects.map(|it| (it, content_hash(it, epoch, 0))));
             let request = SubmitRequest {
-                submissions: (submitter.sign_all(epoch, &claims).into_iter()).collect::<Result<_, _>>()?,
+                submissions: (submitter.sign_all(epoch, &claims).into_iter())
+                    .collect::<Result<_, _>>()?,
                 sole: true,
             };
             let due_ms = genesis.start_ms(epoch) + WAVE_AFTER_MS;

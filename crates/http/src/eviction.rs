@@ -1,0 +1,105 @@
+//! Chooses the connections to close when a server is short of places or of memory.
+//!
+//! Those that were told to ask elsewhere go first. Then the addresses that use the most are cut down to
+//! a common level, and each loses the connections that are worth least. Among the rest, only
+//! [worth](Worth) and then burden decide.
+//!
+//! A newcomer is worth less than a submitter, or a storm of calls would evict the submitters, who would
+//! join the storm. But a few places are kept for newcomers, or submitters could lock them out.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
+use std::net::IpAddr;
+
+use crate::slots::Worth;
+
+/// An address that uses less than this fraction of what is shared out may be one honest machine with
+/// a few connections.
+const MODEST: usize = 128;
+/// The fractions of a server's places that are kept for the newest of each kind of newcomer.
+const KEPT_PLACES: [(Worth, usize); 2] = [(Worth::Calling, 64), (Worth::Unproved, 16)];
+const FEWEST_KEPT_PLACES: usize = 64;
+
+/// What one connection uses of the resource that is short.
+pub(crate) struct Use {
+    /// How many units closing it would free.
+    pub frees: usize,
+    /// How many count against its address.
+    pub counts: usize,
+    /// Among connections of equal worth, the one with the greatest goes first.
+    pub burden: u128,
+}
+
+impl Use {
+    pub fn of_bytes(bytes: usize, burden: u128) -> Self {
+        Self {
+            frees: bytes,
+            counts: bytes,
+            burden,
+        }
+    }
+}
+
+pub(crate) struct Candidate {
+    /// A newer connection has a greater one.
+    pub id: u64,
+    pub address: IpAddr,
+    pub is_dismissed: bool,
+    pub worth: Worth,
+    pub usage: Use,
+}
+
+/// Returns the connections to close so that `wanted` units are freed, and the addresses that are
+/// crowding the server: those that lose one, and any other that by itself uses at least `wanted`.
+///
+/// `all` is how many units there are, as they count against addresses. The server has so many `places`.
+pub(crate) fn choose(
+    mut candidates: Vec<Candidate>,
+    mut wanted: usize,
+    all: usize,
+    places: usize,
+) -> (Vec<u64>, HashSet<IpAddr>) {
+    // Closing one that uses none would free nothing. Thousands may be queued for a handshake.
+    candidates.retain(|it| it.usage.frees > 0);
+    for (worth, fraction) in KEPT_PLACES {
+        let mut newcomers = Vec::from_iter(candidates.iter_mut().filter(|it| it.worth == worth));
+        newcomers.sort_unstable_by_key(|it| Reverse(it.id));
+        newcomers.truncate((places / fraction).max(FEWEST_KEPT_PLACES));
+        newcomers.into_iter().for_each(|it| it.worth = Worth::Busy);
+    }
+    // From the last to go, to the first.
+    candidates.sort_unstable_by_key(|it| {
+        let Candidate { id, worth, .. } = *it;
+        (
+            it.is_dismissed,
+            Reverse(worth),
+            it.usage.burden,
+            Reverse(id),
+        )
+    });
+
+    // A connection's level is what its address would use if only it and its betters were left. Modest
+    // levels rank equally. Otherwise an attacker with many addresses could keep each just below an honest
+    // client's, and so have every honest client evicted first.
+    let mut levels = HashMap::<IpAddr, usize>::new();
+    let rank = |(place, it): (usize, &Candidate)| {
+        let level = levels.entry(it.address).or_default();
+        *level += it.usage.counts;
+        (it.is_dismissed, (*level).max(all / MODEST), place)
+    };
+    let mut ranks = Vec::from_iter(candidates.iter().enumerate().map(rank));
+    ranks.sort_unstable();
+
+    let large = levels.iter().filter(|(_, level)| **level >= wanted);
+    let mut crowding: HashSet<_> = large.map(|(&address, _)| address).collect();
+    let mut victims = Vec::new();
+    while wanted > 0
+        && let Some((.., place)) = ranks.pop()
+    {
+        let victim = &candidates[place];
+        wanted = wanted.saturating_sub(victim.usage.frees);
+        crowding.insert(victim.address);
+        victims.push(victim.id);
+    }
+    (victims, crowding)
+}
