@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier};
-use rustls::crypto::aws_lc_rs::{default_provider, kx_group::X25519};
+use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
@@ -17,7 +17,8 @@ use tidemark_types::api::key_protocol;
 /// A post-quantum exchange would take over a kilobyte each way, to hide votes that are about to be published.
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut provider = default_provider();
-    (provider.kx_groups).sort_by_key(|it| it.name() != X25519.name());
+    // It is not enough to list that last, since both ends choose it whenever it is listed.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     // The hash of the default suite, SHA-384, has no help from most processors.
     (provider.cipher_suites).sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     provider.into()
@@ -88,5 +89,22 @@ impl ServerCertVerifier for KeyOrChain {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.chains.supported_verify_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::ClientConnection;
+
+    use super::*;
+    use crate::connection::trust::trusting;
+
+    #[test]
+    fn the_hello_takes_a_fraction_of_a_packet() {
+        let key = tidemark_types::SecretKey::from_seed([1; 32]).public();
+        let tls = expecting(key, trusting(&[]).chains).into();
+        let mut call = ClientConnection::new(tls, "ash.example.org".try_into().unwrap()).unwrap();
+        let bytes = call.write_tls(&mut Vec::new()).unwrap();
+        assert!(bytes < 400, "{bytes}");
     }
 }
