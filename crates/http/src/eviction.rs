@@ -16,28 +16,17 @@ use crate::slots::Worth;
 /// An address that uses less than this fraction of what is shared out may be one honest machine with
 /// a few connections.
 const MODEST: usize = 128;
+/// An address may have this many times more places for voters, since many honest ones may share it.
+const VOTERS_ALLOWANCE: usize = 8;
 /// The fractions of a server's places that are kept for the newest of each kind of newcomer.
 const KEPT_PLACES: [(Worth, usize); 2] = [(Worth::Calling, 64), (Worth::Unproved, 16)];
 const FEWEST_KEPT_PLACES: usize = 64;
 
-/// What one connection uses of the resource that is short.
-pub(crate) struct Use {
-    /// How many units closing it would free.
-    pub frees: usize,
-    /// How many count against its address.
-    pub counts: usize,
-    /// Among connections of equal worth, the one with the greatest goes first.
-    pub burden: u128,
-}
-
-impl Use {
-    pub fn of_bytes(bytes: usize, burden: u128) -> Self {
-        Self {
-            frees: bytes,
-            counts: bytes,
-            burden,
-        }
-    }
+/// What a server is short of.
+pub(crate) enum Shortage {
+    Places,
+    /// Memory, whose budget is so many bytes.
+    Bytes(usize),
 }
 
 pub(crate) struct Candidate {
@@ -46,46 +35,51 @@ pub(crate) struct Candidate {
     pub address: IpAddr,
     pub is_dismissed: bool,
     pub worth: Worth,
-    pub usage: Use,
+    /// Whether it is a voter's, or has one of the places that are kept for newcomers.
+    pub is_favoured: bool,
+    /// How many places or bytes closing it would free.
+    pub frees: usize,
+    /// Among connections of equal worth, the one with the greatest goes first.
+    pub burden: u128,
 }
 
 /// Returns the connections to close so that `wanted` units are freed, and the addresses that are
 /// crowding the server: those that lose one, and any other that by itself uses at least `wanted`.
-///
-/// `all` is how many units there are, as they count against addresses. The server has so many `places`.
+/// The server has so many `places` in all.
 pub(crate) fn choose(
     mut candidates: Vec<Candidate>,
     mut wanted: usize,
-    all: usize,
+    shortage: Shortage,
     places: usize,
 ) -> (Vec<u64>, HashSet<IpAddr>) {
     // Closing one that uses none would free nothing. Thousands may be queued for a handshake.
-    candidates.retain(|it| it.usage.frees > 0);
+    candidates.retain(|it| it.frees > 0);
     for (worth, fraction) in KEPT_PLACES {
         let mut newcomers = Vec::from_iter(candidates.iter_mut().filter(|it| it.worth == worth));
         newcomers.sort_unstable_by_key(|it| Reverse(it.id));
         newcomers.truncate((places / fraction).max(FEWEST_KEPT_PLACES));
-        newcomers.into_iter().for_each(|it| it.worth = Worth::Busy);
+        for it in newcomers {
+            (it.worth, it.is_favoured) = (Worth::Busy, true);
+        }
     }
     // From the last to go, to the first.
     candidates.sort_unstable_by_key(|it| {
         let Candidate { id, worth, .. } = *it;
-        (
-            it.is_dismissed,
-            Reverse(worth),
-            it.usage.burden,
-            Reverse(id),
-        )
+        (it.is_dismissed, Reverse(worth), it.burden, Reverse(id))
     });
 
     // A connection's level is what its address would use if only it and its betters were left. Modest
     // levels rank equally. Otherwise an attacker with many addresses could keep each just below an honest
     // client's, and so have every honest client evicted first.
-    let mut levels = HashMap::<IpAddr, usize>::new();
+    let (all, usual_weight) = match shortage {
+        Shortage::Places => (places, VOTERS_ALLOWANCE),
+        Shortage::Bytes(budget) => (budget, 1),
+    };
+    let (modest, mut levels) = (all / MODEST * usual_weight, HashMap::<IpAddr, usize>::new());
     let rank = |(place, it): (usize, &Candidate)| {
         let level = levels.entry(it.address).or_default();
-        *level += it.usage.counts;
-        (it.is_dismissed, (*level).max(all / MODEST), place)
+        *level += it.frees * if it.is_favoured { 1 } else { usual_weight };
+        (it.is_dismissed, modest.max(*level), place)
     };
     let mut ranks = Vec::from_iter(candidates.iter().enumerate().map(rank));
     ranks.sort_unstable();
@@ -97,7 +91,7 @@ pub(crate) fn choose(
         && let Some((.., place)) = ranks.pop()
     {
         let victim = &candidates[place];
-        wanted = wanted.saturating_sub(victim.usage.frees);
+        wanted = wanted.saturating_sub(victim.frees);
         crowding.insert(victim.address);
         victims.push(victim.id);
     }

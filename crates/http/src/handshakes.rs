@@ -127,13 +127,13 @@ mod tests {
     async fn a_backlog_slows_handshakes_and_never_stops_them() {
         assert_eq!(serve(100, SHORT_BACKLOG).await.1, Duration::ZERO);
         let slowed = serve(100, Duration::MAX).await.1;
-        assert_eq!(slowed, (100 - AT_ONCE) * HANDSHAKE_GAP);
+        assert_eq!(slowed, 99 * HANDSHAKE_GAP);
     }
 
     #[tokio::test(start_paused = true)]
     async fn clients_that_have_left_take_none_of_the_newcomers_share() {
         let slowed = serve(3, Duration::MAX).await.1;
-        assert_eq!(slowed, (3 - AT_ONCE) * HANDSHAKE_GAP);
+        assert_eq!(slowed, 2 * HANDSHAKE_GAP);
     }
 
     #[tokio::test(start_paused = true)]
@@ -166,6 +166,6 @@ mod tests {
             .await
             .into_iter()
             .filter(|it| *it < 10_000);
-        assert_eq!(early.count(), AT_ONCE as usize);
+        assert_eq!(early.count(), 1);
     }
 }
