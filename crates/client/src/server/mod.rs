@@ -6,6 +6,7 @@
 //! The replies on one HTTP/2 connection share a window, which a few unread ones can use up. So
 //! nothing may wait for a reply on a connection where it leaves others unread.
 
+mod ahead;
 mod batches;
 mod exchange;
 mod forward;
@@ -51,6 +52,7 @@ struct ServerInner {
     submissions: Uri,
     lines: lines::Lines,
     unfinished: unfinished::Unfinished,
+    ahead: ahead::Ahead,
     unconfirmed: bool,
     named_era: AtomicU64,
     /// The eras that the owning client knows. `None` for a server that is used without a client.
@@ -118,6 +120,7 @@ impl Server {
             // A server without a client renews its connection after any failure instead.
             lines: lines::Lines::new(connections, known.is_some()),
             unfinished: Default::default(),
+            ahead: Default::default(),
             unconfirmed: false,
             named_era: AtomicU64::new(0),
             known,
@@ -170,6 +173,7 @@ impl Server {
 
     /// Closes its connections, once the requests that are under way have ended.
     pub(crate) fn hang_up(&self) {
+        self.0.ahead.forget();
         self.0.lines.renew();
     }
 

@@ -312,8 +312,7 @@ impl Server {
         parse(&self.fetch_at(pace, request, 4096).await?)
     }
 
-    /// Waits this long for a batch's statement, with the proof for some submitters. Nothing is verified.
-    pub async fn statement(
+    pub(super) async fn ask_for_statement(
         &self,
         asked: &StatementRequest,
         patience: Duration,
