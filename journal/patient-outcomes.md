@@ -14,6 +14,8 @@ By reading, these things made a whole crowd connect for something other than a v
 | An outcome came over 20 s after its cutoff. | The same. |
 | A liar named an era that it could not prove. | The same, every 20 s. |
 
+A [later trial](where-the-time-goes.md#what-fills-first-and-who-calls) showed that the votes' own copies open most connections, and the first three rows few. It confirmed the calls to the log.
+
 ## The options
 
 | | |
@@ -30,10 +32,12 @@ A *member* of a crowd is a lone client that has voted among 50,000 or more. Read
 - **A refusal that is no sign of load,** such as `not_kept`, needs no turn once the wait is over. Otherwise it would take minutes to learn that nobody has an old batch.
 - **The log** is left alone for 20 s and up to 1 ms for each voter, after each receipt and each call. A member hangs up after its answer.
 - **A fresh receipt stands in for the log's word** that no rescue has happened, but only for the epochs since the member's first receipt. Whoever could forge that receipt could forge the member's fresh outcomes too.
+  The first version then never asked, so a committee that a last resort had replaced could pass for as long as it ran. Now the call is only put off until the member's turn.
 
 ## What it costs
 
 - A validator that gives receipts and withholds outcomes delays them by 12 to 18 s, where it was 2 to 4. So does a dead one, for a client that does not vote again.
+- Such a committee can show a member a replaced batch for up to 7 minutes, where it was 20 s.
 - If a whole committee leaves, and none of it tells a member so, that member may take 7 minutes to ask the log. A handover is announced epochs ahead in every honest reply, so its own validator must have lied.
 
 ## What still calls the log

@@ -67,9 +67,13 @@ export class Crowd {
     if (deadline >= this.#network.epochAt()) this.putOffTheLog();
   }
 
-  /** Its next turn at the log is drawn from so long a time that the log can answer the whole crowd within it. */
+  /** Its turn at the log is drawn from so long a time that the log can answer the whole crowd within it. */
+  waitForTheLogMs(): number {
+    return FRESH_MS + Math.random() * LOG_CALL_GAP_MS * this.#network.voters;
+  }
+
   putOffTheLog(): void {
-    this.#log = [Date.now(), FRESH_MS + Math.random() * LOG_CALL_GAP_MS * this.#network.voters];
+    this.#log = [Date.now(), this.waitForTheLogMs()];
   }
 
   /**

@@ -88,6 +88,7 @@ export class Mesh {
   /** A new client knows only the founders, who may have retired long ago and lost their keys since. */
   #firstNews?: Promise<void>;
   #news?: { askedMs: number; heard: Promise<void> };
+  #laterCall?: unknown;
   #calls = 0;
   #turn = Promise.resolve();
 
@@ -188,7 +189,7 @@ export class Mesh {
     const waitMs = options.isOutcome && this.crowd.isMember && !once ? patienceMs() : 0;
     const mayAsk = (url: string, reasons: Reason[]) =>
       waitMs === 0 || url === this.served || (Date.now() >= dueMs() + waitMs && this.crowd.takesTurn(reasons));
-    if (waitMs === 0 || !this.crowd.hasVotedSince(needs?.() ?? 0)) this.#firstNews ??= this.hearNews();
+    if (waitMs === 0 || !this.#asksLogLaterAbout(needs?.() ?? 0)) this.#firstNews ??= this.hearNews();
     const { url, answer } = await search({
       urls: options.urls ?? (() => this.urls()),
       ask: async (url, ...rest) => ({ url, answer: await ask(url, ...rest) }),
@@ -237,7 +238,7 @@ export class Mesh {
       if (isAhead()) {
         this.#disbelievedMs.set(url, Date.now());
         // Otherwise a liar could send its part of a crowd to the log.
-        if (!this.crowd.hasVotedSince(Infinity)) await this.#askLog();
+        if (!this.#asksLogLaterAbout(Infinity)) await this.#askLog();
       }
     }
     if (!ok) throw await exchange.problem(status);
@@ -319,7 +320,7 @@ export class Mesh {
     const [eras, value] = [this.network.eras, verify()];
     await this.#firstNews;
     const epoch = epochOf(value);
-    if (Date.now() - this.network.cutoffMs(epoch) > FRESH_MS && !this.crowd.hasVotedSince(epoch)) await this.hearNews();
+    if (Date.now() - this.network.cutoffMs(epoch) > FRESH_MS && !this.#asksLogLaterAbout(epoch)) await this.hearNews();
     return this.network.eras === eras ? value : verify();
   }
 
@@ -336,6 +337,19 @@ export class Mesh {
   /** The same, when validators are slow or fail, unless a whole crowd would ask. */
   async wonder(): Promise<void> {
     if (!this.crowd.sparesTheLog) await this.hearNews();
+  }
+
+  /**
+   * Whether fresh receipts can stand in for the log's word about an epoch. The log is then asked in our turn, since a
+   * committee that a last resort has replaced may go on giving them.
+   */
+  #asksLogLaterAbout(epoch: number): boolean {
+    if (!this.crowd.hasVotedSince(epoch)) return false;
+    const call = () => this.#askLog().then(() => (this.#laterCall = undefined));
+    this.#laterCall ??= setTimeout(call, this.crowd.waitForTheLogMs());
+    // It must not keep Node.js running.
+    (this.#laterCall as { unref?(): void }).unref?.();
+    return true;
   }
 
   async #askLog(): Promise<boolean> {

@@ -49,6 +49,11 @@ pub(crate) fn patience() -> Duration {
     CROWD_PATIENCE.mul_f64(rand::random_range(1.0..1.5))
 }
 
+/// How long a member waits for its turn at the anchor log, which can answer all these voters meanwhile.
+pub(crate) fn wait_for_the_log(voters: u32) -> Duration {
+    FRESH + (LOG_CALL_GAP * voters).mul_f64(rand::random())
+}
+
 impl Crowd {
     pub fn is_member(&self) -> bool {
         self.state.lock().is_member
@@ -107,11 +112,9 @@ impl Crowd {
         }
     }
 
-    /// Notes that it has heard the committee, or has called the anchor log. Its next turn there is drawn
-    /// from so long a time that the log can answer all these voters within it.
+    /// Notes that it has heard the committee, or has called the anchor log.
     pub fn put_off_the_log(&self, voters: u32) {
-        let wait = FRESH + (LOG_CALL_GAP * voters).mul_f64(rand::random());
-        self.state.lock().asks_log_at = Some(Instant::now() + wait);
+        self.state.lock().asks_log_at = Some(Instant::now() + wait_for_the_log(voters));
     }
 
     /// Whether it must bear with silent validators, and not ask the anchor log whether they have left.

@@ -1,5 +1,7 @@
 //! Fetches the handovers from a server whose reply names an era that the client does not know.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use hyper::Response;
 use tidemark_types::api::BatchReply;
@@ -38,7 +40,7 @@ impl Server {
 
     /// Fetches and verifies this server's handovers, until `era` is known or a reply brings no
     /// progress. The anchor log is then asked, since some rescues are believed only from it.
-    pub(super) async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
+    pub(super) async fn learn_up_to(&self, era: u64, known: &Arc<KnownEras>) -> Result<(), Error> {
         let mut asked_in_vain = self.0.learning.lock().await;
         loop {
             let newest = known.newest();
@@ -62,7 +64,7 @@ impl Server {
             }
             // Otherwise a liar could send its part of a crowd to the log.
             if !known.believe(&handovers, Teller::Other(latest.as_ref()))
-                && !known.has_voted_since(Epoch(u64::MAX))
+                && !known.asks_log_later_about(Epoch(u64::MAX))
             {
                 known.ask_log().await;
             }

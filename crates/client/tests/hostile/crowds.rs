@@ -177,7 +177,7 @@ async fn a_fresh_receipt_spares_the_anchor_log_only_for_epochs_in_which_the_clie
 }
 
 #[tokio::test]
-async fn a_liar_that_names_an_era_sends_no_client_with_fresh_receipts_to_the_anchor_log() {
+async fn a_client_with_fresh_receipts_asks_the_anchor_log_about_an_unproved_era_only_in_its_turn() {
     let mesh = Mesh::start(crowded(4, 600_000), &[], |network, asked| {
         match (&*asked.route, asked.turn) {
             ("submissions", 0) => receipts(network, asked),
@@ -188,4 +188,9 @@ async fn a_liar_that_names_an_era_sends_no_client_with_fresh_receipts_to_the_anc
     let submitter = mesh.submitter();
     assert!(vote_at(&mesh, &submitter, 0).await && vote_at(&mesh, &submitter, 0).await);
     assert_eq!(servers_asked(&mesh), [0].into());
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(121)).await;
+    tokio::time::resume();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(servers_asked(&mesh), [0, ANCHOR].into());
 }
