@@ -1,9 +1,7 @@
-//! Asks for a vote's outcome in the vote's own packet.
+//! The request for a statement that a server was sent before the caller wanted it.
 //!
-//! A snapshotter that awaited its last outcome will await the next. Asking after the receipt would cost the
-//! validator two more packets and a wake-up, at the crest of a wave. See journal/client-packets.md.
-
-use std::time::Duration;
+//! A snapshotter that awaited its last outcome will await the next. So that request goes in the vote's own
+//! packet, which spares the validator two packets and a wake-up at the crest. See journal/client-packets.md.
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -12,11 +10,10 @@ use tidemark_types::outcome::OutcomeProof;
 use tidemark_types::{Epoch, Submission};
 use tokio::task::JoinSet;
 
-use super::Server;
-use crate::timers::{EARLIEST, LONGEST_WAIT};
-use crate::{Error, unix_ms};
+use crate::Error;
 
-/// What one server has been asked for before the caller wanted it.
+type Reply = Result<OutcomeProof, Error>;
+
 #[derive(Default)]
 pub(super) struct Ahead(Mutex<State>);
 
@@ -25,75 +22,50 @@ struct State {
     /// The epoch of the last outcome that the caller awaited here, unless it has voted since.
     awaited: Option<Epoch>,
     /// Dropping the task cancels the request.
-    asked: Option<(StatementRequest, JoinSet<Result<OutcomeProof, Error>>)>,
+    asked: Option<(StatementRequest, JoinSet<Reply>)>,
 }
 
 impl Ahead {
-    /// Cancels what was asked, which would keep its connection open.
-    pub fn forget(&self) {
-        *self.0.lock() = State::default();
+    /// The request that is likely to follow these votes.
+    pub fn foresee(&self, votes: &[Submission]) -> Option<StatementRequest> {
+        let voter = |it: &Submission| (it.claim.epoch, it.claim.submitter);
+        let (epoch, submitter) = voter(votes.first()?);
+        let is_lone = votes.iter().all(|it| voter(it) == (epoch, submitter));
+        (self.0.lock().awaited).take_if(|it| is_lone && *it < epoch)?;
+        let submitters = vec![submitter];
+        Some(StatementRequest { epoch, submitters })
     }
-}
 
-impl Server {
-    /// Asks for the statement of these votes, if the caller is likely to. Post them at once afterwards.
-    /// `h2` ends a write with any long body, so this order lets one write carry both.
-    pub(crate) fn ask_ahead(&self, votes: &[Submission]) {
-        // Only a vote may open a connection.
-        let Some(request) = self.foresee(votes).filter(|_| self.open_connections() > 0) else {
-            return;
-        };
-        let (server, asked) = (self.clone(), request.clone());
-        let mut reply =
-            Box::pin(async move { server.ask_for_statement(&asked, LONGEST_WAIT).await });
-        // This queues it before the connection's task can run.
+    /// Queues a request now, before its connection's task can run, and then awaits it in a task.
+    pub fn ask(
+        &self,
+        request: StatementRequest,
+        reply: impl Future<Output = Reply> + Send + 'static,
+    ) {
+        let mut reply = Box::pin(reply);
         if reply.as_mut().now_or_never().is_none() {
             let mut task = JoinSet::new();
             task.spawn(reply);
-            self.0.ahead.0.lock().asked = Some((request, task));
+            self.0.lock().asked = Some((request, task));
         }
     }
 
-    fn foresee(&self, votes: &[Submission]) -> Option<StatementRequest> {
-        let (first, known) = (votes.first()?.claim, self.0.known.as_ref()?);
-        let left_ms = (known.genesis().cutoff_ms(first.epoch)).checked_sub(unix_ms())?;
-        let is_alike = |it: &Submission| {
-            (it.claim.epoch, it.claim.submitter) == (first.epoch, first.submitter)
+    /// The reply to the caller's request, if that was foreseen.
+    pub async fn take(&self, request: &StatementRequest) -> Option<Reply> {
+        let (_, mut task) = {
+            let state = &mut *self.0.lock();
+            state.awaited = (request.submitters.len() == 1).then_some(request.epoch);
+            state.asked.take_if(|(asked, _)| asked == request)?
         };
-        if Duration::from_millis(left_ms) > EARLIEST || !votes.iter().all(is_alike) {
-            return None;
+        match task.try_join_next() {
+            // Trouble that came earlier may have passed.
+            Some(ended) => ended.ok().filter(Result::is_ok),
+            None => task.join_next().await?.ok(),
         }
-        (self.0.ahead.0.lock().awaited).take_if(|it| *it < first.epoch)?;
-        Some(StatementRequest {
-            epoch: first.epoch,
-            submitters: vec![first.submitter],
-        })
     }
 
-    /// Waits this long for a batch's statement, with the proof for some submitters. Nothing is verified.
-    pub async fn statement(
-        &self,
-        asked: &StatementRequest,
-        patience: Duration,
-    ) -> Result<OutcomeProof, Error> {
-        let ahead = {
-            let state = &mut *self.0.ahead.0.lock();
-            state.awaited = (asked.submitters.len() == 1).then_some(asked.epoch);
-            state.asked.take_if(|(request, _)| request == asked)
-        };
-        if let Some((_, mut task)) = ahead {
-            match task.try_join_next() {
-                Some(Ok(Ok(proof))) => return Ok(proof),
-                // Its trouble may have passed since.
-                Some(_) => {}
-                None => {
-                    let reply = tokio::time::timeout(patience, task.join_next()).await;
-                    if let Some(Ok(reply)) = reply.map_err(|_| self.unreachable("it timed out"))? {
-                        return reply;
-                    }
-                }
-            }
-        }
-        Box::pin(self.ask_for_statement(asked, patience)).await
+    /// Cancels what was asked, which would keep its connection open.
+    pub fn forget(&self) {
+        *self.0.lock() = State::default();
     }
 }

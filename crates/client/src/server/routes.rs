@@ -18,16 +18,16 @@ use tidemark_types::outcome::{OutcomeProof, Row};
 use tidemark_types::{
     BatchHeader, Entries, EntriesBuilder, Epoch, Evidence, Handover, Hash, Invalid,
     MissingAmendments, Parcel, RefusalCode, SignedAmendment, SignedHeader, SignedRescue,
-    SignedTestimony, ValidatorId, ValidatorSet, decode, encode,
+    SignedTestimony, Submission, ValidatorId, ValidatorSet, decode, encode,
 };
 use tokio::time::{Instant, timeout};
 
+use super::pace::Pace;
 use super::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, parse};
 use crate::Error;
 use crate::connection::Connection;
 use crate::connection::Due;
-use crate::timers::OVERDUE;
-use crate::timers::{MEBIBYTE_TIME, TIMEOUT};
+use crate::timers::{EARLIEST, LONGEST_WAIT, MEBIBYTE_TIME, OVERDUE, TIMEOUT};
 use crate::unix_ms;
 
 /// The limit on a reply that lists amendments.
@@ -312,7 +312,40 @@ impl Server {
         parse(&self.fetch_at(pace, request, 4096).await?)
     }
 
-    pub(super) async fn ask_for_statement(
+    /// Waits this long for a batch's statement, with the proof for some submitters. Nothing is verified.
+    pub async fn statement(
+        &self,
+        asked: &StatementRequest,
+        patience: Duration,
+    ) -> Result<OutcomeProof, Error> {
+        let ahead = self
+            .keeping(&Pace::fixed(patience), self.0.ahead.take(asked))
+            .await?;
+        match ahead {
+            Some(reply) => reply,
+            None => Box::pin(self.ask_for_statement(asked, patience)).await,
+        }
+    }
+
+    /// Asks for the statement of these votes, if the caller is likely to. Post them at once afterwards:
+    /// `h2` ends a write with any long body, so this order lets one write carry both.
+    pub(crate) fn ask_ahead(&self, votes: &[Submission]) {
+        let is_soon = |request: &StatementRequest| {
+            let cutoff_ms = (self.0.known.as_ref()).map(|it| it.genesis().cutoff_ms(request.epoch));
+            let left_ms = cutoff_ms.and_then(|it| it.checked_sub(unix_ms()));
+            left_ms.is_some_and(|it| Duration::from_millis(it) <= EARLIEST)
+        };
+        // Only a vote may open a connection.
+        if let Some(request) = self.0.ahead.foresee(votes).filter(is_soon)
+            && self.open_connections() > 0
+        {
+            let (server, asked) = (self.clone(), request.clone());
+            let reply = async move { server.ask_for_statement(&asked, LONGEST_WAIT).await };
+            self.0.ahead.ask(request, reply);
+        }
+    }
+
+    async fn ask_for_statement(
         &self,
         asked: &StatementRequest,
         patience: Duration,
