@@ -251,6 +251,18 @@ impl<'a> PrivateFiles<'a> {
         self.give_to_the_keys_owner(file)
     }
 
+    /// Runs `write`, and lets the key's owner read those of these files that it creates, whatever the umask.
+    pub fn creating<T>(&self, files: &[&Path], write: impl FnOnce() -> Result<T>) -> Result<T> {
+        let absent = Vec::from_iter(files.iter().filter(|it| !it.exists()));
+        let written = write();
+        for file in absent {
+            if file.metadata().is_ok_and(|it| it.mode() & 0o004 == 0) {
+                self.give_to_the_keys_owner(file)?;
+            }
+        }
+        written
+    }
+
     /// Root may run a command for a validator that runs as another user, who must read what it wrote.
     pub fn give_to_the_keys_owner(&self, file: &Path) -> Result<()> {
         lchown(file, Some(self.key_file.metadata()?.uid()), None)

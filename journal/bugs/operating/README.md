@@ -56,6 +56,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A mailbox on a slow link never got a dealing](slow-mailbox-gets-no-dealings.md) | a tester on real processes |
 | [`tidemark status` counted validators that lack old batches as ready](status-counts-voting-as-ready.md) | a review |
 | [An anchor log that could never go on drew no warning](stuck-log-is-silent.md) | a tester on real processes |
+| [Under a strict umask, root's `ceremony join` left settings that the validator could not read](umask-hides-the-settings.md) | a tester on real processes |
 | [An `SSL_CERT_FILE` that was made readable was not read again](unreadable-authorities-stay-unread.md) | a tester, by reading |
 | [A cut at an upgrade's first batch stranded a validator](upgrade-strands-one.md) | a review, and then a tester on real processes |
 | [The metrics counted a request that was refused whole as one submission](whole-refusal-counts-once.md) | a tester on real processes |

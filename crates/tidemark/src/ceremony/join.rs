@@ -267,12 +267,19 @@ impl Part<'_> {
     /// Returns whether ours is a new validator, which alone needs a `validator.toml`.
     fn write_settings(&self, charter: &Charter) -> Result<bool> {
         let proposal = self.post.board.proposal();
-        self.settings.write_public(proposal, charter)?;
-        let Some(ours) = self.enrolled_as() else {
-            return Ok(false);
-        };
-        self.settings.complete(proposal, ours)?;
-        Ok(true)
+        let Settings {
+            config,
+            genesis,
+            mesh,
+        } = &self.settings;
+        self.private.creating(&[config, genesis, mesh], || {
+            self.settings.write_public(proposal, charter)?;
+            let Some(ours) = self.enrolled_as() else {
+                return Ok(false);
+            };
+            self.settings.complete(proposal, ours)?;
+            Ok(true)
+        })
     }
 
     fn tls_advice(&self) -> Result<String> {

@@ -119,7 +119,7 @@ impl<'a> Ticker<'a> {
         let progress = board.progress(unix_ms());
         let text = in_words(board, &progress);
         if text != self.text {
-            self.output.show(&progress, &text)?;
+            self.output.show(&progress, shown_whole(&text))?;
         }
         for trouble in troubles.iter().filter(|it| !self.troubles.contains(it)) {
             eprintln!("warning: {trouble}");

@@ -1,6 +1,7 @@
 //! What a ceremony's commands tell an operator who has never held one.
 
 use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 
 use tidemark_types::Hash;
 
@@ -39,6 +40,26 @@ fn the_keys_owner_can_go_on_with_a_ceremony_that_root_began() {
     let owner = |name: &str| desk.folder.join(name).metadata().unwrap().uid();
     let letters = format!("ceremony-{:.8}", company.proposal);
     assert_eq!(owner(&letters), owner("validator.key"));
+}
+
+#[test]
+fn the_keys_owner_can_read_the_settings_that_root_wrote_under_a_strict_umask() {
+    let company = Company::propose(4, "");
+    let (desk, _mailbox) = (&company.operators[0], company.start_mailbox("mail"));
+    desk.give_to_a_user_of_its_own();
+    let others = company.operators[1..].iter();
+    let _joins = Vec::from_iter(others.map(|it| company.spawn(it, &company.join())));
+    let join = desk.command(&company.join());
+    let joined = Command::new("sh")
+        .args(["-c", r#"umask 077; exec "$0" "$@""#])
+        .arg(join.get_program())
+        .args(join.get_args())
+        .current_dir(&desk.folder)
+        .output()
+        .unwrap();
+    assert!(joined.status.success(), "{joined:?}");
+    let init = desk.service("init").output().unwrap();
+    assert!(init.status.success(), "{init:?}");
 }
 
 #[test]
