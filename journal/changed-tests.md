@@ -219,3 +219,4 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | *ready_too_soon* in `tests/outside/check.js` | It asks `/readyz`, and then for a batch. Twice we killed a validator between the two, and its gateway rightly said `recovering`. That is now allowed, and only then. | Changed by the checker's keeper. It awaits a second reader. |
 | The scenes `disk-full-all-*` | Their set-up copies every folder at once, and a mesh of copies now waits for `vouch --moved`. They give that word, as the guide says. No fault, limit or check changed. | The same. |
 | The doctor's lie *kept_waiting*, and the scene `release` | The lie delays one of the crowd's requests, and no longer one that may lie outside the crush. The scene excuses `81a23fb` as before, and `20459948` nothing. | The same. |
+| `a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why` | It demanded that `verify --wait` answers while the log is down, [against that command's help](bugs/clients/verify-wait-skips-the-log.md). It now demands the same answer of `submit --wait` and of `verify`. | It awaits a second reader. |

@@ -46,19 +46,22 @@ impl Client {
         (genesis.limits().compute_ms).div_ceil(genesis.charter().epoch_ms)
     }
 
-    /// Waits until the earliest epoch of some submissions is under way, if it is the time to compute
-    /// that makes them early. Any other early vote is a mistake, of which the validators tell.
-    pub(crate) async fn hold(&self, submissions: &[Submission]) {
+    /// How long it is until an epoch begins, if it is the time to compute that makes its votes early. Any
+    /// other early vote is a mistake, of which the validators tell.
+    pub(crate) fn time_to_hold(&self, epoch: Epoch) -> Option<Duration> {
         let genesis = self.genesis();
-        let Some(epoch) = submissions.iter().map(|it| it.claim.epoch).min() else {
-            return;
-        };
         let early_ms = genesis.start_ms(epoch).saturating_sub(unix_ms());
         let is_due_later =
             genesis.limits().compute_ms > 0 && epoch <= self.newest_blocks_epoch().next();
-        if early_ms > 0 && is_due_later {
-            let epoch = Duration::from_millis(genesis.charter().epoch_ms.into());
-            tokio::time::sleep(Duration::from_millis(early_ms) + epoch.mul_f64(*SENDS_AT)).await;
+        (early_ms > 0 && is_due_later).then(|| Duration::from_millis(early_ms))
+    }
+
+    /// Waits until the earliest epoch of some submissions is under way, if they are [to be held](Self::time_to_hold).
+    pub(crate) async fn hold(&self, submissions: &[Submission]) {
+        let first = submissions.iter().map(|it| it.claim.epoch).min();
+        if let Some(early) = first.and_then(|it| self.time_to_hold(it)) {
+            let epoch = Duration::from_millis(self.genesis().charter().epoch_ms.into());
+            tokio::time::sleep(early + epoch.mul_f64(*SENDS_AT)).await;
         }
     }
 }

@@ -7,6 +7,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{Genesis, Hash, Summary, files};
 
 use crate::{Error, Server};
@@ -23,7 +24,14 @@ pub(crate) async fn named(server: &Server, hash: Hash) -> Result<Genesis, Error>
     if !hash.0.starts_with(&Summary::MARK) {
         return obtain(server, hash, cache_folder().as_deref()).await;
     }
-    let summary = Some(server.summary().await?).filter(|it| it.hash() == hash);
+    let summary = match server.summary().await {
+        Err(Error::Problem(it)) if it.is(RequestCode::NotFound) => {
+            let advice = "This server gives no summary: check the URL, and if the server is of an \
+                          older release, give the genesis's hash.";
+            return Err(Problem::new(RequestCode::NotFound, advice).into());
+        }
+        summary => Some(summary?).filter(|it| it.hash() == hash),
+    };
     let genesis = summary.and_then(|it| Genesis::from_summary(it).ok());
     genesis.ok_or_else(|| Error::OtherNetwork(server.url().into()))
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tidemark_types::{
-    Claim, Epoch, Fate, Hash, ProjectId, PublicKey, Receipt, RefusalCode, SecretKey, Submission,
-    SubmitterId, ValidatorId, sign_bundles,
+    Access, Claim, Epoch, Fate, Hash, Membership, Project, ProjectId, PublicKey, Receipt,
+    RefusalCode, Registration, SecretKey, Submission, SubmitterId, ValidatorId, sign_bundles,
 };
+use tokio::time::timeout;
 
-use crate::{Client, EraRoster, Error, Failure, First, Keyring, SignError, unix_ms};
+use crate::{Client, EraRoster, Error, Failure, First, Keyring, Server, SignError, unix_ms};
 
 /// One snapshotter. All the submitters of one [`Client`] share what they learn of the validators.
 pub struct Submitter {
@@ -103,6 +104,61 @@ impl Submitter {
     pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
         let preferred = self.preferred.map(|founder| roster.successor(founder));
         preferred.unwrap_or_else(|| self.client.suspects.choice(&self.client, roster))
+    }
+
+    /// Fails if a vote that would be held until its epoch is already proved to be refused then, as for an
+    /// unknown project or a revoked key. It returns before that epoch begins, and passes any vote that it
+    /// cannot judge by then. It takes two small requests, so it is for a person's vote and not for a crowd's.
+    pub async fn check_before_holding(
+        &self,
+        project: ProjectId,
+        epoch: Epoch,
+    ) -> Result<(), Failure> {
+        let Some(early) = self.client.time_to_hold(epoch) else {
+            return Ok(());
+        };
+        let claim = self.claims(epoch, &[(project, Hash::ZERO)])[0];
+        let patience = early.min(self.client.options.patience);
+        match timeout(patience, Box::pin(self.proved_refusal(&claim))).await {
+            Ok(Some(code)) => Err(Failure::Refused(code.into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// The proof takes the whole registry, so it is sought only if one validator's word suggests a refusal.
+    async fn proved_refusal(&self, claim: &Claim) -> Option<RefusalCode> {
+        let (client, key) = (&self.client, self.key.public());
+        let ask = |server: Server| async move {
+            let project = format!("projects/{}", claim.project);
+            let submitter = format!("submitters/{}", claim.submitter);
+            match tokio::try_join!(
+                server.get_json::<Project>(&project),
+                server.get_json::<Registration>(&submitter)
+            ) {
+                Ok((project, ours)) => {
+                    let is_assigned = ours.projects.contains(&claim.project);
+                    let is_open = project.access == Access::Open
+                        || project.access == Access::Restricted && is_assigned;
+                    Ok(Some(is_open && ours.key == Some(key)))
+                }
+                Err(error) if error.is_for_good() => Ok(Some(false)),
+                Err(error) => Err(error),
+            }
+        };
+        let (roster, mut servers) = (client.roster(), client.keepers());
+        // The vote will use that connection too.
+        let home = roster.server(self.home_in(&roster));
+        servers.sort_by_key(|it| !it.is(home));
+        let seems_allowed = client.first_answer(servers, ask).await.ok()??;
+        if seems_allowed {
+            return None;
+        }
+        let refusal = |it: &Membership| match it.registry().signer(claim) {
+            Ok(signer) => (*signer != key).then_some(RefusalCode::BadSignature),
+            Err(code) => Some(code),
+        };
+        let memberships = client.memberships_from(claim.epoch).await.ok()?;
+        Option::<Vec<_>>::from_iter(memberships.iter().map(refusal))?.pop()
     }
 
     /// Signs a snapshot's hash for an epoch, which should be [its block's](Client::epoch_at).

@@ -295,7 +295,7 @@ fn link_troubles(members: &[Member], answers: &[StatusOrError<api::Status>]) -> 
 fn duplicate_key_warning(name: &str, status: &api::Status, members: &[Member]) -> Option<String> {
     let mut names: Vec<_> = members.iter().map(|member| member.shown_name()).collect();
     names.retain(|name| status.duplicate_key_reporters.contains(name));
-    let names = names.join(", ");
+    let (name, names) = (name.escape_debug(), names.join(", "));
     (!names.is_empty()).then(|| {
         format!("WARNING: a second process has used the key of {name}, according to {names}.")
     })

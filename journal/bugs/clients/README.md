@@ -20,6 +20,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client whose connections died in silence lost an epoch's votes](dead-connections-cost-an-epoch.md) | a tester on real processes |
 | [Lines that were long dead made a fleet's timely votes late](dead-lines-make-votes-late.md) | a tester on real processes |
 | [A vote with a mistaken time barred the true vote of that epoch](early-vote-bars-its-epoch.md) | a tester on real processes |
+| [A summary whose timing was edited moves a vote to another epoch](edited-summary-moves-a-vote.md) | a newcomer's trial |
 | [A decimal comma and an empty cell moved a vote to another key](empty-cell-moves-a-vote.md) | a tester on real processes |
 | [Honest snapshotters cancelled their own votes](epoch-from-the-clock-makes-conflicts.md) | a review, on real processes |
 | [The example contract could be moved back to an older epoch](example-rolls-back.md) | a tester on real processes |
@@ -31,12 +32,14 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A Python program that failed lost its votes' errors, if it closed its fleet in `finally`](finally-close-loses-errors.md) | a tester on real processes |
 | [A client that started from an observer's URL never read from it](first-observer-is-never-asked.md) | a tester on real processes |
 | [A fleet gave saved votes up at their cutoff](fleet-gives-up-at-the-cutoff.md) | a tester on real processes |
+| [A fleet called a receipted vote failed, because an outage hid its fate](fleet-wait-fails-in-an-outage.md) | a newcomer's trial |
 | [`batch --follow` skipped batches if it was started during an outage](follow-begun-in-an-outage-skips-batches.md) | a tester on real processes |
 | [`batch --follow` ended if every server was down for a moment](follow-ends-in-an-outage.md) | a tester on real processes |
 | [`batch --follow` skipped batches if the anchor log was down too](follow-skips-if-the-log-is-down-too.md) | a tester on real processes |
 | [A web page that followed a dozen projects could read nothing more](followers-block-a-pages-reads.md) | a tester on real processes, in Chromium |
 | [A Python child hung if it was forked while a host's name was being looked up](fork-during-a-lookup-hangs-the-child.md) | a tester on real processes |
 | [A child that was forked while a fleet opened kept its store locked](fork-while-opening-locks-store.md) | a tester on real processes |
+| [A vote that the registry refuses was held until its epoch](held-vote-fails-late.md) | a newcomer's trial |
 | [An anchor log that hung made votes late](hung-log-makes-votes-late.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](hung-validators-delay-commands.md) | a review |
 | [A large fleet lost an epoch's votes when a firewall forgot its connections](large-fleet-dead-connections.md) | a review |
@@ -128,6 +131,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A Python fleet that never called `wait` grew without end](unwaited-votes-fill-the-store.md) | a tester on real processes |
 | [`verify` spoke of a bad proof when no validator could tell, and `--wait` gave up in an outage](verify-blames-the-proof.md) | a tester on real processes |
 | [`verify` exited with 1 on a good receipt when no validator answered](verify-fails-when-no-validator-answers.md) | a tester on real processes |
+| [`verify --wait` did not wait for an anchor log that was down](verify-wait-skips-the-log.md) | a newcomer's trial |
 | [After a rescue, a fleet answered with a void receipt](void-receipt-is-reported.md) | a tester on real processes |
 | [`--wait` failed on a kept receipt while validators had yet to fetch its batch](wait-gives-up-on-validators-that-lag.md) | a tester on real processes |
 | [A `mesh.json` that named the next committee too early made good votes fail](waiting-newcomers-fail-votes.md) | a tester on real processes |

@@ -69,7 +69,9 @@ pub struct Voted {
 pub enum VoteError {
     #[error("that key is not one of the fleet's")]
     NotOurKey,
-    #[error("epoch {0} is more than one ahead of this machine's clock: check the block's time")]
+    #[error(
+        "epoch {0} is more than one ahead of the epoch of a block that is made now, by this machine's clock: check the block's time"
+    )]
     Early(Epoch),
     #[error("it may have a receipt, which a later run would then report: {0}")]
     Undecided(Box<VoteError>),

@@ -9,17 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt};
 use serde_json::{Value, json};
-use tidemark_client::{Client, Fleet, Vote, Voted, Voting, printable, read_keys};
+use tidemark_client::{Client, Error, Fleet, Vote, Voted, Voting, printable, read_keys};
 use tidemark_types::files::without_secrets;
-use tidemark_types::{Epoch, Fate, PublicKey};
+use tidemark_types::{Claim, Epoch, Fate, Invalid, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::timeout;
+use tokio::time::{interval, sleep, timeout};
 
 use super::intake::{Intake, Saved};
 use crate::output::{OutputArgs, PENDING};
+use crate::waiting::{POLL, Waiting};
 
 /// How long a run that has ended may go on deleting old votes. The next run needs the store.
 const TIDYING: Duration = Duration::from_secs(4);
@@ -27,6 +28,7 @@ const TIDYING: Duration = Duration::from_secs(4);
 const SETTLING: Duration = Duration::from_millis(500);
 
 struct FleetRun<'a> {
+    client: Client,
     fleet: Arc<Fleet>,
     names: HashMap<PublicKey, String>,
     settings: Settings<'a>,
@@ -37,8 +39,9 @@ struct FleetRun<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Ending {
     Well,
-    /// A rescued mesh went on without it. The fleet hands in its receipt, in this run or a later one.
-    Redeemable,
+    /// It has a receipt, but no server can prove its fate. Or a rescued mesh went on without it, and the
+    /// fleet hands in its receipt, in this run or a later one.
+    Undecided,
     Failed,
 }
 
@@ -46,7 +49,7 @@ impl Ending {
     fn of(fate: Fate) -> Self {
         match fate {
             Fate::Absent => Self::Failed,
-            Fate::Redeemable => Self::Redeemable,
+            Fate::Redeemable => Self::Undecided,
             _ => Self::Well,
         }
     }
@@ -54,7 +57,7 @@ impl Ending {
     fn exit_code(self) -> u8 {
         match self {
             Self::Well => 0,
-            Self::Redeemable => PENDING,
+            Self::Undecided => PENDING,
             Self::Failed => 1,
         }
     }
@@ -86,6 +89,7 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
     .await?;
     let (fleet, folder) = (Arc::new(fleet), settings.keys.into());
     let run = FleetRun {
+        client: client.clone(),
         fleet: fleet.clone(),
         names,
         settings,
@@ -145,55 +149,99 @@ impl FleetRun<'_> {
         mut voting: Voting,
         room: Option<Arc<OwnedSemaphorePermit>>,
     ) -> Result<()> {
-        let (mut votes, mut claims) = (Vec::new(), Vec::new());
-        while let Some(Voted {
-            vote,
-            epoch,
-            receipt,
-        }) = voting.next().await
-        {
-            let subject = self.subject(&vote, epoch);
-            match receipt {
-                Ok(receipt) => {
-                    let words = match receipt.deadline() > epoch {
-                        true => "receipted, but may be late",
-                        false => "receipted",
-                    };
-                    self.say(subject, "receipt", json!(receipt), words)?;
-                    votes.push((vote, epoch));
-                    claims.push(*receipt.claim());
+        let (mut receipted, mut fates) = (Vec::<(Vote, Claim)>::new(), FuturesUnordered::new());
+        let mut tick = interval(POLL);
+        loop {
+            tokio::select! {
+                voted = voting.next() => match voted {
+                    Some(voted) => receipted.extend(self.report_end(voted)?.filter(|_| self.settings.wait)),
+                    None => break,
+                },
+                // An ended epoch's fates must not wait for the other votes, which may be held for minutes.
+                _ = tick.tick(), if !receipted.is_empty() => {
+                    let now = self.client.current_epoch();
+                    let ended = Vec::from_iter(receipted.extract_if(.., |it| it.1.epoch < now));
+                    fates.extend(self.report_fates_by_epoch(ended));
                 }
-                Err(why) => self.fail(subject, why)?,
+                Some(reported) = fates.next() => reported?,
             }
         }
         // The next block's votes must not wait for this one's batch.
         drop(room);
-        if self.settings.wait {
-            let fates = self.fleet.each_fate(&claims).await;
-            for ((vote, epoch), fate) in votes.into_iter().zip(fates) {
-                let subject = self.subject(&vote, epoch);
+        fates.extend(self.report_fates_by_epoch(receipted));
+        fates.try_collect().await
+    }
+
+    /// Prints a vote's receipt or its failure, and returns it if it has a receipt.
+    fn report_end(&self, voted: Voted) -> Result<Option<(Vote, Claim)>> {
+        let subject = self.subject(&voted.vote, voted.epoch);
+        let receipt = match voted.receipt {
+            Ok(receipt) => receipt,
+            Err(why) => return self.fail(subject, why).map(|()| None),
+        };
+        let words = match receipt.deadline() > voted.epoch {
+            true => "receipted, but may be late",
+            false => "receipted",
+        };
+        self.say(subject, "receipt", json!(receipt), words)?;
+        Ok(Some((voted.vote, *receipt.claim())))
+    }
+
+    fn report_fates_by_epoch(
+        &self,
+        mut votes: Vec<(Vote, Claim)>,
+    ) -> Vec<impl Future<Output = Result<()>>> {
+        votes.sort_by_key(|it| it.1.epoch);
+        let epochs = votes.chunk_by(|a, b| a.1.epoch == b.1.epoch);
+        epochs.map(|it| self.report_fates(it.to_vec())).collect()
+    }
+
+    /// Prints each vote's fate. A vote with a receipt has not failed, so this waits through any outage.
+    async fn report_fates(&self, mut votes: Vec<(Vote, Claim)>) -> Result<()> {
+        let mut waiting = Waiting::default();
+        loop {
+            let claims = Vec::from_iter(votes.iter().map(|it| it.1));
+            let (fates, mut trouble) = (self.fleet.each_fate(&claims).await, None);
+            for ((vote, claim), fate) in std::mem::take(&mut votes).into_iter().zip(fates) {
                 match fate {
-                    Ok(fate) if Ending::of(fate) == Ending::Failed => {
-                        self.fail(
-                            subject,
-                            "no batch lists it: give its receipt to `tidemark verify`",
-                        )?;
+                    // A validator that has waited long for a slow batch answers with proofs that stop short of it.
+                    Err(why)
+                        if waiting.may_outlast(&why)
+                            || matches!(*why, Error::Invalid(Invalid::Coverage)) =>
+                    {
+                        votes.push((vote, claim));
+                        trouble = Some(why);
                     }
-                    Ok(fate) => {
-                        self.worst.update(|it| it.max(Ending::of(fate)));
-                        let fate = json!(fate);
-                        self.say(
-                            subject,
-                            "fate",
-                            fate.clone(),
-                            fate.as_str().unwrap_or_default(),
-                        )?;
-                    }
-                    Err(why) => self.fail(subject, format!("its fate is not known: {why}"))?,
+                    fate => self.report_fate(self.subject(&vote, claim.epoch), fate)?,
                 }
             }
+            let Some(trouble) = trouble else {
+                return Ok(());
+            };
+            waiting.note(&self.client, &trouble).await;
+            sleep(POLL).await;
         }
-        Ok(())
+    }
+
+    fn report_fate(&self, subject: (Value, String), fate: Result<Fate, Arc<Error>>) -> Result<()> {
+        match fate {
+            Ok(fate) if Ending::of(fate) == Ending::Failed => self.fail(
+                subject,
+                "no batch lists it: give its receipt to `tidemark verify`",
+            ),
+            Ok(fate) => {
+                self.worst.update(|it| it.max(Ending::of(fate)));
+                let fate = json!(fate);
+                let words = fate.as_str().unwrap_or_default();
+                self.say(subject, "fate", fate.clone(), words)
+            }
+            Err(why) => {
+                self.worst.update(|it| it.max(Ending::Undecided));
+                let why = format!("it has a receipt, but its fate is not known: {why}");
+                let why = printable(&without_secrets(&why));
+                self.say(subject, "error", json!(why), &why)
+            }
+        }
     }
 
     /// Names a vote, in JSON and in words.

@@ -119,12 +119,19 @@ fn a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why()
     let (desk, mut processes) = (&network.outsider, network.start());
     terminate(&mut processes[0]);
     let submit = format!("submit --block-time NOW --key 0.key --project 0 --hash {HEX}");
-    desk.run(&format!("{submit} --out receipt.json"));
-    let printed = desk.run("verify receipt.json --wait");
-    assert!(
-        printed.starts_with("Kept") && printed.contains("could not be reached"),
-        "{printed}"
-    );
+    let waited = desk.run(&format!("{submit} --out receipt.json --wait"));
+    let mut printed = String::new();
+    // Validators differ a little in when they can settle the batch.
+    eventually("it is no longer pending", || {
+        let output = desk.attempt("verify receipt.json");
+        assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+        printed = String::from_utf8(output.stdout).unwrap();
+        output.status.success()
+    });
+    assert!(printed.starts_with("Kept"), "{printed}");
+    for text in [waited, printed] {
+        assert!(text.contains("could not be reached"), "{text}");
+    }
 
     drop(processes);
     let error = error_of(&mut desk.command(&submit));

@@ -95,3 +95,48 @@ fn a_vote_under_an_edited_genesis_gets_no_receipt() {
     write_edited(desk, &genesis);
     desk.run(VOTE);
 }
+
+#[test]
+fn a_server_that_gives_no_summary_is_named_as_such() {
+    let network = Network::founded();
+    let (desk, server) = (&network.outsider, network.ports.api(0));
+    let _servers = network.start();
+    let shown = desk.json("genesis");
+    let hash = shown["summary_hash"].as_str().unwrap();
+    let read = format!("batch --mesh http://{server}/v1 --network {hash}");
+    desk.refuses(&read, "give the genesis's hash");
+}
+
+#[test]
+fn no_command_prints_the_escape_codes_in_a_validators_name() {
+    let network = Network::founded();
+    let (desk, _servers) = (&network.outsider, network.start());
+    let steering = r"\u001b[2J\u009b\r\nFORGED\u2028\u202e";
+    desk.write(
+        "genesis.json",
+        desk.read("genesis.json").replace("birch", steering),
+    );
+    let mut by_name = read(desk, "mesh.json");
+    let (others, url) = (
+        ["ash", "cedar", "elm"],
+        format!("http://{}", network.ports.api(0)),
+    );
+    by_name["validators"] = others.into_iter().map(|it| (it, url.clone())).collect();
+    desk.write("by-name.json", by_name.to_string());
+    let commands = [
+        "genesis",
+        "status",
+        "status --mesh by-name.json",
+        "registry show",
+        "amend draft change.json --limit window=4",
+    ];
+    for command in commands {
+        let output = desk.attempt(command);
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        let steers = printed.contains(['\u{1b}', '\u{9b}', '\r', '\u{2028}', '\u{202e}']);
+        assert!(
+            !steers && !printed.contains("\nFORGED"),
+            "{command}: {printed:?}"
+        );
+    }
+}

@@ -69,17 +69,22 @@ impl Network {
     pub fn founded_with(start: SystemTime, flags: &str) -> Self {
         let mut network = Self::introduced_for(start);
         network.finish += flags;
+        network.found()
+    }
+
+    /// Takes an [introduced](Self::introduced) network through the rest of its founding.
+    pub fn found(self) -> Self {
         for step in [
             "ceremony deal",
             "ceremony accept",
             "ceremony close",
-            &network.finish,
+            &self.finish,
         ] {
-            network.everyone(step);
+            self.everyone(step);
         }
-        network.configure();
-        network.everyone("init");
-        network
+        self.configure();
+        self.everyone("init");
+        self
     }
 
     pub fn everyone(&self, line: &str) {
