@@ -31,17 +31,19 @@ A *member* of a crowd is a lone client that has voted among 50,000 or more. Read
 - **The turn goes to a signer of the last receipt.** With 8 frozen, those are exactly the 17 that live.
 - **A refusal that is no sign of load,** such as `not_kept`, needs no turn once the wait is over. Otherwise it would take minutes to learn that nobody has an old batch.
 - **The log** is left alone for 20 s and up to 1 ms for each voter, after each receipt and each call. A member hangs up after its answer.
-- **A fresh receipt stands in for the log's word** that no rescue has happened, but only for the epochs since the member's first receipt. Whoever could forge that receipt could forge the member's fresh outcomes too.
-  The first version then never asked, so a committee that a last resort had replaced could pass for as long as it ran. Now the call is only put off until the member's turn.
+- **An outcome that is over 20 s old is held back** until the member's turn at the log, which comes within 0.25 ms for each voter. It is verified first, so a liar cannot start that wait.
+  *Wrong guess:* that a fresh receipt could stand in for the log's word that no rescue has happened. A committee that a last resort has replaced may go on giving receipts, and could then
+  show its replaced batches for longer than 20 s. That design is in "Only put off a crowd's calls to the anchor log".
 
 ## What it costs
 
 - A validator that gives receipts and withholds outcomes delays them by 12 to 18 s, where it was 2 to 4. So does a dead one, for a client that does not vote again.
-- Such a committee can show a member a replaced batch for up to 7 minutes, where it was 20 s.
+- After an outage, or two liars in a row, an outcome comes up to 100 s later among 400,000. If all of them hold one, the log gets 4,000 calls a second for that long.
 - If a whole committee leaves, and none of it tells a member so, that member may take 7 minutes to ask the log. A handover is announced epochs ahead in every honest reply, so its own validator must have lied.
 
 ## What still calls the log
 
 - A client that has never had a receipt calls it once, when f + 1 have failed it. It may know only validators that have left.
 - So does one that f + 1 refuse for good, and one that looks up a remembered name after two epochs with no receipt. Both would otherwise risk a wrong answer.
-- A TypeScript client calls it before its first read, unless that is of its own outcome.
+- A TypeScript client calls it before its first read.
+- A liar that names a false era sends each of its clients there once, and again only after that client's rest.

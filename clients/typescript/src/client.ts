@@ -5,7 +5,7 @@ import { field } from "./formats.js";
 import { Problem } from "./http.js";
 import { checkEpoch, checkFirstEpoch, parseHash } from "./input.js";
 import { newestEpoch } from "./latest.js";
-import { checkOptions, Mesh, type MeshOptions, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
+import { type Believe, checkOptions, Mesh, type MeshOptions, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
 import { statedFates } from "./outcomes.js";
 import { type ListedProject, Registry } from "./registry.js";
@@ -101,13 +101,10 @@ export class Client {
     const { epoch, project, submitter, hash } = claim;
     ensureInput(mesh.keepers().length > 0, "The anchor log keeps no submissions: give `validators` or `servers`.");
     let needed = epoch;
-    const ask = async (url: string, signal: AbortSignal) => {
+    const ask = async (url: string, signal: AbortSignal, believe: Believe) => {
       const json = await mesh.get(url, `submissions/${epoch}/${project}/${submitter}/${hash}`, signal);
       if (field(json, "fate") === "unknown") throw new Problem("unknown", "It lacks the batches that would tell.");
-      const { fate, proofs } = await mesh.unlessReplaced(
-        () => this.network.verifyFate(claim, field(json, "proofs")),
-        () => epoch,
-      );
+      const { fate, proofs } = await believe(() => this.network.verifyFate(claim, field(json, "proofs")));
       for (const { batch } of proofs.toReversed()) await checkReal(mesh, batch.header, signal);
       if (fate !== "pending") return { claim, fate, proofs };
       needed = Math.max(needed, epoch + proofs.length);
@@ -115,23 +112,22 @@ export class Client {
       throw new Problem("pending", `No batch that it has lists the submission, but a later one may.${seen}`);
     };
     await mesh.turn();
-    let found = await mesh.read("what became of the submission", ask, {
+    let found = await mesh.readOutcome("what became of the submission", epoch, ask, {
       ...options,
       needs: () => needed,
-      isOutcome: true,
       urls: () => mesh.keepers(),
     });
     if (found.fate === "redeemable") {
       // That proof stays valid once a batch lists the claim, so one server could hide the listing.
       const unlisting = new Set<string>();
-      const askForListing = async (url: string, signal: AbortSignal) => {
-        const answer = await ask(url, signal);
+      const askForListing = async (url: string, signal: AbortSignal, believe: Believe) => {
+        const answer = await ask(url, signal, believe);
         if (answer.fate !== "redeemable" || mesh.areEnough(unlisting.add(url))) return answer;
         throw new Problem("unconfirmed", "It shows no later listing, but too few validators have answered.");
       };
       const once = { signal: options.signal, wait: false, patienceMs: QUICK_LOOK_MS, urls: () => mesh.keepers() };
       found = await mesh
-        .read("a later listing", askForListing, once)
+        .readOutcome("a later listing", epoch, askForListing, once)
         .catch((error) => (error?.code === "unavailable" ? found : Promise.reject(error)));
     }
     for (const { batch } of found.proofs.slice(-1)) await settle(mesh, batch, { ...options, isOutcome: true });

@@ -14,6 +14,8 @@ export const PASSING = ["unreachable", "silent", "busy", "recovering"];
 const PATIENCE_MS = 12_000;
 /** The mean time between two calls that a whole crowd makes to the anchor log, while its validators are silent. */
 const LOG_CALL_GAP_MS = 1;
+/** The same if all its members hold an outcome that is no longer fresh. They cannot report it until they have called. */
+const CONFIRMING_GAP_MS = 0.25;
 
 /** Each member draws its own time. */
 export const patienceMs = (): number => PATIENCE_MS * (1 + Math.random() / 2);
@@ -24,14 +26,16 @@ export function isRecent(ms = -Infinity, forMs = FRESH_MS): boolean {
 }
 
 /** When something last happened, and for how long it must not happen again. */
-type Rest = [sinceMs: number, forMs: number];
+export type Rest = [sinceMs: number, forMs: number];
 
 export class Crowd {
   readonly #network: Network;
   /** Readers are few, and never wait. */
   hasVoted = false;
-  /** The epochs of one era's first and latest receipts, when the latest came, and who signed it. */
-  #receipts?: { era: number; first: number; last: number; cameMs: number; signers: number[] };
+  /** The era of the latest receipt, and who signed it. */
+  #signed?: { era: number; signers: number[] };
+  /** When it may ask the log about the old outcomes that it holds. */
+  #confirmsMs = 0;
   #call: Rest = [-Infinity, 0];
   #log: Rest = [-Infinity, 0];
 
@@ -50,20 +54,12 @@ export class Crowd {
 
   /** The present era's validators that signed the latest receipt, and so were alive then. */
   get signers(): number[] {
-    return this.#present?.signers ?? [];
-  }
-
-  get #present() {
-    return this.#receipts?.era === this.#network.eras.at(this.#network.epochAt()).number ? this.#receipts : undefined;
+    return this.#signed?.era === this.#network.eras.at(this.#network.epochAt()).number ? this.#signed.signers : [];
   }
 
   noteReceipt({ receipt, deadline }: Receipted): void {
-    const era = this.#network.eras.at(deadline).number;
-    const known = this.#receipts?.era === era ? this.#receipts : { first: deadline, last: deadline };
-    // An older one may be a replay.
-    if (receipt.kind !== "acked" || deadline < known.last) return;
-    const { signers } = receipt.parcel.acks;
-    this.#receipts = { era, first: known.first, last: deadline, cameMs: Date.now(), signers: [...signers] };
+    if (receipt.kind !== "acked") return;
+    this.#signed = { era: this.#network.eras.at(deadline).number, signers: [...receipt.parcel.acks.signers] };
     if (deadline >= this.#network.epochAt()) this.putOffTheLog();
   }
 
@@ -76,14 +72,11 @@ export class Crowd {
     this.#log = [Date.now(), this.waitForTheLogMs()];
   }
 
-  /**
-   * Whether a member had the present era's receipts by this epoch, and has a fresh one now. A quorum then still works
-   * in that era, so no rescue has ended it.
-   */
-  hasVotedSince(epoch: number): boolean {
-    const known = this.#present;
-    if (!known || !this.isMember || known.first > epoch) return false;
-    return isRecent(known.cameMs) && Date.now() - this.#network.cutoffMs(known.last) <= FRESH_MS;
+  /** How long it must hold an old outcome before it may ask the log about it. All that it holds share one turn. */
+  waitToConfirmMs(): number {
+    const [nowMs, longestMs] = [Date.now(), CONFIRMING_GAP_MS * this.#network.voters];
+    if (this.#confirmsMs <= nowMs) this.#confirmsMs = nowMs + Math.random() * longestMs;
+    return Math.min(this.#confirmsMs - nowMs, longestMs);
   }
 
   /** Whether it may open a connection for an outcome, after these servers have failed. That uses up its turn. */

@@ -1,13 +1,13 @@
 // Where the servers are, and the news of handovers and rescues that they bring.
 
-import { Crowd, FRESH_MS, isRecent, patienceMs } from "./crowd.js";
+import { Crowd, FRESH_MS, isRecent, patienceMs, type Rest } from "./crowd.js";
 import { type Era, type Eras, faults, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensure, ensureInput, explained, type Reason } from "./errors.js";
 import { field } from "./formats.js";
 import { Exchange, getJson, Problem, SMALL_BYTES } from "./http.js";
 import { baseUrl, parseUrl } from "./input.js";
 import type { Network } from "./network.js";
-import { type Search, search } from "./search.js";
+import { pause, type Search, search } from "./search.js";
 import type { BatchHeader, Council, Member } from "./types.js";
 
 /** The longest wait for an answer that the client can do without, such as news of a rescue. */
@@ -42,6 +42,9 @@ export interface ReadOptions {
 export type Read = ReadOptions & { needs?: () => number; isOutcome?: boolean } & Partial<
     Pick<Search<unknown>, "urls" | "patienceMs" | "headStartMs" | "width" | "isHopeless">
   >;
+
+/** Runs a check, once all has been heard that must be heard first. */
+export type Believe = <V>(verify: () => V) => Promise<V>;
 
 /** Checks the options, and gives every URL in them. */
 export function checkOptions(options: MeshOptions): string[] {
@@ -82,13 +85,12 @@ export class Mesh {
   readonly #newcomers = new Map<string, string>();
   /** Where in the committee this client starts, so that clients spread over it. */
   readonly #offset = Math.random();
-  /** When each server last named an era that it could not prove. */
-  readonly #disbelievedMs = new Map<string, number>();
+  /** When each server last named an era that it could not prove, and for how long that counts against it. */
+  readonly #disbelieved = new Map<string, Rest>();
   #lastServer?: string;
   /** A new client knows only the founders, who may have retired long ago and lost their keys since. */
   #firstNews?: Promise<void>;
   #news?: { askedMs: number; heard: Promise<void> };
-  #laterCall?: unknown;
   #calls = 0;
   #turn = Promise.resolve();
 
@@ -189,7 +191,7 @@ export class Mesh {
     const waitMs = options.isOutcome && this.crowd.isMember && !once ? patienceMs() : 0;
     const mayAsk = (url: string, reasons: Reason[]) =>
       waitMs === 0 || url === this.served || (Date.now() >= dueMs() + waitMs && this.crowd.takesTurn(reasons));
-    if (waitMs === 0 || !this.#asksLogLaterAbout(needs?.() ?? 0)) this.#firstNews ??= this.hearNews();
+    this.#firstNews ??= this.hearNews();
     const { url, answer } = await search({
       urls: options.urls ?? (() => this.urls()),
       ask: async (url, ...rest) => ({ url, answer: await ask(url, ...rest) }),
@@ -206,6 +208,32 @@ export class Mesh {
     });
     this.#lastServer = url;
     return answer;
+  }
+
+  /**
+   * The same for an outcome, whose proofs begin with this epoch. `ask` verifies them through `believe`. A member of a
+   * crowd holds an old answer back until its turn at the anchor log.
+   */
+  async readOutcome<V>(
+    what: string,
+    epoch: number,
+    ask: (url: string, signal: AbortSignal, believe: Believe) => Promise<V>,
+    options: Read,
+  ): Promise<V> {
+    const [{ eras }, holdsBack] = [this.network, this.crowd.isMember && options.wait !== false];
+    const believe = async <W>(verify: () => W) => (holdsBack ? verify() : this.unlessReplaced(verify, () => epoch));
+    const answer = await this.read(what, (url, signal) => ask(url, signal, believe), { ...options, isOutcome: true });
+    if (!holdsBack) return answer;
+    await this.#firstNews;
+    if (this.#isOld(epoch)) {
+      if (!isRecent(this.#news?.askedMs)) await pause(this.crowd.waitToConfirmMs(), options.signal);
+      await this.hearNews();
+    }
+    return this.network.eras === eras ? answer : this.readOutcome(what, epoch, ask, options);
+  }
+
+  #isOld(epoch: number): boolean {
+    return Date.now() - this.network.cutoffMs(epoch) > FRESH_MS;
   }
 
   /** One server's unverified reply. */
@@ -232,13 +260,16 @@ export class Mesh {
   async open(exchange: Exchange, url: string, route: string, signal: AbortSignal, body?: unknown): Promise<void> {
     const { ok, status, headers } = await exchange.send(url, route, body);
     const isAhead = () => Number(headers.get("tidemark-era")) > this.network.eras.newest.number;
-    if (isAhead() && !isRecent(this.#disbelievedMs.get(url))) {
+    if (isAhead() && !isRecent(...(this.#disbelieved.get(url) ?? []))) {
       await this.#learnFrom(url, signal);
       signal.throwIfAborted();
       if (isAhead()) {
-        this.#disbelievedMs.set(url, Date.now());
-        // Otherwise a liar could send its part of a crowd to the log.
-        if (!this.#asksLogLaterAbout(Infinity)) await this.#askLog();
+        this.#disbelieved.set(url, [Date.now(), FRESH_MS]);
+        const hasAnswered = await this.#askLog();
+        // Otherwise a liar could keep sending its part of a crowd to the log.
+        if (hasAnswered && this.crowd.isMember && isAhead()) {
+          this.#disbelieved.set(url, [Date.now(), FRESH_MS + this.crowd.waitForTheLogMs()]);
+        }
       }
     }
     if (!ok) throw await exchange.problem(status);
@@ -319,8 +350,7 @@ export class Mesh {
   async unlessReplaced<V>(verify: () => V, epochOf: (value: V) => number): Promise<V> {
     const [eras, value] = [this.network.eras, verify()];
     await this.#firstNews;
-    const epoch = epochOf(value);
-    if (Date.now() - this.network.cutoffMs(epoch) > FRESH_MS && !this.#asksLogLaterAbout(epoch)) await this.hearNews();
+    if (this.#isOld(epochOf(value))) await this.hearNews();
     return this.network.eras === eras ? value : verify();
   }
 
@@ -337,19 +367,6 @@ export class Mesh {
   /** The same, when validators are slow or fail, unless a whole crowd would ask. */
   async wonder(): Promise<void> {
     if (!this.crowd.sparesTheLog) await this.hearNews();
-  }
-
-  /**
-   * Whether fresh receipts can stand in for the log's word about an epoch. The log is then asked in our turn, since a
-   * committee that a last resort has replaced may go on giving them.
-   */
-  #asksLogLaterAbout(epoch: number): boolean {
-    if (!this.crowd.hasVotedSince(epoch)) return false;
-    const call = () => this.#askLog().then(() => (this.#laterCall = undefined));
-    this.#laterCall ??= setTimeout(call, this.crowd.waitForTheLogMs());
-    // It must not keep Node.js running.
-    (this.#laterCall as { unref?(): void }).unref?.();
-    return true;
   }
 
   async #askLog(): Promise<boolean> {

@@ -3,7 +3,7 @@
 import { PASSING } from "./crowd.js";
 import { ensure } from "./errors.js";
 import { reasonOf } from "./http.js";
-import { type Mesh, QUICK_LOOK_MS } from "./mesh.js";
+import { type Believe, type Mesh, QUICK_LOOK_MS } from "./mesh.js";
 import { Race } from "./search.js";
 import { hasRetired } from "./settled.js";
 import type { Claim, Fate } from "./types.js";
@@ -50,22 +50,20 @@ async function listedIn(
     await pause.outcome;
   }
   const body = { epoch, submitters: [...new Set(claims.map((it) => it.submitter))] };
-  const read = async (url: string, signal: AbortSignal) => {
+  const read = async (url: string, signal: AbortSignal, believe: Believe) => {
     const json = await mesh.get(url, "statement", signal, { body });
-    const verify = () => network.verifyOutcomes(claims, json);
-    const { proof, fates } = await mesh.unlessReplaced(verify, () => epoch);
+    const { proof, fates } = await believe(() => network.verifyOutcomes(claims, json));
     ensure(proof.statement.statement.epoch === epoch && !hasRetired(network, epoch), "It sent another statement.");
     return new Map(claims.flatMap((claim, at) => (fates[at] ? [[claim, fates[at]] as const] : [])));
   };
   // After a trouble that passes, another server is asked for the statement. After any other, the longer proofs are used.
-  const ask = (url: string, signal: AbortSignal) =>
-    read(url, signal).catch((error) =>
+  const ask = (url: string, signal: AbortSignal, believe: Believe) =>
+    read(url, signal, believe).catch((error) =>
       PASSING.includes(reasonOf(url, error).code) ? Promise.reject(error) : undefined,
     );
   const options = {
     signal,
     needs: () => epoch,
-    isOutcome: true,
     // Observers have no statements.
     urls: () => mesh.keepers().filter((url) => mesh.validators().includes(url)),
     // A late batch is late for every client, and they should not all ask again at once.
@@ -73,6 +71,6 @@ async function listedIn(
     patienceMs: Math.min(mesh.patienceMs, 3 * QUICK_LOOK_MS),
   };
   return mesh
-    .read("the outcomes", ask, options)
+    .readOutcome("the outcomes", epoch, ask, options)
     .catch((error) => (error?.code === "unavailable" ? undefined : Promise.reject(error)));
 }

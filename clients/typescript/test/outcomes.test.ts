@@ -90,6 +90,8 @@ async function memberWhoseValidator(withholds: Handler) {
   const vote = (epoch: number) => submitter.submit({ project: 1, hash: HASH, time: new Date(cutoffMs(epoch) - 1) });
   const cutoffMs = (epoch: number) => told.network.cutoffMs(epoch);
   await vote(1);
+  // A new client asks the log once.
+  await client.batch(0);
   const all = [log, ...servers];
   for (const server of all) server.asked.length = 0;
   const others = () => all.filter((it) => it !== servers[state.own] && it.asked.length > 0);
@@ -117,4 +119,14 @@ test("in a crowd, a liar that gives receipts and no outcomes costs one more conn
   expect(await client.outcomes([claim])).toEqual(["backed"]);
   expect(lateMs()).toBeGreaterThan(12_000);
   expect(others().filter((it) => it.asked.some(({ path }) => path === "statement"))).toHaveLength(1);
+});
+
+test("in a crowd, an old outcome is reported only after the anchor log has been asked", async () => {
+  const { client, vote, state, log, lateMs } = await memberWhoseValidator(() => {});
+  state.own = 4;
+  await expect.poll(lateMs).toBeGreaterThan(21_000);
+  await vote(2);
+  expect(log.asked).toEqual([]);
+  expect(await client.outcomes([claim])).toEqual(["backed"]);
+  expect(log.asked).toHaveLength(1);
 });

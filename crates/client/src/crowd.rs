@@ -4,15 +4,14 @@
 //! keep the next votes waiting. Only a vote is that urgent. So a member of a crowd takes turns for any other
 //! connection, to a validator or to the anchor log. See journal/patient-outcomes.md.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_types::{Epoch, Genesis, Receipt, ValidatorSet};
+use tidemark_types::{Genesis, Receipt, ValidatorSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use crate::timers::{CROWD_PATIENCE, FRESH, LOG_CALL_GAP};
+use crate::timers::{CONFIRMING_GAP, CROWD_PATIENCE, FRESH, LOG_CALL_GAP};
 
 /// One client's part in the crowd.
 #[derive(Default)]
@@ -26,22 +25,14 @@ pub(crate) struct Crowd {
 struct State {
     /// Whether it last voted as a lone client in a large crowd. Readers and fleets are few, and never wait.
     is_member: bool,
-    receipts: Option<Receipts>,
+    /// The era of its latest receipt, and who signed that, and so was alive then.
+    signers: (u64, ValidatorSet),
     /// When it may next open a connection for an outcome.
     calls_at: Option<Instant>,
     /// When it may next ask the anchor log whether the committee has left.
     asks_log_at: Option<Instant>,
-}
-
-/// What the receipts of one era have shown.
-struct Receipts {
-    era: u64,
-    /// From the first's epoch to the latest's.
-    epochs: RangeInclusive<Epoch>,
-    /// When the latest came.
-    came_at: Instant,
-    /// Who signed the latest, and so was alive then.
-    signers: ValidatorSet,
+    /// When it may ask the log about the old outcomes that it holds.
+    confirms_at: Option<Instant>,
 }
 
 /// How long a member waits for its own validator. Each draws its own time.
@@ -65,37 +56,26 @@ impl Crowd {
 
     /// Notes a receipt that was verified against these eras.
     pub fn note_receipt(&self, eras: &Genesis, receipt: &Receipt) {
-        let Receipt::Acked { parcel, .. } = receipt else {
-            return;
-        };
-        let (receipts, epoch) = (&mut self.state.lock().receipts, parcel.header.epoch);
-        let era = eras.at(epoch).number();
-        match receipts.as_mut().filter(|it| it.era == era) {
-            // It may be a replay.
-            Some(known) if epoch < *known.epochs.end() => {}
-            known => {
-                *receipts = Some(Receipts {
-                    era,
-                    epochs: known.map_or(epoch, |it| *it.epochs.start())..=epoch,
-                    came_at: Instant::now(),
-                    signers: parcel.acks.signers,
-                });
-            }
+        if let Receipt::Acked { parcel, .. } = receipt {
+            let era = eras.at(parcel.header.epoch).number();
+            self.state.lock().signers = (era, parcel.acks.signers);
         }
     }
 
     /// The validators of this era that signed its latest receipt.
     pub fn signers(&self, era: u64) -> ValidatorSet {
-        let state = self.state.lock();
-        let receipts = state.receipts.as_ref().filter(|it| it.era == era);
-        receipts.map(|it| it.signers).unwrap_or_default()
+        let signers = Some(self.state.lock().signers).filter(|it| it.0 == era);
+        signers.unwrap_or_default().1
     }
 
-    /// The epochs from a member's first receipt in this era to its latest, if that has only just come.
-    pub fn receipted_epochs(&self, era: u64) -> Option<RangeInclusive<Epoch>> {
-        let state = self.state.lock();
-        let receipts = state.receipts.as_ref().filter(|it| it.era == era)?;
-        (state.is_member && receipts.came_at.elapsed() <= FRESH).then(|| receipts.epochs.clone())
+    /// Waits until it may ask the anchor log about an old outcome. All that it holds share one turn.
+    pub async fn turn_to_confirm(&self, voters: u32) {
+        let at = {
+            let (at, now) = (&mut self.state.lock().confirms_at, Instant::now());
+            let drawn = now + (CONFIRMING_GAP * voters).mul_f64(rand::random());
+            *at.insert(at.filter(|at| now < *at).unwrap_or(drawn))
+        };
+        sleep_until(at).await;
     }
 
     /// Waits until it may open a connection for an outcome, however many outcomes it awaits.

@@ -6,8 +6,7 @@
 //!
 //! A liar may keep quiet about a handover, whose leavers' keys it holds, or about a rescue that was a last
 //! resort, which can replace [settled](crate::settled) batches. So the client also asks the anchor log
-//! before it believes anything that is not [fresh](FRESH). In a large [crowd](crate::crowd), a fresh receipt
-//! lets it put that call off, for the epochs in which it has been voting.
+//! before it believes anything that is not [fresh](FRESH).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
@@ -17,10 +16,9 @@ use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
 use tidemark_types::{Epoch, Genesis, Handover, Teller};
 use tokio::sync::{Mutex, watch};
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::crowd::{Crowd, wait_for_the_log};
+use crate::crowd::Crowd;
 use crate::timers::{FRESH, QUICK_LOOK};
 use crate::{Server, room, unix_ms};
 
@@ -43,8 +41,6 @@ pub(crate) struct KnownEras {
     /// Roughly how many vote in an epoch. Until a batch shows that, it is how many keys there are.
     pub voters: AtomicU32,
     pub crowd: Crowd,
-    /// The last call to the log that was put off for the crowd's sake.
-    later_call: parking_lot::Mutex<Option<JoinHandle<()>>>,
     /// The last epoch that no server could settle, and when. It is locked during a search.
     pub sought_in_vain: Mutex<Option<(Epoch, Instant)>>,
     /// The bytes that the client's [long replies](crate::room) may take together.
@@ -64,7 +60,6 @@ impl KnownEras {
             is_untried: AtomicBool::new(true),
             final_before: watch::Sender::default(),
             crowd: Crowd::default(),
-            later_call: Default::default(),
             sought_in_vain: Mutex::default(),
             long_replies: room::Budget::default(),
         })
@@ -125,7 +120,7 @@ impl KnownEras {
 
     /// The eras against which to verify what was signed for an epoch.
     pub async fn to_verify(self: &Arc<Self>, epoch: Epoch) -> Arc<Genesis> {
-        if !self.is_fresh(epoch) && !self.asks_log_later_about(epoch) {
+        if !self.is_fresh(epoch) {
             self.ask_log_unless_lately().await;
         }
         self.genesis()
@@ -136,33 +131,13 @@ impl KnownEras {
         Duration::from_millis(age_ms) <= FRESH
     }
 
-    /// Whether fresh receipts can stand in for the log's word about an epoch. The log is then asked in our
-    /// turn, since a committee that a last resort has replaced may go on giving them.
-    pub fn asks_log_later_about(self: &Arc<Self>, epoch: Epoch) -> bool {
-        let (can_wait, mut call) = (self.has_voted_since(epoch), self.later_call.lock());
-        if can_wait && call.as_ref().is_none_or(JoinHandle::is_finished) {
-            let (known, wait) = (
-                Arc::downgrade(self),
-                wait_for_the_log(self.voters.load(Relaxed)),
-            );
-            let turn = sleep(wait);
-            *call = Some(tokio::spawn(async move {
-                turn.await;
-                if let Some(known) = known.upgrade() {
-                    known.ask_log().await;
-                }
-            }));
+    /// Like [`to_verify`](Self::to_verify), but waits for our turn in the crowd before it calls the log.
+    pub async fn in_turn(self: &Arc<Self>, epoch: Epoch) -> Arc<Genesis> {
+        let is_due = |at: &Option<Instant>| at.is_none_or(|at| at.elapsed() > FRESH);
+        if !self.is_fresh(epoch) && is_due(&*self.asked_at.lock().await) {
+            self.crowd.turn_to_confirm(self.voters.load(Relaxed)).await;
         }
-        can_wait
-    }
-
-    /// Whether a member of a crowd had the present era's receipts by this epoch, and has a fresh one now. A
-    /// quorum then still works in that era, so no rescue has ended it.
-    fn has_voted_since(&self, epoch: Epoch) -> bool {
-        let genesis = self.genesis();
-        let era = genesis.at(genesis.epoch_at(unix_ms())).number();
-        let epochs = self.crowd.receipted_epochs(era);
-        epochs.is_some_and(|it| *it.start() <= epoch && self.is_fresh(*it.end()))
+        self.to_verify(epoch).await
     }
 
     /// Asks the log, unless this has done so in the last [`FRESH`].

@@ -55,6 +55,7 @@ impl Client {
     /// the batch is [settled](Self::is_settled), and it asks others if that one fails, lies or stays silent. A late
     /// submission is settled only by a later batch, and an absent one only after the late window.
     /// A lone client in a large crowd asks another validator only once that has served its next vote, or after 12 to 18 s.
+    /// If the proof is then over 20 s old, it also waits for its turn at the anchor log.
     /// The call fails if no validator gives a valid answer, and may then be repeated. If their
     /// trouble may pass, it first keeps trying for [`patience`](crate::Options::patience).
     pub async fn outcomes(&self, claims: &[Claim], first: ValidatorId) -> Result<Vec<Fate>, Error> {
@@ -155,25 +156,7 @@ impl Client {
     ) -> Result<(Server, Vec<Proved>), Error> {
         let mut failed_at = None;
         loop {
-            let prove = async {
-                let (server, (proved, last)) =
-                    self.proved_by_any(claims, wait_for, first.clone()).await?;
-                if let Some(last) = last.filter(|it| !self.knows_settled(&it.header)) {
-                    // A fleet's many requests end with one header, and share one wait.
-                    let key = (
-                        Hash::tagged("awaited", &last.header.hash()),
-                        self.known.newest(),
-                    );
-                    let hedge = match self.known.crowd.is_member() {
-                        true => crowd::patience(),
-                        false => first_hedge(),
-                    };
-                    let wait = self.until_settled(&last, &server, hedge);
-                    Box::pin(self.verified.get_or_insert_async(&key, wait)).await?;
-                }
-                Ok::<_, Error>((server, proved))
-            };
-            let error = match prove.await {
+            let error = match self.proved_for_good(claims, wait_for, &first).await {
                 Err(error) if error.passes() => error,
                 answer => return answer,
             };
@@ -185,6 +168,40 @@ impl Client {
             let mut keepers = self.keepers();
             if keepers.iter().all(|it| it.url() != first.url()) {
                 first = keepers.swap_remove(0);
+            }
+        }
+    }
+
+    /// A settled answer. If it is old, a member of a crowd holds it back until its turn at the anchor log.
+    async fn proved_for_good(
+        &self,
+        claims: &[Claim],
+        wait_for: Epoch,
+        first: &Server,
+    ) -> Result<(Server, Vec<Proved>), Error> {
+        let (mut client, is_in_a_crowd) = (Box::new(self.clone()), self.known.crowd.is_member());
+        client.leaves_log_to_caller = is_in_a_crowd;
+        loop {
+            let era = self.known.newest();
+            let (server, (proved, last)) =
+                (client.proved_by_any(claims, wait_for, first.clone())).await?;
+            let oldest = last.as_ref().map_or(wait_for, |_| claims[0].epoch);
+            if let Some(last) = last.filter(|it| !self.knows_settled(&it.header)) {
+                // A fleet's many requests end with one header, and share one wait.
+                let key = (
+                    Hash::tagged("awaited", &last.header.hash()),
+                    self.known.newest(),
+                );
+                let hedge = match is_in_a_crowd {
+                    true => crowd::patience(),
+                    false => first_hedge(),
+                };
+                let wait = client.until_settled(&last, &server, hedge);
+                Box::pin(self.verified.get_or_insert_async(&key, wait)).await?;
+            }
+            if !is_in_a_crowd || Box::pin(self.known.in_turn(oldest)).await.newest().number() == era
+            {
+                return Ok((server, proved));
             }
         }
     }

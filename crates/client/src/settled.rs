@@ -42,7 +42,7 @@ impl Client {
     /// is not believed, since nobody in office can vouch for it.
     pub async fn verify_statement(&self, signed: &SignedStatement) -> Result<(), Error> {
         let Statement { epoch, batch, .. } = signed.statement;
-        let era = self.known.to_verify(epoch).await.newest().number();
+        let era = self.era_to_verify(epoch).await;
         self.verify_once(Hash::tagged("stated", signed), |eras| signed.verify(eras))
             .await?;
         if self.has_retired(epoch) {

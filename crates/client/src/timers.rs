@@ -67,6 +67,8 @@ pub(crate) const EARLIEST: Duration = Duration::from_secs(15);
 pub(crate) const CROWD_PATIENCE: Duration = Duration::from_secs(12);
 /// The mean time between two calls that a whole crowd makes to the anchor log, while its validators are silent.
 pub(crate) const LOG_CALL_GAP: Duration = Duration::from_millis(1);
+/// The same if all its members hold an outcome that is no longer fresh. They cannot report it until they have called.
+pub(crate) const CONFIRMING_GAP: Duration = Duration::from_micros(250);
 /// The pause before outcomes are asked for again, when no validator could answer.
 pub(crate) const PAUSE: Duration = Duration::from_secs(1);
 

@@ -1,16 +1,17 @@
 //! Fetches the handovers from a server whose reply names an era that the client does not know.
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hyper::Response;
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, Handover, Teller};
+use tidemark_types::{Handover, Teller};
 use tokio::time::{Instant, sleep};
 
 use super::{LATEST_HEADER, MAX_HEADERS_BYTES, Server, parse};
 use crate::Error;
 use crate::connection::Body;
+use crate::crowd::wait_for_the_log;
 use crate::eras::KnownEras;
 use crate::timers::{ERA_DISBELIEF, HEDGE, TIMEOUT};
 
@@ -40,7 +41,7 @@ impl Server {
 
     /// Fetches and verifies this server's handovers, until `era` is known or a reply brings no
     /// progress. The anchor log is then asked, since some rescues are believed only from it.
-    pub(super) async fn learn_up_to(&self, era: u64, known: &Arc<KnownEras>) -> Result<(), Error> {
+    pub(super) async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
         let mut asked_in_vain = self.0.learning.lock().await;
         loop {
             let newest = known.newest();
@@ -62,11 +63,13 @@ impl Server {
                 let reply = self.read_news(LATEST_HEADER, reply).await?;
                 latest = parse(&reply).ok().map(|reply: BatchReply| reply.batch);
             }
-            // Otherwise a liar could send its part of a crowd to the log.
             if !known.believe(&handovers, Teller::Other(latest.as_ref()))
-                && !known.asks_log_later_about(Epoch(u64::MAX))
+                && known.ask_log().await
+                && self.is_in_a_crowd()
             {
-                known.ask_log().await;
+                // Otherwise a liar could keep sending its part of the crowd to the log.
+                *asked_in_vain =
+                    Some(Instant::now() + wait_for_the_log(known.voters.load(Relaxed)));
             }
             asked_in_vain.take_if(|_| known.newest() > newest);
         }

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tidemark_client::{First, Submitter, Suspects, unix_ms};
 use tidemark_types::RefusalCode::Recovering;
 use tidemark_types::api::{Problem, StatementRequest};
 use tidemark_types::*;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
 
@@ -39,6 +40,15 @@ fn mesh(
     network: Network,
     withholds: impl Fn(&Asked) -> Option<Reply> + Send + Sync + 'static,
 ) -> Mesh {
+    mesh_with_log(network, Vec::new(), withholds)
+}
+
+/// The same, with an anchor log that knows of these handovers.
+fn mesh_with_log(
+    network: Network,
+    handovers: Vec<Handover>,
+    withholds: impl Fn(&Asked) -> Option<Reply> + Send + Sync + 'static,
+) -> Mesh {
     let mut listed = vec![&[][..]; NOW.0 as usize];
     listed.push(&[CLAIM]);
     let outcomes = network.outcomes(network.chain(&listed).pop().unwrap());
@@ -48,6 +58,7 @@ fn mesh(
             let request: StatementRequest = decode(&asked.body).unwrap();
             Reply::Binary(encode(&outcomes.prove(&request.submitters, 9).unwrap()))
         }),
+        "handovers?after=0" if asked.server == ANCHOR => Reply::json(&handovers),
         _ => Reply::json(&[(); 0]),
     };
     Mesh::start(network, &[], script).with_statements()
@@ -132,9 +143,14 @@ async fn in_an_outage_all_its_waits_together_open_a_connection_only_every_twelve
     let submitter = mesh.submitter();
     assert!(vote_at(&mesh, &submitter, 0).await);
     let wait = || submitter.outcomes(&[CLAIM]);
+    let last_vote = async {
+        until_after_the_cutoff(&mesh, 6).await;
+        assert!(vote_at(&mesh, &submitter, 0).await);
+        until_after_the_cutoff(&mesh, 23).await;
+    };
     tokio::select! {
         _ = async { tokio::join!(wait(), wait(), wait(), wait()) } => {}
-        () = until_after_the_cutoff(&mesh, 23) => {}
+        () = last_vote => {}
     }
     let asked = servers_asked(&mesh);
     assert!(asked.len() == 2 && !asked.contains(&ANCHOR), "{asked:?}");
@@ -161,23 +177,32 @@ async fn a_vote_that_nobody_answers_sends_only_a_client_with_no_receipt_to_the_a
 }
 
 #[tokio::test]
-async fn a_fresh_receipt_spares_the_anchor_log_only_for_epochs_in_which_the_client_has_voted() {
-    let calls = async |votes_before: bool, votes_after: bool| {
-        let mesh = mesh(crowded(4, 2000), |_| None);
+async fn an_old_outcome_is_reported_only_after_the_anchor_log_has_been_asked_in_a_drawn_turn() {
+    let play = async |is_replaced: bool| {
+        let network = crowded(4, 2000);
+        let rescue = network.rescued(network.chain(&[&[]])[0].header().clone()).0;
+        let mesh = mesh_with_log(
+            network,
+            Vec::from_iter(is_replaced.then_some(rescue)),
+            |_| None,
+        );
         let submitter = mesh.submitter();
-        assert!(!votes_before || vote_at(&mesh, &submitter, 0).await);
+        assert!(vote_at(&mesh, &submitter, 0).await);
         until_after_the_cutoff(&mesh, 21).await;
-        assert!(!votes_after || vote_at(&mesh, &submitter, 0).await);
-        let fates = timeout(Duration::from_secs(8), submitter.outcomes(&[CLAIM])).await;
-        assert_eq!(fates.unwrap().unwrap(), [Fate::Backed]);
-        mesh.log().iter().filter(|it| it.server == ANCHOR).count()
+        assert!(vote_at(&mesh, &submitter, 0).await);
+        let start = Instant::now();
+        let fates = timeout(Duration::from_secs(28), submitter.outcomes(&[CLAIM])).await;
+        assert_eq!(matches!(fates, Ok(Ok(_))), !is_replaced);
+        let asked = servers_asked(&mesh);
+        assert!(is_replaced && asked.contains(&ANCHOR) || asked == [0, ANCHOR].into());
+        start.elapsed()
     };
-    let calls = tokio::join!(calls(true, true), calls(true, false), calls(false, true));
-    assert_eq!(calls, (0, 1, 1));
+    let (waits, _) = tokio::join!(join_all([false; 8].map(play)), play(true));
+    assert!(waits.iter().any(|it| it.as_secs() >= 2), "{waits:?}");
 }
 
 #[tokio::test]
-async fn a_client_with_fresh_receipts_asks_the_anchor_log_about_an_unproved_era_only_in_its_turn() {
+async fn a_liar_that_keeps_naming_an_era_sends_a_client_to_the_anchor_log_only_once_a_turn() {
     let mesh = Mesh::start(crowded(4, 600_000), &[], |network, asked| {
         match (&*asked.route, asked.turn) {
             ("submissions", 0) => receipts(network, asked),
@@ -186,11 +211,14 @@ async fn a_client_with_fresh_receipts_asks_the_anchor_log_about_an_unproved_era_
         }
     });
     let submitter = mesh.submitter();
-    assert!(vote_at(&mesh, &submitter, 0).await && vote_at(&mesh, &submitter, 0).await);
-    assert_eq!(servers_asked(&mesh), [0].into());
-    tokio::time::pause();
-    tokio::time::advance(Duration::from_secs(121)).await;
-    tokio::time::resume();
-    sleep(Duration::from_secs(2)).await;
-    assert_eq!(servers_asked(&mesh), [0, ANCHOR].into());
+    for _ in 0..2 {
+        assert!(vote_at(&mesh, &submitter, 0).await && vote_at(&mesh, &submitter, 0).await);
+        assert_eq!(
+            mesh.log().iter().filter(|it| it.server == ANCHOR).count(),
+            1
+        );
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(30)).await;
+        tokio::time::resume();
+    }
 }
