@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 
 use crate::clients::OpenConnection;
+use crate::header_block::adds_nothing;
 use crate::slots::{HTTP_BYTES, SMALL_HTTP_BYTES};
 use crate::timers::SETTINGS_GAP;
 use crate::turns::Backlog;
@@ -24,6 +25,9 @@ const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
 const PUSH_PROMISE: u8 = 5;
+/// Flags of a frame of headers.
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
 /// The most that an HTTP/1 connection may send while it has a small slot.
 const SMALL_INPUT_BYTES: usize = 2 << 10;
 /// `SETTINGS` and `GOAWAY` make the library visit every request on the connection. A client may send
@@ -38,7 +42,7 @@ pub(crate) struct CountedFrames<R> {
     client: Arc<OpenConnection>,
     backlog: Arc<Backlog>,
     next: Expected,
-    /// How much has come since the last frame of headers, or in all if there has been none.
+    /// How much has come since the last headers that may have been cached, or in all if there have been none.
     since_headers: usize,
     /// When the client will again be allowed [`MOST_SETTINGS`] at once.
     rested_at: Instant,
@@ -88,9 +92,12 @@ impl<R> CountedFrames<R> {
                     let (here, rest) = bytes.split_at(left.min(bytes.len()));
                     (Expected::Payload(left - here.len()), rest)
                 }
-                Expected::Head([a, b, c, kind, ..], filled) if filled + 1 == HEAD_BYTES => {
+                Expected::Head([a, b, c, kind, flags, ..], filled) if filled + 1 == HEAD_BYTES => {
                     let length = u32::from_be_bytes([0, a, b, c]) as usize;
-                    self.count(kind, length)?;
+                    let is_whole_block = kind == HEADERS && flags & !END_STREAM == END_HEADERS;
+                    let may_be_cached = matches!(kind, HEADERS | CONTINUATION | PUSH_PROMISE)
+                        && !(is_whole_block && rest.get(..length).is_some_and(adds_nothing));
+                    self.count(kind, length, may_be_cached)?;
                     (Expected::Payload(length), rest)
                 }
                 Expected::Head(mut head, filled) => {
@@ -102,9 +109,9 @@ impl<R> CountedFrames<R> {
         Ok(())
     }
 
-    fn count(&mut self, kind: u8, length: usize) -> io::Result<()> {
+    fn count(&mut self, kind: u8, length: usize, may_be_cached: bool) -> io::Result<()> {
         self.since_headers = self.since_headers.saturating_add(HEAD_BYTES + length);
-        if matches!(kind, HEADERS | CONTINUATION | PUSH_PROMISE) {
+        if may_be_cached {
             let bytes = std::mem::take(&mut self.since_headers);
             self.client.update_slot(|it| it.read_headers(bytes));
         }

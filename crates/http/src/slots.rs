@@ -98,7 +98,7 @@ impl Slot {
         (self.tls_bytes, self.opened) = (TLS_BYTES, Instant::now());
     }
 
-    /// Records a frame of headers, and how many bytes have come since the last one began.
+    /// Records a frame of headers that may be cached, and how many bytes have come since the last one began.
     pub fn read_headers(&mut self, bytes: usize) {
         // It keeps one buffer alive at most, and buffers are about half full at least.
         let kept = 2 * bytes.min(HTTP_BYTES / 2);

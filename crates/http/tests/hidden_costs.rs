@@ -172,7 +172,7 @@ async fn requests_that_the_server_cut_off_are_charged_since_the_library_remember
 /// How many of 200 rounds of signals a connection outlasts, with or without a request after each.
 async fn rounds_of_signals(with_requests: bool) -> u32 {
     let mut socket = speak_http2(start(120 << 10)).await;
-    let request = |round| frame(HEADERS, 5, 2 * round + 1, b"\x82\x86\x84\x01\x01v");
+    let request = |round| frame(HEADERS, 5, 2 * round + 1, b"\x82\x86\x84\x41\x01v");
     let acknowledgements = frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 1]).repeat(100);
     let signals = [acknowledgements, frame(PING, 0, 0, &[0; 8])].concat();
     for round in 0..200 {

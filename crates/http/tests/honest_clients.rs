@@ -111,7 +111,29 @@ async fn the_silence_of_a_connection_that_was_opened_ahead_of_time_is_no_backlog
     assert!(told.recv().await.unwrap().is_none_or(|since| since >= sent));
 }
 
-/// Makes 5,000 requests to a server with little memory, and reconnects whenever it is asked to.
+/// Makes 1,000 equal requests on one connection, to a server with little memory.
+async fn poll_on_one_connection(keeps_one_open: bool) {
+    let limits = ServerLimits {
+        held_bytes: 256 << 10,
+        ..ServerLimits::default()
+    };
+    let route = post(async |_: Bytes| ()).get(std::future::pending::<()>);
+    let sender = connect(start(Router::new().route("/", route), limits)).await;
+    let head = Request::get("http://validator/").body(()).unwrap();
+    let _open = keeps_one_open.then(|| sender.clone().send_request(head, true).unwrap());
+    for _ in 0..1000 {
+        submit(&sender).await.expect("it was closed");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_keeps_making_requests_does_not_outgrow_the_budget() {
+    poll_on_one_connection(false).await;
+    poll_on_one_connection(true).await;
+}
+
+/// Makes 5,000 requests to a server with little memory, each with a new header for the cache, and
+/// reconnects whenever it is asked to.
 /// Every request that is sent must be answered. Returns how often it reconnected.
 async fn poll_for_long(held_bytes: usize, keeps_one_open: bool) -> usize {
     let limits = ServerLimits {
@@ -128,11 +150,11 @@ async fn poll_for_long(held_bytes: usize, keeps_one_open: bool) -> usize {
         let mut sender = connect(address).await;
         let head = Request::get("http://validator/").body(()).unwrap();
         let open = keeps_one_open.then(|| sender.send_request(head, true).unwrap().0);
-        let head = || {
+        let head = |polls: u32| {
             let head = Request::post("http://validator/").header("authorization", "t".repeat(75));
-            head.body(()).unwrap()
+            head.header("x-poll", polls).body(()).unwrap()
         };
-        while let Ok((reply, mut body)) = sender.clone().send_request(head(), false) {
+        while let Ok((reply, mut body)) = sender.clone().send_request(head(polls), false) {
             body.send_data(vec![0; 565].into(), true).unwrap();
             reply.await.expect("it was closed");
             polls += 1;
