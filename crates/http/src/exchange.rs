@@ -13,7 +13,7 @@ use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
 use hyper::header::{CACHE_CONTROL, EXPECT, HeaderValue};
-use hyper::{Method, Request, Response};
+use hyper::{Method, Request, Response, Version};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{BusyReason, RefusalCode};
 use tokio::sync::oneshot;
@@ -81,6 +81,7 @@ impl Exchange {
     ) -> Response<ResponseBody> {
         let is_open_to_pages = conventions::cover(&request);
         let is_post = request.method() == Method::POST;
+        let is_http1 = request.version() == Version::HTTP_11;
         let is_submission = is_post && request.uri().path().starts_with("/v1/submission");
         // The future is boxed, so that its memory is freed before the handler runs, which may take
         // long.
@@ -93,6 +94,12 @@ impl Exchange {
             }
         };
         instruct_proxies(&mut response);
+        if is_http1 {
+            // Unless it is told this, Node's `fetch` hangs up after 4 s, and so calls again in every epoch.
+            let idle = format!("timeout={}", limits.idle_timeout.as_secs());
+            let idle = idle.try_into().expect("it is plain text");
+            response.headers_mut().insert("keep-alive", idle);
+        }
         if is_open_to_pages {
             cross_origin::allow(response.headers_mut());
         }

@@ -33,6 +33,7 @@ async fn no_cache_may_keep_a_reply_and_no_proxy_may_hold_back_a_stream() {
         let reply = request.send().await.unwrap();
         assert_eq!(reply.status(), status);
         assert_eq!(reply.headers()["cache-control"], "no-store");
+        assert_eq!(reply.headers()["keep-alive"], "timeout=60");
     }
     let stream = client.get(format!("{url}/stream")).send().await.unwrap();
     assert_eq!(stream.headers()["cache-control"], "no-store, no-transform");
