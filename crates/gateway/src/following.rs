@@ -7,8 +7,8 @@ use anyhow::{Context, Result, anyhow};
 use axum::body::Bytes;
 use axum::http::Request;
 use axum::http::header::ACCEPT;
-use tidemark_client::Server;
-use tidemark_types::api::BINARY;
+use tidemark_client::{Error, Server};
+use tidemark_types::api::{BINARY, Status};
 use tidemark_types::{
     AmendmentKind, AmendmentLog, Edition, Epoch, Genesis, Membership, Schedule, decode,
 };
@@ -64,13 +64,23 @@ pub struct Follower {
     metrics: Arc<Metrics>,
 }
 
-/// Why following has ended.
+/// Why following has ended for good.
 #[derive(Debug)]
-struct OtherNetwork;
+enum Misdirected {
+    OtherNetwork,
+    AnchorLog,
+}
 
-impl std::fmt::Display for OtherNetwork {
+impl std::fmt::Display for Misdirected {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("the validator now belongs to another network: start the gateway again")
+        f.write_str(match self {
+            Self::OtherNetwork => {
+                "the validator now belongs to another network: start the gateway again"
+            }
+            Self::AnchorLog => {
+                "the setting `validator` leads to the anchor log: give the URL of a validator's API"
+            }
+        })
     }
 }
 
@@ -81,6 +91,7 @@ impl Follower {
         let bytes = loop {
             match fetch_genesis(&validator.own).await {
                 Ok(bytes) => break bytes,
+                Err(error) if error.is::<Misdirected>() => return Err(error),
                 Err(error) if !has_warned => warn!("waiting for the validator: {error:#}"),
                 Err(_) => {}
             }
@@ -116,7 +127,7 @@ impl Follower {
         let mut is_first_try = true;
         loop {
             let Err(error) = self.follow().await;
-            if error.is::<OtherNetwork>() {
+            if error.is::<Misdirected>() {
                 return error;
             }
             let was_following = self.view.send_if_modified(|it| it.tip.take().is_some());
@@ -130,8 +141,8 @@ impl Follower {
 
     async fn follow(&self) -> Result<Infallible> {
         let server = &self.validator.own;
-        if server.brief_status().await?.genesis != self.genesis.hash() {
-            return Err(anyhow!(OtherNetwork));
+        if status(server).await?.genesis != self.genesis.hash() {
+            return Err(anyhow!(Misdirected::OtherNetwork));
         }
         let (next, schedule) = match server.latest_header().await? {
             Some(latest) => (latest.epoch.next(), latest.batch.header.schedule),
@@ -184,7 +195,22 @@ impl Follower {
     }
 }
 
+/// The anchor log has a genesis, batches and a `/readyz` too, and only its status tells it apart.
+async fn status(server: &Server) -> Result<Status> {
+    match server.brief_status().await {
+        Err(Error::Unreadable) if server.anchor_status().await.is_ok() => {
+            Err(anyhow!(Misdirected::AnchorLog))
+        }
+        status => Ok(status?),
+    }
+}
+
 async fn fetch_genesis(server: &Server) -> Result<Bytes> {
+    if let Err(error) = status(server).await
+        && error.is::<Misdirected>()
+    {
+        return Err(error);
+    }
     let request = Request::get("/v1/genesis").header(ACCEPT, BINARY);
     let reply = server.forward(request.body(Bytes::new())?).await?;
     anyhow::ensure!(reply.status().is_success(), "it says {}", reply.status());

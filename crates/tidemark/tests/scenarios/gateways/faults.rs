@@ -170,3 +170,17 @@ fn gateways_follow_a_handover() {
     scenario.spec.name = "gateways-replaced".into();
     crate::committee::assert_handed_over_under_load(&scenario.run(&["--gateways=1"]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_pointed_at_the_anchor_log_says_so_and_serves_nobody() {
+    let (mesh, _) = start("gateway-misdirected", 1, 0).await;
+    let config = tidemark_gateway::Config {
+        validator: mesh.directory.anchor.as_str().into(),
+        listen: ([127, 0, 0, 1], 0).into(),
+        ..Default::default()
+    };
+    let run = move || tidemark_gateway::run(&config, async { sleep(super::PATIENCE).await });
+    let error = tokio::task::spawn_blocking(run).await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("the anchor log"), "{error}");
+    clear_away(mesh);
+}
