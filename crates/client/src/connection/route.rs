@@ -26,6 +26,7 @@ use tidemark_types::api::Url;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
+use super::opening::Opening;
 use super::{in_plain_words, known_key, progress, trust};
 use crate::names::NAMES;
 use crate::timers::TIMEOUT;
@@ -143,16 +144,18 @@ impl Route {
 type Stream = MaybeHttpsStream<TokioIo<TcpStream>>;
 
 impl Service<Uri> for Route {
-    type Response = Stream;
+    type Response = Opening<Stream>;
     type Error = SendError;
-    type Future = BoxFuture<'static, Result<Stream, SendError>>;
+    type Future = BoxFuture<'static, Result<Self::Response, SendError>>;
 
     fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), SendError>> {
         Poll::Ready(Ok(()))
     }
 
     fn call(&mut self, server: Uri) -> Self::Future {
-        Box::pin(self.clone().open(server))
+        let is_secure = server.scheme_str() == Some("https");
+        let opening = self.clone().open(server);
+        Box::pin(async move { Ok(Opening::new(opening.await?, is_secure)) })
     }
 }
 

@@ -1,9 +1,12 @@
 //! Real connections through a proxy, and to servers whose TLS is wrong.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use hyper_rustls::MaybeHttpsStream;
 use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair, date_time_ymd};
 use rustls::pki_types::CertificateDer;
@@ -11,10 +14,13 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{HandshakeKind, ServerConfig};
 use tidemark_types::SecretKey;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional, sink};
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tower_service::Service;
 
+use super::opening::Opening;
 use super::{Route, in_plain_words, trust};
 use crate::Server;
 
@@ -353,4 +359,69 @@ async fn a_validator_proves_its_own_key_or_shows_a_trusted_certificate_and_nothi
         let mut connector = route.expecting(expected.map(SecretKey::public));
         assert_eq!(connector.call(url).await.is_ok(), is_accepted);
     }
+}
+
+/// Counts the writes to a socket.
+struct Counting(OwnedWriteHalf, Arc<Mutex<usize>>);
+
+impl AsyncWrite for Counting {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<std::io::Result<usize>> {
+        let written = Pin::new(&mut self.0).poll_write(context, bytes);
+        *self.1.lock() += usize::from(written.is_ready());
+        written
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<std::io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<std::io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Posts so many bytes on a new connection, and returns how many writes it took until all had arrived.
+async fn writes_for_a_first_request(
+    version: &'static rustls::SupportedProtocolVersion,
+    bytes: usize,
+) -> usize {
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let (certificate, key) = (made.cert.der(), made.signing_key.serialize_der());
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let config = ServerConfig::builder_with_provider(provider.into())
+        .with_protocol_versions(&[version])
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.clone()], key.try_into().unwrap());
+    let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+    let ((reader, writer), writes) = (socket.unwrap().into_split(), Arc::<Mutex<_>>::default());
+    let socket = tokio::io::join(reader, Counting(writer, Arc::clone(&writes)));
+    let socket = TokioIo::new(Opening::new(TokioIo::new(socket), true));
+    let tls = TlsConnector::from(trust::trusting(std::slice::from_ref(certificate)).config);
+    tokio::spawn(async move {
+        let socket = tls.connect("localhost".try_into().unwrap(), socket).await;
+        let (mut sender, connection) = h2::client::handshake(socket.unwrap()).await.unwrap();
+        let head = hyper::Request::post("https://localhost/").body(()).unwrap();
+        let (_reply, mut body) = sender.send_request(head, false).unwrap();
+        body.send_data(vec![0; bytes].into(), true).unwrap();
+        connection.await
+    });
+    let socket = acceptor.accept(listener.accept().await.unwrap().0).await;
+    let (mut socket, mut arrived) = (socket.unwrap(), vec![0; bytes]);
+    socket.read_exact(&mut arrived).await.unwrap();
+    *writes.lock()
+}
+
+#[tokio::test]
+async fn the_handshake_ends_in_the_same_write_as_a_short_first_request_and_holds_up_no_other() {
+    use rustls::version::{TLS12, TLS13};
+    assert_eq!(writes_for_a_first_request(&TLS13, 400).await, 2);
+    assert!(writes_for_a_first_request(&TLS13, 50_000).await > 2);
+    assert!(writes_for_a_first_request(&TLS12, 400).await > 2);
 }
