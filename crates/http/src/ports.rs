@@ -2,11 +2,9 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use anyhow::{Result, anyhow};
-use rustls::ServerConfig;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -15,7 +13,7 @@ use tokio::task::{spawn_blocking, unconstrained};
 use tokio::time::Instant;
 use tracing::{error, info, warn};
 
-use crate::TlsSettings;
+use crate::{Certificate, TlsSettings};
 
 /// Listens with a backlog that is deep enough for every client to connect at once, as they do after
 /// a restart.
@@ -84,7 +82,7 @@ pub struct Ports(Vec<Port>);
 struct Port {
     listener: TcpListener,
     /// The newest good certificate, if this port speaks TLS.
-    tls: Option<watch::Receiver<Arc<ServerConfig>>>,
+    tls: Option<watch::Receiver<Certificate>>,
     /// The time since which there has always been a connection waiting to be accepted.
     queued_since: Option<Instant>,
 }
@@ -93,7 +91,7 @@ struct Port {
 pub(crate) struct Newcomer {
     pub socket: TcpStream,
     pub from: SocketAddr,
-    pub tls: Option<Arc<ServerConfig>>,
+    pub tls: Option<Certificate>,
     /// How early it may have arrived. In an overload, connections wait for seconds to be accepted,
     /// and their requests with them.
     pub queued_at: Instant,
@@ -133,6 +131,9 @@ impl Ports {
         if let Some(tls) = tls {
             let (renewed, newest) = watch::channel(tls.read()?);
             let listener = open_port(listen, tls.listen, "tls.listen")?;
+            // Its connections inherit this. A hello or a first request is then acknowledged by its reply,
+            // which saves a packet for each.
+            SockRef::from(&listener).set_tcp_quickack(false)?;
             info!(address = %tls.listen, "listening with TLS");
             ports.0.push(Port::new(listener, Some(newest)));
             tokio::spawn(renew(tls.clone(), hangups, renewed));
@@ -162,7 +163,7 @@ impl Ports {
 }
 
 impl Port {
-    fn new(listener: TcpListener, tls: Option<watch::Receiver<Arc<ServerConfig>>>) -> Self {
+    fn new(listener: TcpListener, tls: Option<watch::Receiver<Certificate>>) -> Self {
         Self {
             listener,
             tls,
@@ -184,7 +185,7 @@ impl Port {
 }
 
 /// Reads the certificate again at each SIGHUP. Open connections are not touched.
-async fn renew(tls: TlsSettings, mut hangups: Signal, renewed: watch::Sender<Arc<ServerConfig>>) {
+async fn renew(tls: TlsSettings, mut hangups: Signal, renewed: watch::Sender<Certificate>) {
     while hangups.recv().await.is_some() {
         let tls = tls.clone();
         match spawn_blocking(move || tls.read()).await {

@@ -11,7 +11,6 @@ use hyper::Request;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
-use rustls::ServerConfig;
 use rustls::server::Acceptor;
 use socket2::SockRef;
 use tidemark_types::BusyReason;
@@ -34,7 +33,7 @@ use crate::ports::{Newcomer, Ports};
 use crate::slots::{Slot, TLS_BYTES};
 use crate::timers::PARTING;
 use crate::turns::{Backlog, Paced, Turns, has_hung_up, until_hung_up};
-use crate::{Account, Error, Site};
+use crate::{Account, Certificate, Error, Site};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
@@ -199,7 +198,7 @@ impl ConnectionServer {
     async fn shake_hands(
         &self,
         newcomer: Newcomer,
-        config: Arc<ServerConfig>,
+        certificate: Certificate,
         client: &Arc<OpenConnection>,
         backlog: &Arc<Backlog>,
     ) -> Option<Box<TlsStream<Paced>>> {
@@ -223,7 +222,8 @@ impl ConnectionServer {
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await;
         let hello = hello.ok().filter(|_| is_fresh())?;
         let proof = self.site.proof.as_ref();
-        let config = (proof.and_then(|it| it.if_asked_by(&hello.client_hello()))).unwrap_or(config);
+        let config = (proof.and_then(|it| it.if_asked_by(&hello.client_hello())))
+            .unwrap_or_else(|| certificate.settings_for(&hello.client_hello()));
         let rest =
             hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
         let socket = rest.await.ok()?;

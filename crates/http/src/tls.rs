@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustls::ServerConfig;
-use rustls::crypto::aws_lc_rs;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::server::{ClientHello, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
+use rustls::{DEFAULT_VERSIONS, NamedGroup, ServerConfig, SupportedProtocolVersion};
 use serde::{Deserialize, Serialize};
 use tidemark_types::SecretKey;
 use tidemark_types::api::key_protocol;
@@ -37,7 +37,7 @@ impl TlsSettings {
     }
 
     /// Reads both files. The PEM parser's errors are not passed on, since they may quote the key.
-    pub fn read(&self) -> Result<Arc<ServerConfig>> {
+    pub fn read(&self) -> Result<Certificate> {
         let is_key = |path: &Path| path.to_string_lossy().contains("PRIVATE KEY-");
         ensure!(
             !is_key(&self.certificate) && !is_key(&self.key),
@@ -51,22 +51,56 @@ impl TlsSettings {
             format!("{key_file} does not hold a private key in PEM, without a passphrase")
         })?;
 
-        let provider = Arc::new(aws_lc_rs::default_provider());
-        let config = match ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-        {
+        let provider = aws_lc_rs::default_provider();
+        let certified = match CertifiedKey::from_der(chain, key, &provider) {
             Err(rustls::Error::InconsistentKeys(_)) => {
                 bail!("the key in {key_file} is not that of the first certificate in {chain_file}")
             }
-            config => config.with_context(|| format!("cannot use {chain_file} and {key_file}"))?,
+            it => it.with_context(|| format!("cannot use {chain_file} and {key_file}"))?,
         };
-        Ok(for_http(config))
+        let shown = Arc::new(SingleCertAndKey::from(certified));
+        Ok(Certificate {
+            usual: for_http(without_p384(), DEFAULT_VERSIONS, shown.clone()),
+            with_p384: for_http(provider, DEFAULT_VERSIONS, shown),
+        })
     }
 }
 
-fn for_http(mut config: ServerConfig) -> Arc<ServerConfig> {
+/// A certificate that is ready to be shown.
+#[derive(Clone)]
+pub struct Certificate {
+    usual: Arc<ServerConfig>,
+    with_p384: Arc<ServerConfig>,
+}
+
+impl Certificate {
+    pub(crate) fn settings_for(self, hello: &ClientHello<'_>) -> Arc<ServerConfig> {
+        let groups = hello.named_groups().unwrap_or_default();
+        match groups.contains(&NamedGroup::X25519) || groups.contains(&NamedGroup::secp256r1) {
+            true => self.usual,
+            false => self.with_p384,
+        }
+    }
+}
+
+/// The library would make every client that knows of P-384 begin again with that, which costs a round
+/// trip and slower arithmetic.
+fn without_p384() -> CryptoProvider {
+    let mut provider = aws_lc_rs::default_provider();
+    (provider.kx_groups).retain(|it| it.name() != NamedGroup::secp384r1);
+    provider
+}
+
+fn for_http(
+    provider: CryptoProvider,
+    versions: &[&'static SupportedProtocolVersion],
+    shown: Arc<SingleCertAndKey>,
+) -> Arc<ServerConfig> {
+    let mut config = ServerConfig::builder_with_provider(provider.into())
+        .with_protocol_versions(versions)
+        .expect("the provider has every version")
+        .with_no_client_auth()
+        .with_cert_resolver(shown);
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into(), b"http/1.0".into()];
     // Clients connect all at once after a restart, when no session could be resumed anyway.
     config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -87,14 +121,10 @@ impl KeyProof {
             .expect("any 32 bytes are a secret key");
         let proof = CertifiedKey::new(vec![key.public().to_der().into()], signer);
         // In TLS 1.2 the key would sign bytes that begin as the client chooses, and so could be made to vote.
-        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_protocol_versions(&[&TLS13])
-            .expect("the provider has TLS 1.3")
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(SingleCertAndKey::from(proof)));
+        let config = for_http(without_p384(), &[&TLS13], Arc::new(proof.into()));
         Self {
             protocol: key_protocol(&key.public()),
-            config: for_http(config),
+            config,
         }
     }
 

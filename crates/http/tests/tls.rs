@@ -358,3 +358,28 @@ async fn a_validators_key_signs_only_for_whoever_asks_for_it_and_never_in_tls_1_
     assert_eq!(key_shown(&TLS13, &other).await, Some(None));
     assert_eq!(key_shown(&TLS12, &ours).await, None);
 }
+
+#[tokio::test]
+async fn no_client_is_made_to_begin_again_for_a_slower_key_exchange() {
+    use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519};
+    let site = Site::new();
+    let [_, address] = site.start(patient());
+    for groups in [
+        vec![X25519, SECP256R1, SECP384R1],
+        vec![SECP256R1, SECP384R1],
+        vec![SECP384R1],
+    ] {
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        provider.kx_groups = groups;
+        let config = ClientConfig::builder_with_provider(provider.into())
+            .with_protocol_versions(&[&TLS13])
+            .unwrap()
+            .with_root_certificates(site.roots.clone())
+            .with_no_client_auth();
+        let socket = TcpStream::connect(address).await.unwrap();
+        let connecting =
+            TlsConnector::from(Arc::new(config)).connect("ash".try_into().unwrap(), socket);
+        let kind = connecting.await.unwrap().get_ref().1.handshake_kind();
+        assert_eq!(kind, Some(rustls::HandshakeKind::Full));
+    }
+}
