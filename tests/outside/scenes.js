@@ -494,7 +494,7 @@ function zombies(name, about, restore, { hearLog = false } = {}) {
 const inTurn = (...steps) => async (s) => {
   for (const step of steps) await (typeof step === 'number' ? s.wait(step) : step === 'start' ? s.start(s.founders) : s.act(step, s.founders));
 };
-zombies('zombies', 'a retired committee is restored from snapshots of whole machines', inTurn('kill', 'rollBackMachines'));
+zombies('zombies', 'a retired committee is restored from copies of all its files', inTurn('kill', 'rollBackMachines'));
 zombies('zombies-hear-log', 'the same, but they can reach the log, as committee.md asks', inTurn('kill', 'rollBackMachines'), { hearLog: true });
 zombies('zombies-data', "a retired committee's data folders are rolled back, and its key folders are kept", inTurn('kill', 'rollBack'));
 zombies('old-key-folder', 'the same, and an old backup is copied over each key folder, as the guide says', inTurn('kill', 'copyKeysOver', 'rollBack'));

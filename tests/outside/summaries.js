@@ -70,6 +70,8 @@ async function play(s) {
       }
     }
     liar.stop();
+    const signed = await epochSigned(second(Date.now()), ['--mesh', directoryOf('edited.json')]);
+    s.observe('wrong_summary', `whether it signs, given no hash and a file with ${what}`, signed !== null, !edit);
   }
   await s.expect('the last votes', 10, () => s.reader.anchored.length > 9);
   await fleet.kill();
