@@ -43,7 +43,7 @@ Each change since `30db6329` was checked by a reviewer who did not write the cha
 | `each_folder_of_format_3_serves_what_it_did_after_its_upgrade_and_after_a_restart`, `an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it`, `a_network_of_format_3_goes_on_and_honours_every_receipt`, and `stored` | Each of the three is now a pair of tests, `format_3` and `format_4`. The label is `validator 5`. | Outlines are a new file. | Stricter. |
 | `nor_may_it_replace_a_key_with_a_new_one_and_revoke_that` | Now `nor_may_it_replace_a_key_with_a_new_one_and_take_that_away`. | [Replacing it again](bugs/registry/replaced-key-registers-again.md) did the same harm. | Stricter: its old case, and three more. |
 | The outside checks *not_refused*, *kept_waiting*, *turned_away*, *slow_recovery*, and those of stale answers | 2 s for 3; 0.9 s, or 2.4 for a receipt, for 3; five epochs for six. They cover requests that state no wait, and servers that were not harmed. | They allowed [more than the documents](contradictions.md). | Stricter. |
-| The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. That move was **weaker,** since a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. `cb542e48` has since made receipts resume sooner, and the unchanged check then passed five runs of five on a busy machine. Restored: the part runs beside the meshes again. |
+| The part `rescue` of `tests/run` | It waits for the parts `meshes` and `checker`. | It [failed once beside them](bugs/tests/rescue-check-measures-its-neighbours.md). | Its own load, seed and limits are the same. That move was **weaker,** since a rescue is no longer timed on a starved machine, where receipts did come 70 ms late. `cb542e48` has since made receipts resume sooner, but not enough: on a starved machine the unchanged check [still fails](bugs/tests/rescue-check-measures-its-neighbours.md#on-a-starved-machine-again). So this is **not restored.** |
 | The benchmark, and the tests that run it | None any more. For a while, the load waited for a slow start's batches. | On slow links it measured a mesh that was still starting. | That wait was **weaker,** since it hid [an open bug](bugs/load/epoch-opens-too-late.md). `04665b97` took it out. |
 | `nor_can_links_that_all_slow_down_at_once`, `nor_does_it_cost_the_parcels_more_if_the_clients_will_queue` | No longer expected to fail. | They are fixed. | Stricter. |
 | `patient_keys_that_fill_the_room_leave_half_the_window_to_clients_that_state_no_wait`, and its fixture | 278 are packed, not 298. The scripted peers' silence does not count as a slow link. | The window [widens less](bugs/load/queue-lengthens-the-flight.md). | As exact, and still half. |
@@ -216,7 +216,7 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `one_liar_that_replays_to_every_desk…`, again | Its four seeds run side by side. | The same seeds and limits. |
 | `a_request_on_a_new_connection_does_not_hold_its_loan_through_a_long_queue` | Deleted. A deposit is now repaid once the signature is checked, so a new connection's wait need not be cut short. | Rightly deleted, since it demanded that cut. `a_vote_is_reported_as_useful_before_it_queues…` shows the early report, and `new_connections_do_not_wait_for_the_receipts…` what a repayment frees. No one test joins the two through the driver. |
 | `only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_waste` | Deleted with the table of recent receipts. | As strict. `only_the_clients_own_faults_are_waste` has its four codes and one more, and reads the balance itself. Its first half is in `only_what_is_genuine_new_and_within_its_quota_is_reported…`, where a repeat earns nothing. |
-| *ready_too_soon* in `tests/outside/check.js` | It asks `/readyz`, and then for a batch. Twice we killed a validator between the two, and its gateway rightly said `recovering`. That is now allowed, and only then. | Changed by the checker's keeper. It awaits a second reader. |
-| The scenes `disk-full-all-*` | Their set-up copies every folder at once, and a mesh of copies now waits for `vouch --moved`. They give that word, as the guide says. No fault, limit or check changed. | The same. |
-| The doctor's lie *kept_waiting*, and the scene `release` | The lie delays one of the crowd's requests, and no longer one that may lie outside the crush. The scene excuses `81a23fb` as before, and `20459948` nothing. | The same. |
+| *ready_too_soon* in `tests/outside/check.js` | It asks `/readyz`, and then for a batch. Twice we killed a validator between the two, and its gateway rightly said `recovering`. That is now allowed, and only then. | As strict. Another model read this change and the next two, since the reviewer made them. |
+| The scenes `disk-full-all-*` | Their set-up copies every folder at once, and a mesh of copies now waits for `vouch --moved`. They give that word, as the guide says. No fault, limit or check changed. | As strict. |
+| The doctor's lie *kept_waiting*, and the scene `release` | The lie delays one of the crowd's requests, and no longer one that may lie outside the crush. The scene excuses `81a23fb` as before, and `20459948` nothing. | As strict. |
 | `a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why` | It demanded that `verify --wait` answers while the log is down, [against that command's help](bugs/clients/verify-wait-skips-the-log.md). It now demands the same answer of `submit --wait` and of `verify`. | It awaits a second reader. |

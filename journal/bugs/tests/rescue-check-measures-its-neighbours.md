@@ -37,3 +37,17 @@ That is one more rule at the desk, and with 12 s epochs it gains nothing.
 **Cost.** With epochs under 3 s, a validator that did not sign must be heard within the epoch, or 2 s. Before, it had 3 s in which to finish its start. Longer epochs are as they were.
 
 **Test.** `crates/protocol/tests/eras/absentees.rs`, and `receipted_within_two_epochs` in `tests/checker/liveness.py`.
+
+## On a starved machine again
+
+We moved the check back beside the meshes, in "Time a rescue beside the other meshes again", after it had passed once at a load average of 140 to 210. One pass was too little evidence.
+Twelve more runs followed, four at a time, at load averages of 135 to 200 and with a lower priority than sixteen other meshes. **Ten of the twelve failed.**
+
+| wait, of 4 s allowed | best | worst | runs over the limit |
+|---|---|---|---|
+| for the first receipt | 1.22 s | 5.09 s | 4 |
+| for a batch | 2.04 s | 4.94 s | 3 |
+| for any receipt | 2.39 s | the client gave up after 4 s | 10 |
+
+No run lost a receipt or gave a wrong answer. Epochs are 2 s here, so the wait for absent disks takes half of the allowance, and two starts must fit in the rest.
+With 12 s epochs the same starts would have 12 s. We did not make them quicker, so the move is taken back, and the check still waits for the meshes.
