@@ -51,3 +51,5 @@ Twelve more runs followed, four at a time, at load averages of 135 to 200 and wi
 
 No run lost a receipt or gave a wrong answer. Epochs are 2 s here, so the wait for absent disks takes half of the allowance, and two starts must fit in the rest.
 With 12 s epochs the same starts would have 12 s. We did not make them quicker, so the move is taken back, and the check still waits for the meshes.
+
+Six further runs, at the same load averages but with the same priority as those meshes, all passed. Their longest wait for a receipt was 1.44 to 2.27 s. So the failures come from a lack of processor time.
