@@ -219,4 +219,11 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | *ready_too_soon* in `tests/outside/check.js` | It asks `/readyz`, and then for a batch. Twice we killed a validator between the two, and its gateway rightly said `recovering`. That is now allowed, and only then. | As strict. Another model read this change and the next two, since the reviewer made them. |
 | The scenes `disk-full-all-*` | Their set-up copies every folder at once, and a mesh of copies now waits for `vouch --moved`. They give that word, as the guide says. No fault, limit or check changed. | As strict. |
 | The doctor's lie *kept_waiting*, and the scene `release` | The lie delays one of the crowd's requests, and no longer one that may lie outside the crush. The scene excuses `81a23fb` as before, and `20459948` nothing. | As strict. |
-| `a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why` | It demanded that `verify --wait` answers while the log is down, [against that command's help](bugs/clients/verify-wait-skips-the-log.md). It now demands the same answer of `submit --wait` and of `verify`. | It awaits a second reader. |
+| `a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why` | It demanded that `verify --wait` answers while the log is down, [against that command's help](bugs/clients/verify-wait-skips-the-log.md). It now demands the same answer of `submit --wait` and of `verify`. | The old one pinned the bug. The same words are demanded, of two commands, and any status but 0 or 3 fails at once. |
+| `a_validator_whose_disk_hangs_says_busy_in_time`, now `…_refuses_in_time` | A hung disk is no load, so the refusal is `recovering`. | As strict: the same deadline, and now the retry time too. So that the new code cannot hide an overload, the outside scenes `room-*` now forbid it in a crush. |
+| `votes_that_are_refused_without_a_quorum_are_packed…` | It tells the desk of the outage, as the validator now does. | The same assertions. The simulator's `nor_when_a_long_one_ends…` shows that the validator does tell it. |
+| The tests of forged and edited summaries, in three languages | A forgery carries its own correct hash. Python's expected failure must pass. | Stricter. Without that hash the forgery would be refused for the wrong reason. |
+| `rounds_of_signals`, `poll_for_long` | Their requests carry a header for the cache, since no other is charged any more. | The same assertions. `a_connection_that_keeps_making_requests…` is back from `20459948`, so the row above that calls it weaker no longer holds. |
+| `a_backlog_slows_handshakes_and_never_stops_them`, `clients_that_have_left_take_none…` | The first handshake no longer waits, so *n* take *n* − 1 gaps. | As exact, and the same rate. |
+| `no_cache_may_keep_a_reply…`, `requests_for_nobody_for_too_many_or_far_ahead…` | One more assertion each. | Stricter. The second pins the false `not_final` that the scene `far-behind` found. |
+| `a_fleet_waits_for_a_fate_through_an_outage_of_every_server` | It was new. Its outage began so early that the epoch was void, and now begins at 40%. | The first form went against D105. It still demands `backed`. |
