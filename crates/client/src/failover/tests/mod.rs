@@ -7,3 +7,4 @@ mod many_clients;
 mod mesh;
 mod recovery;
 mod spreading;
+mod storms;
