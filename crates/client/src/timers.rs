@@ -26,7 +26,9 @@ pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
 
 /// How long a connection attempt, a keep-alive ping or a read may go unanswered.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a ping may go unanswered before a new connection is tried.
+/// How long a client in a large crowd waits for a reply before it pings.
+pub(crate) const FIRST_PING: Duration = Duration::from_secs(1);
+/// How long a ping may go unanswered before its server counts as silent.
 pub(crate) const PONG: Duration = Duration::from_secs(1);
 /// How long all of a connection's requests may fail before another way to the server is sought. That
 /// doubles each time, up to the longest, which is less than a usual epoch.
@@ -88,6 +90,8 @@ pub(crate) const READING_TURN: Duration = Duration::from_millis(2);
 const _: () = {
     // Whatever f liars do, an honest validator has given its receipt by then.
     assert!(2 * PROMPT.as_millis() + SECOND_HEDGE.as_millis() <= LONGEST_HOLD.as_millis());
+    // A frozen validator is found silent by the end of its time.
+    assert!(FIRST_PING.as_millis() + PONG.as_millis() <= LONGEST_HOLD.as_millis());
     // Gathering never makes a receipt overdue by itself.
     assert!(10 * GATHER.as_millis() < PROMPT.as_millis());
     // A validator that was only slower than another is heard before its rest is over.

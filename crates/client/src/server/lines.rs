@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidemark_types::PublicKey;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::connection::{Connection, FIRST_STREAMS, MAX_UNANSWERED};
+use crate::connection::{Connection, Contact, FIRST_STREAMS, MAX_UNANSWERED};
 
 /// How many reads may share a connection with submissions.
 const READS_BESIDE: usize = FIRST_STREAMS / 4;
@@ -63,6 +63,17 @@ impl Lines {
     pub fn expect_key(&self, key: PublicKey) {
         let all = self.main.iter().chain(&self.for_reads);
         all.for_each(|it| _ = it.key.set(key));
+    }
+
+    pub fn note_crowd(&self, is_crowded: bool) {
+        let all = self.main.iter().chain(&self.for_reads);
+        all.for_each(|it| it.is_crowded.store(is_crowded, Relaxed));
+    }
+
+    /// The best contact among the connections for submissions.
+    pub fn contact(&self) -> Contact {
+        let contacts = self.main.iter().map(Connection::contact);
+        contacts.max().unwrap_or(Contact::None)
     }
 
     pub fn open(&self) -> usize {

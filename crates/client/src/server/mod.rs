@@ -32,6 +32,7 @@ use tokio::time::Instant;
 
 pub use self::stream::BatchStream;
 use crate::Error;
+use crate::connection::Contact;
 use crate::eras::KnownEras;
 use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
 
@@ -169,6 +170,13 @@ impl Server {
     /// Whether its client is a member of a large [crowd](crate::crowd).
     fn is_in_a_crowd(&self) -> bool {
         (self.0.known.as_ref()).is_some_and(|it| it.crowd.is_member())
+    /// Notes whether its client is alone in a large crowd.
+    pub(crate) fn note_crowd(&self, is_crowded: bool) {
+        self.0.lines.note_crowd(is_crowded);
+    }
+
+    pub(crate) fn contact(&self) -> Contact {
+        self.0.lines.contact()
     }
 
     /// Closes its connections, once the requests that are under way have ended.

@@ -18,7 +18,7 @@ use super::liars::newcomer;
 use super::mesh::{EPOCH, VALIDATORS, committee, ms, round_trip};
 use crate::Options;
 use crate::failover::{self, Ask, Contact, Errand, ReplySummary};
-use crate::timers::{LONGEST_HOLD, PONG, TIMEOUT};
+use crate::timers::{FIRST_PING, LONGEST_HOLD, PONG, TIMEOUT};
 
 const CLIENTS: u32 = 5_000;
 /// What each costs a validator's machine, in microseconds. A call is the packets up to the client's hello.
@@ -110,7 +110,7 @@ impl Vote {
 
     async fn keep_pinging(&self, validator: ValidatorId) {
         let note = |at| (self.connections.lock().get_mut(&validator)).map(|it| *it = at);
-        let mut due = Instant::now() + PONG;
+        let mut due = Instant::now() + FIRST_PING;
         loop {
             sleep_until(due).await;
             note(Some(Instant::now()));
