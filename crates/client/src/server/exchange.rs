@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 use super::pace::Pace;
 use super::unfinished::Share;
 use super::{MAX_REPLY_BYTES, Server, if_final, parse};
-use crate::connection::{AGENT, Body, Connection, in_plain_words};
+use crate::connection::{AGENT, Body, Connection, InCrowd, in_plain_words};
 use crate::timers::TIMEOUT;
 use crate::{Error, printable};
 
@@ -201,6 +201,9 @@ impl Server {
         request.headers_mut().insert(USER_AGENT, agent);
         if let Some(header) = &self.0.authorization {
             request.headers_mut().insert(AUTHORIZATION, header.clone());
+        }
+        if self.is_in_a_crowd() {
+            request.extensions_mut().insert(InCrowd);
         }
         let response = connection.request(&request).await;
         let response = response.map_err(|error| self.failed(&*error))?;

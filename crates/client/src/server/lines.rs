@@ -65,11 +65,6 @@ impl Lines {
         all.for_each(|it| _ = it.key.set(key));
     }
 
-    pub fn note_crowd(&self, is_crowded: bool) {
-        let all = self.main.iter().chain(&self.for_reads);
-        all.for_each(|it| it.is_crowded.store(is_crowded, Relaxed));
-    }
-
     /// The best contact among the connections for submissions.
     pub fn contact(&self) -> Contact {
         let contacts = self.main.iter().map(Connection::contact);

@@ -170,9 +170,6 @@ impl Server {
     /// Whether its client is a member of a large [crowd](crate::crowd).
     fn is_in_a_crowd(&self) -> bool {
         (self.0.known.as_ref()).is_some_and(|it| it.crowd.is_member())
-    /// Notes whether its client is alone in a large crowd.
-    pub(crate) fn note_crowd(&self, is_crowded: bool) {
-        self.0.lines.note_crowd(is_crowded);
     }
 
     pub(crate) fn contact(&self) -> Contact {

@@ -18,14 +18,17 @@ use super::liars::newcomer;
 use super::mesh::{EPOCH, VALIDATORS, committee, ms, round_trip};
 use crate::Options;
 use crate::failover::{self, Ask, Contact, Errand, ReplySummary};
-use crate::timers::{FIRST_PING, LONGEST_HOLD, PONG, TIMEOUT};
+use crate::timers::{LONGEST_HOLD, TIMEOUT};
 
 const CLIENTS: u32 = 5_000;
-/// What each costs a validator's machine, in microseconds. A call is the packets up to the client's hello.
-const CALL: u32 = 100;
-const HANDSHAKE: u32 = 150;
-const PING: u32 = 70;
-const VOTE: u32 = 200;
+/// How many packets each step sends to a validator. A vote's include its share of the peers' traffic.
+const SYN: u32 = 1;
+const HELLO: u32 = 4;
+const FINISH: u32 = 5;
+const PING: u32 = 2;
+const VOTE: u32 = 7;
+/// How often a kernel sends a SYN again.
+const RESEND: Duration = Duration::from_secs(1);
 /// How long a parcel takes to be acked by the farthest of a bare quorum, at a crest.
 const ACKS: Duration = Duration::from_millis(800);
 /// When each epoch's wave begins.
@@ -33,9 +36,18 @@ const WAVES_MS: [u64; 7] = [1_000, 2_000, 3_000, 5_000, 4_000, 1_000, 5_000];
 /// Validators 0 to 7 freeze at this epoch's crest.
 const FAILURE: usize = 2;
 
-/// One validator's processor, and the queues that take turns at it.
+/// What a packet, a handshake and a vote cost a validator, in microseconds.
+#[derive(Clone, Copy)]
+struct Costs(u32, u32, u32);
+
+/// As in the field: packets queue without limit, so a ping is as slow as a vote.
+const FEW_PACKETS: Costs = Costs(25, 100, 50);
+const SLOW_PROCESSORS: Costs = Costs(5, 250, 250);
+
+/// One validator's network, its processor, and the queues that take turns at that.
 #[derive(Default)]
 struct Machine {
+    network_free_at: Mutex<Option<Instant>>,
     processor: Queue<()>,
     handshakes: Queue<()>,
     votes: Queue<()>,
@@ -52,6 +64,7 @@ struct Wave {
 
 struct World {
     crowd: u32,
+    costs: Costs,
     began_at: Instant,
     machines: [Machine; VALIDATORS as usize],
     waves: Mutex<[Wave; WAVES_MS.len()]>,
@@ -62,23 +75,29 @@ impl World {
         *figure(&mut self.waves.lock()[epoch]) += 1.0 / f64::from(CLIENTS);
     }
 
-    /// Does some work at a validator, which never ends if that is frozen.
-    async fn work(&self, validator: ValidatorId, micros: u32) {
-        let _turn = self.machines[validator.index()].processor.lock().await;
-        let frozen_at = self.began_at + EPOCH * FAILURE as u32 + ms(WAVES_MS[FAILURE] + 500);
-        if validator.0 < 8 && Instant::now() >= frozen_at {
-            std::future::pending::<()>().await;
-        }
-        sleep(Duration::from_micros(
-            (micros * (self.crowd / CLIENTS)).into(),
-        ))
-        .await;
+    /// The time that the whole crowd's work takes, for each client that is played.
+    fn time(&self, micros: u32) -> Duration {
+        Duration::from_micros((micros * (self.crowd / CLIENTS)).into())
     }
 
-    /// The same for packets, which cost as much if their sender has left.
-    async fn packets(self: &Arc<Self>, validator: ValidatorId, micros: u32) {
-        let world = self.clone();
-        _ = tokio::spawn(async move { world.work(validator, micros).await }).await;
+    async fn unless_frozen(&self, validator: ValidatorId) {
+        let frozen_at = self.began_at + EPOCH * FAILURE as u32 + ms(WAVES_MS[FAILURE] + 500);
+        if validator.0 < 8 && Instant::now() >= frozen_at {
+            std::future::pending().await
+        }
+    }
+
+    async fn work(&self, validator: ValidatorId, micros: u32) {
+        let _turn = self.machines[validator.index()].processor.lock().await;
+        sleep(self.time(micros)).await;
+        self.unless_frozen(validator).await;
+    }
+
+    /// Queues packets, which cost as much if their sender leaves, and says when they will arrive.
+    fn send(&self, validator: ValidatorId, packets: u32) -> Instant {
+        let free_at = &mut *self.machines[validator.index()].network_free_at.lock();
+        let begins_at = free_at.unwrap_or(self.began_at).max(Instant::now());
+        *free_at.insert(begins_at + self.time(packets * self.costs.0))
     }
 }
 
@@ -98,26 +117,32 @@ impl Vote {
     async fn connect(&self, validator: ValidatorId) {
         let (world, trip) = (&self.world, round_trip(self.beside, validator));
         world.count(self.epoch, |it| &mut it.calls);
-        sleep(trip).await;
-        world.packets(validator, CALL).await;
+        let accepted_at = world.send(validator, SYN) + trip;
+        while timeout(RESEND, sleep_until(accepted_at)).await.is_err() {
+            world.send(validator, SYN);
+        }
+        sleep_until(world.send(validator, HELLO)).await;
         let turn = world.machines[validator.index()].handshakes.lock().await;
-        world.work(validator, HANDSHAKE).await;
+        world.work(validator, world.costs.1).await;
         drop(turn);
         world.count(self.epoch, |it| &mut it.handshakes);
         sleep(trip).await;
+        world.send(validator, FINISH);
         self.connections.lock().insert(validator, None);
     }
 
     async fn keep_pinging(&self, validator: ValidatorId) {
         let note = |at| (self.connections.lock().get_mut(&validator)).map(|it| *it = at);
-        let mut due = Instant::now() + FIRST_PING;
+        let mut due = Instant::now() + ms(crate::failover::knob(0));
         loop {
             sleep_until(due).await;
             note(Some(Instant::now()));
-            self.world.packets(validator, PING).await;
+            if crate::failover::knob(6) == 1 { std::future::pending::<()>().await; }
+            sleep_until(self.world.send(validator, PING)).await;
+            self.world.unless_frozen(validator).await;
             sleep(round_trip(self.beside, validator)).await;
             note(None);
-            due += LONGEST_HOLD;
+            due = Instant::now().max(due + LONGEST_HOLD);
         }
     }
 
@@ -129,8 +154,9 @@ impl Vote {
         }
         let world = self.world.clone();
         let packed = tokio::spawn(async move {
+            sleep_until(world.send(validator, VOTE)).await;
             let _turn = world.machines[validator.index()].votes.lock().await;
-            world.work(validator, VOTE).await;
+            world.work(validator, world.costs.2).await;
         });
         let reply = async {
             _ = packed.await;
@@ -170,16 +196,17 @@ impl Errand for Vote {
     fn contact(&self, validator: ValidatorId) -> Contact {
         match self.connections.lock().get(&validator) {
             None => Contact::None,
-            Some(Some(pinged_at)) if pinged_at.elapsed() >= PONG => Contact::Silent,
+            Some(Some(pinged_at)) if pinged_at.elapsed() >= ms(crate::failover::knob(1)) => Contact::Silent,
             Some(_) => Contact::Alive,
         }
     }
 }
 
 /// Each client votes in each epoch as in the benchmark's waves, and keeps the connection that served it.
-async fn play(crowd: u32) -> [Wave; WAVES_MS.len()] {
+async fn play(crowd: u32, costs: Costs) -> [Wave; WAVES_MS.len()] {
     let world = Arc::new(World {
         crowd,
+        costs,
         began_at: Instant::now(),
         machines: Default::default(),
         waves: Mutex::default(),
@@ -224,7 +251,6 @@ async fn play(crowd: u32) -> [Wave; WAVES_MS.len()] {
 
 #[tokio::test(start_paused = true)]
 async fn scan() {
-    for crowd in [100, 125, 150, 175, 200, 225, 250, 275, 300, 350] {
-        play(crowd * 1000).await;
-    }
+    let costs = [FEW_PACKETS, SLOW_PROCESSORS][crate::failover::knob(9) as usize];
+    play(crate::failover::knob(8) as u32 * 1000, costs).await;
 }
