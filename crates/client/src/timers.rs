@@ -10,6 +10,12 @@ pub(crate) const SECOND_HEDGE: Duration = Duration::from_millis(600);
 /// The longest that f liars can keep a client of a healthy mesh from its receipt. In a large crowd or
 /// an outage, it is each validator's time.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// In a large crowd, the time of a client's own validator, unless that would leave less than it takes to
+/// move to another: a few calls, and a receipt.
+pub(crate) const OWN_TIME: Duration = Duration::from_secs(3);
+pub(crate) const MOVING: Duration = Duration::from_millis(3500);
+/// Time for a handshake across the world, but not for the kernel to send its first packet again.
+pub(crate) const BRIEF_CALL: Duration = Duration::from_millis(900);
 /// However patient a client is, it has asked f + 1 validators this long before the cutoff.
 pub(crate) const LAST_CALL: Duration = Duration::from_secs(1);
 /// How long the requests to other validators may run on after one has answered. They are not
@@ -26,9 +32,7 @@ pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
 
 /// How long a connection attempt, a keep-alive ping or a read may go unanswered.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a client in a large crowd waits for a reply before it pings.
-pub(crate) const FIRST_PING: Duration = Duration::from_secs(1);
-/// How long a ping may go unanswered before its server counts as silent.
+/// How long a ping may go unanswered before a new connection is tried.
 pub(crate) const PONG: Duration = Duration::from_secs(1);
 /// How long all of a connection's requests may fail before another way to the server is sought. That
 /// doubles each time, up to the longest, which is less than a usual epoch.
@@ -90,8 +94,8 @@ pub(crate) const READING_TURN: Duration = Duration::from_millis(2);
 const _: () = {
     // Whatever f liars do, an honest validator has given its receipt by then.
     assert!(2 * PROMPT.as_millis() + SECOND_HEDGE.as_millis() <= LONGEST_HOLD.as_millis());
-    // A frozen validator is found silent by the end of its time.
-    assert!(FIRST_PING.as_millis() + PONG.as_millis() <= LONGEST_HOLD.as_millis());
+    // A call at a round's end is over by the cutoff.
+    assert!(BRIEF_CALL.as_millis() <= LAST_CALL.as_millis());
     // Gathering never makes a receipt overdue by itself.
     assert!(10 * GATHER.as_millis() < PROMPT.as_millis());
     // A validator that was only slower than another is heard before its rest is over.

@@ -2,8 +2,8 @@
 //!
 //! A firewall that has forgotten a connection drops all that is sent on it, and the server then looks
 //! like one that is overloaded. Such a server must not be sent its requests again. So a silent connection
-//! is given up early only if the server answers on a new one. A large crowd cannot afford those handshakes, so its
-//! clients only note the silence, and leave the rest to failover.
+//! is given up early only if the server answers on a new one. A large crowd cannot afford those handshakes, and
+//! leaves a silent connection to failover.
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
@@ -17,7 +17,6 @@ use tidemark_types::PublicKey;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::Contact;
 use super::handshake::handshake;
 use crate::timers::{POLL, PONG, TIMEOUT};
 
@@ -36,11 +35,8 @@ pub(super) struct Pulse {
     /// A request is overdue, and nothing has come since it was sent.
     pub has_doubt: Notify,
     pub has_ended: AtomicBool,
-    /// Whether the server has made a TLS handshake, or answered a ping.
-    pub has_spoken: AtomicBool,
-    /// Whether a ping is overdue.
-    is_silent: AtomicBool,
-    pub is_crowded: AtomicBool,
+    /// Whether the last request was that of a [crowd's member](super::InCrowd).
+    pub is_in_crowd: AtomicBool,
     /// How many requests have had no reply, those that were cancelled included.
     pub unanswered: AtomicUsize,
     /// How many bytes of requests have been sent.
@@ -104,15 +100,6 @@ impl Pulse {
         Expectation(self.clone())
     }
 
-    pub fn contact(&self) -> Contact {
-        let has_spoken = self.has_spoken.load(Relaxed) || self.heard.load(Relaxed) > 0;
-        match has_spoken && !self.is_silent.load(Relaxed) {
-            _ if self.has_ended.load(Relaxed) || self.is_abandoned.load(Relaxed) => Contact::None,
-            true => Contact::Alive,
-            false => Contact::Silent,
-        }
-    }
-
     pub fn abandon(&self) {
         self.is_abandoned.store(true, Relaxed);
         self.is_needed.notify_one();
@@ -152,8 +139,6 @@ impl Pulse {
                     biased;
                     _ = poll_fn(|it| pinger.lock().pings.poll_pong(it)) => {
                         pinger.lock().behind = None;
-                        self.has_spoken.store(true, Relaxed);
-                        self.is_silent.store(false, Relaxed);
                         self.arrived_bytes.fetch_max(sent, Relaxed);
                     }
                     () = self.until_silent_for(longest) => return,
@@ -189,15 +174,10 @@ impl Pulse {
     }
 
     async fn until_forgotten(&self, server: Option<Target<'_>>, queued_bytes: usize) {
-        if self.is_crowded.load(Relaxed) {
-            self.until_silent_for(PONG).await;
-            self.is_silent.store(true, Relaxed);
-            return pending().await;
-        }
         let queue = Duration::from_secs_f64(queued_bytes as f64 / SENT_BYTES_A_SECOND as f64);
         self.until_silent_for(PONG + queue).await;
         let before = self.heard.load(Relaxed);
-        if let Some(server) = server
+        if let Some(server) = server.filter(|_| !self.is_in_crowd.load(Relaxed))
             && answers_afresh(server).await
         {
             // A server that has just woken answers on both, in either order.

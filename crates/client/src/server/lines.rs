@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidemark_types::PublicKey;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::connection::{Connection, Contact, FIRST_STREAMS, MAX_UNANSWERED};
+use crate::connection::{Connection, FIRST_STREAMS, MAX_UNANSWERED};
 
 /// How many reads may share a connection with submissions.
 const READS_BESIDE: usize = FIRST_STREAMS / 4;
@@ -65,10 +65,8 @@ impl Lines {
         all.for_each(|it| _ = it.key.set(key));
     }
 
-    /// The best contact among the connections for submissions.
-    pub fn contact(&self) -> Contact {
-        let contacts = self.main.iter().map(Connection::contact);
-        contacts.max().unwrap_or(Contact::None)
+    pub fn is_established(&self) -> bool {
+        self.main.iter().any(Connection::is_established)
     }
 
     pub fn open(&self) -> usize {

@@ -32,7 +32,6 @@ use tokio::time::Instant;
 
 pub use self::stream::BatchStream;
 use crate::Error;
-use crate::connection::Contact;
 use crate::eras::KnownEras;
 use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
 
@@ -172,8 +171,9 @@ impl Server {
         (self.0.known.as_ref()).is_some_and(|it| it.crowd.is_member())
     }
 
-    pub(crate) fn contact(&self) -> Contact {
-        self.0.lines.contact()
+    /// Whether a submission must wait for a TLS handshake.
+    pub(crate) fn needs_handshake(&self) -> bool {
+        self.0.submissions.scheme_str() == Some("https") && !self.0.lines.is_established()
     }
 
     /// Closes its connections, once the requests that are under way have ended.

@@ -301,6 +301,7 @@ async fn a_storm_of_handshakes_ends_by_itself() {
         if it.is_cold {
             *free_at = it.at + queue + ms(if it.epoch() == 0 { 100 } else { 25 });
         }
+        it.before_handshake = queue;
         match queue < ms(8_000) {
             true => it.receipt(0, queue),
             false => Response::Failure(queue),

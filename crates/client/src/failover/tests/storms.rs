@@ -1,7 +1,6 @@
-//! A crowd whose calls, handshakes, pings and votes all take the validators' time, so that a storm can feed
+//! A crowd whose calls, handshakes and votes all take the validators' time, so that a storm can feed
 //! itself. A few thousand clients stand for the whole crowd. Add `--nocapture` to see each epoch's figures.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,15 +16,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::liars::newcomer;
 use super::mesh::{EPOCH, VALIDATORS, committee, ms, round_trip};
 use crate::Options;
-use crate::failover::{self, Ask, Contact, Errand, ReplySummary};
-use crate::timers::{LONGEST_HOLD, TIMEOUT};
+use crate::failover::{self, Ask, Errand, ReplySummary};
+use crate::timers::TIMEOUT;
 
 const CLIENTS: u32 = 5_000;
 /// How many packets each step sends to a validator. A vote's include its share of the peers' traffic.
 const SYN: u32 = 1;
 const HELLO: u32 = 4;
 const FINISH: u32 = 5;
-const PING: u32 = 2;
 const VOTE: u32 = 7;
 /// How often a kernel sends a SYN again.
 const RESEND: Duration = Duration::from_secs(1);
@@ -40,7 +38,7 @@ const FAILURE: usize = 2;
 #[derive(Clone, Copy)]
 struct Costs(u32, u32, u32);
 
-/// As in the field: packets queue without limit, so a ping is as slow as a vote.
+/// As in the field: packets queue without limit.
 const FEW_PACKETS: Costs = Costs(25, 100, 50);
 const SLOW_PROCESSORS: Costs = Costs(5, 250, 250);
 
@@ -101,14 +99,11 @@ impl World {
     }
 }
 
-/// A client's connections, each with the time of its unanswered ping.
-type Connections = Arc<Mutex<BTreeMap<ValidatorId, Option<Instant>>>>;
-
 #[derive(Clone)]
 struct Vote {
     world: Arc<World>,
     beside: ValidatorId,
-    connections: Connections,
+    connections: Arc<Mutex<ValidatorSet>>,
     epoch: usize,
     winner: Option<ValidatorId>,
 }
@@ -128,26 +123,11 @@ impl Vote {
         world.count(self.epoch, |it| &mut it.handshakes);
         sleep(trip).await;
         world.send(validator, FINISH);
-        self.connections.lock().insert(validator, None);
-    }
-
-    async fn keep_pinging(&self, validator: ValidatorId) {
-        let note = |at| (self.connections.lock().get_mut(&validator)).map(|it| *it = at);
-        let mut due = Instant::now() + ms(crate::failover::knob(0));
-        loop {
-            sleep_until(due).await;
-            note(Some(Instant::now()));
-            if crate::failover::knob(6) == 1 { std::future::pending::<()>().await; }
-            sleep_until(self.world.send(validator, PING)).await;
-            self.world.unless_frozen(validator).await;
-            sleep(round_trip(self.beside, validator)).await;
-            note(None);
-            due = Instant::now().max(due + LONGEST_HOLD);
-        }
+        self.connections.lock().insert(validator);
     }
 
     async fn receipt(self, Ask { validator, .. }: Ask) -> bool {
-        if self.contact(validator) == Contact::None
+        if self.needs_handshake(validator)
             && timeout(TIMEOUT, self.connect(validator)).await.is_err()
         {
             return false;
@@ -158,15 +138,9 @@ impl Vote {
             let _turn = world.machines[validator.index()].votes.lock().await;
             world.work(validator, world.costs.2).await;
         });
-        let reply = async {
-            _ = packed.await;
-            sleep(ACKS + round_trip(self.beside, validator)).await
-        };
-        tokio::select! {
-            biased;
-            () = reply => true,
-            () = self.keep_pinging(validator) => false,
-        }
+        _ = packed.await;
+        sleep(ACKS + round_trip(self.beside, validator)).await;
+        true
     }
 }
 
@@ -193,12 +167,8 @@ impl Errand for Vote {
         (self.world.began_at + EPOCH * (self.epoch as u32 + 1)) - Instant::now()
     }
 
-    fn contact(&self, validator: ValidatorId) -> Contact {
-        match self.connections.lock().get(&validator) {
-            None => Contact::None,
-            Some(Some(pinged_at)) if pinged_at.elapsed() >= ms(crate::failover::knob(1)) => Contact::Silent,
-            Some(_) => Contact::Alive,
-        }
+    fn needs_handshake(&self, validator: ValidatorId) -> bool {
+        !self.connections.lock().contains(validator)
     }
 }
 
@@ -214,7 +184,7 @@ async fn play(crowd: u32, costs: Costs) -> [Wave; WAVES_MS.len()] {
     let client = |seed: u64| {
         let (experience, mut rng) = (newcomer(seed), SmallRng::seed_from_u64(!seed));
         experience.lock().enter(0, crowd);
-        let (world, connections) = (world.clone(), Connections::default());
+        let (world, connections) = (world.clone(), Arc::default());
         (0..WAVES_MS.len()).map(move |epoch| {
             let (wave, experience) = (WAVES_MS[epoch], experience.clone());
             let when: Range<u64> = match rng.random_range(0..100) {
@@ -226,7 +196,7 @@ async fn play(crowd: u32, costs: Costs) -> [Wave; WAVES_MS.len()] {
             let mut vote = Vote {
                 world: world.clone(),
                 beside: ValidatorId((seed % 8) as u8),
-                connections: connections.clone(),
+                connections: Arc::clone(&connections),
                 epoch,
                 winner: None,
             };
@@ -238,7 +208,7 @@ async fn play(crowd: u32, costs: Costs) -> [Wave; WAVES_MS.len()] {
                     vote.world.count(epoch, |it| &mut it.late);
                 }
                 if let Some(winner) = vote.winner {
-                    vote.connections.lock().retain(|it, _| *it == winner);
+                    *vote.connections.lock() = ValidatorSet::of(winner);
                 }
             })
         })
@@ -250,7 +220,22 @@ async fn play(crowd: u32, costs: Costs) -> [Wave; WAVES_MS.len()] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn scan() {
-    let costs = [FEW_PACKETS, SLOW_PROCESSORS][crate::failover::knob(9) as usize];
-    play(crate::failover::knob(8) as u32 * 1000, costs).await;
+async fn when_eight_freeze_at_a_crest_only_their_clients_need_a_handshake_and_votes_still_count() {
+    for (crowd, costs) in [(400_000, FEW_PACKETS), (250_000, SLOW_PROCESSORS)] {
+        let waves = play(crowd, costs).await;
+        assert!(waves.iter().all(|it| it.late <= 0.001));
+        assert!(waves[0].handshakes < 1.1 && waves[1].calls < 0.01);
+        // The eight had 0.32 of the crowd.
+        let failover = &waves[FAILURE..FAILURE + 3];
+        assert!(failover.iter().map(|it| it.handshakes).sum::<f64>() < 0.5);
+        assert!(waves[FAILURE..].iter().all(|it| it.calls < 0.6));
+    }
+}
+
+/// The votes alone take the survivors 5 s, and their handshakes 2 s more.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_is_somewhat_too_large_loses_a_few_votes_and_does_not_collapse() {
+    let waves = play(500_000, FEW_PACKETS).await;
+    assert!(waves.iter().any(|it| it.late > 0.001));
+    assert!(waves.iter().all(|it| it.late < 0.1));
 }
