@@ -7,20 +7,8 @@
 use futures_util::future::AbortHandle;
 use tokio::time::Instant;
 
-use super::{Errand, Experience, Failover, ReplySummary, Try};
+use super::{Call, Errand, Experience, Failover, ReplySummary, Try};
 use crate::timers::{BRIEF_CALL, LONGEST_HOLD, MOVING, OWN_TIME, POLL};
-
-/// Dropping this ends the try, and so the kernel's retransmissions too.
-pub(super) struct Call {
-    handle: Option<AbortHandle>,
-    ends_at: Instant,
-}
-
-impl Drop for Call {
-    fn drop(&mut self) {
-        self.handle.take().inspect(AbortHandle::abort);
-    }
-}
 
 impl Failover {
     /// Notes that the last try waits for a handshake. One that tests a validator in doubt, or that the
