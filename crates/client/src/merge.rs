@@ -216,8 +216,7 @@ async fn post(
     wait: Duration,
 ) -> Option<Said> {
     let (body, sent) = (encode(&request).into(), request.submissions);
-    server.ask_ahead(&sent);
-    match server.submit(body, sent.len(), crowd, wait).await {
+    match server.submit(body, &sent, crowd, wait).await {
         Err(crate::Error::Problem(problem)) => Some(vec![Err(problem.refusal()?); sent.len()]),
         body => {
             let reply: CompactReply = decode(&body.ok()?).ok()?;

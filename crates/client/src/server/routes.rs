@@ -25,8 +25,7 @@ use tokio::time::{Instant, timeout};
 use super::pace::Pace;
 use super::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, parse};
 use crate::Error;
-use crate::connection::Connection;
-use crate::connection::Due;
+use crate::connection::{Connection, Due, Escort, OnlyIfOpen};
 use crate::timers::{EARLIEST, LONGEST_WAIT, MEBIBYTE_TIME, OVERDUE, TIMEOUT};
 use crate::unix_ms;
 
@@ -268,17 +267,20 @@ impl Server {
             .ok_or(Invalid::Contents)?)
     }
 
-    /// Posts an encoded `SubmitRequest` with `count` submissions. It has no timeout of its own.
+    /// Posts an encoded `SubmitRequest` of these `votes`. It has no timeout of its own.
     pub(crate) async fn submit(
         &self,
         body: Bytes,
-        count: usize,
+        votes: &[Submission],
         crowd: ValidatorSet,
         wait: Duration,
     ) -> Result<Bytes, Error> {
         let mut request = Request::new(body);
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();
+        if let Some(escort) = self.escort_for(votes) {
+            request.extensions_mut().insert(escort);
+        }
         let wait_ms = u64::try_from(wait.as_millis()).unwrap_or(u64::MAX);
         request.headers_mut().insert(WAIT_HEADER, wait_ms.into());
         if !crowd.is_empty() {
@@ -289,8 +291,11 @@ impl Server {
         request
             .headers_mut()
             .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
-        self.read_all(self.exchange(request).await?, count * MAX_RECEIPT_BYTES)
-            .await
+        self.read_all(
+            self.exchange(request).await?,
+            votes.len() * MAX_RECEIPT_BYTES,
+        )
+        .await
     }
 
     /// Whether the server answers on a new connection, which is then closed.
@@ -318,41 +323,50 @@ impl Server {
         asked: &StatementRequest,
         patience: Duration,
     ) -> Result<OutcomeProof, Error> {
+        if let Some(known) = &self.0.known {
+            known.habit.lock().note_awaited(asked);
+        }
         let ahead = self
             .keeping(&Pace::fixed(patience), self.0.ahead.take(asked))
             .await?;
         match ahead {
             Some(reply) => reply,
-            None => Box::pin(self.ask_for_statement(asked, patience)).await,
+            None => Box::pin(self.ask_for_statement(asked, patience, None)).await,
         }
     }
 
-    /// Asks for the statement of these votes, if the caller is likely to. Post them at once afterwards:
-    /// `h2` ends a write with any long body, so this order lets one write carry both.
-    pub(crate) fn ask_ahead(&self, votes: &[Submission]) {
-        let is_soon = |request: &StatementRequest| {
-            let cutoff_ms = (self.0.known.as_ref()).map(|it| it.genesis().cutoff_ms(request.epoch));
-            let left_ms = cutoff_ms.and_then(|it| it.checked_sub(unix_ms()));
-            left_ms.is_some_and(|it| Duration::from_millis(it) <= EARLIEST)
-        };
-        // Only a vote may open a connection.
-        if let Some(request) = self.0.ahead.foresee(votes).filter(is_soon)
-            && self.open_connections() > 0
+    /// What asks for the statement of these votes beside them, if the caller is likely to want it soon.
+    fn escort_for(&self, votes: &[Submission]) -> Option<Escort> {
+        let (known, is_in_a_crowd) = (self.0.known.as_ref()?, self.is_in_a_crowd());
+        let request = known.habit.lock().foresee(votes, is_in_a_crowd)?;
+        let left_ms = (known.genesis().cutoff_ms(request.epoch)).checked_sub(unix_ms())?;
+        // Outside a crowd, a new connection is most often for a copy that will lose.
+        if Duration::from_millis(left_ms) > EARLIEST
+            || !is_in_a_crowd && self.open_connections() == 0
         {
-            let (server, asked) = (self.clone(), request.clone());
-            let reply = async move { server.ask_for_statement(&asked, LONGEST_WAIT).await };
-            self.0.ahead.ask(request, reply);
+            return None;
         }
+        let server = self.clone();
+        Some(Escort(Arc::new(move || {
+            let (to, asked) = (server.clone(), request.clone());
+            let reply =
+                async move { (to.ask_for_statement(&asked, LONGEST_WAIT, Some(OnlyIfOpen))).await };
+            server.0.ahead.ask(request.clone(), reply);
+        })))
     }
 
     async fn ask_for_statement(
         &self,
         asked: &StatementRequest,
         patience: Duration,
+        condition: Option<OnlyIfOpen>,
     ) -> Result<OutcomeProof, Error> {
         let most_bytes = Row::BYTES * StatementRequest::MOST_ROWS + 1200 * asked.submitters.len();
         let mut request = self.get_request("statement")?;
         *request.body_mut() = encode(asked).into();
+        if let Some(condition) = condition {
+            request.extensions_mut().insert(condition);
+        }
         Ok(decode(
             &self
                 .await_proofs(request, asked.epoch, most_bytes, patience)

@@ -222,3 +222,20 @@ async fn a_liar_that_keeps_naming_an_era_sends_a_client_to_the_anchor_log_only_o
         tokio::time::resume();
     }
 }
+
+#[tokio::test]
+async fn a_vote_on_a_new_connection_brings_the_request_for_its_outcome() {
+    let mesh = mesh(crowded(4, 12_000), |_| None);
+    let submitter = mesh.submitter();
+    let statements = || {
+        mesh.log()
+            .iter()
+            .filter(|it| it.route == "statement")
+            .count()
+    };
+    assert!(vote_at(&mesh, &submitter, 0).await);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(statements(), 1);
+    assert_eq!(submitter.outcomes(&[CLAIM]).await.unwrap(), [Fate::Backed]);
+    assert_eq!(statements(), 1);
+}
