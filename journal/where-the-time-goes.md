@@ -90,6 +90,6 @@ In the third there was no tail, since every machine had too much to do.
    At 400,000 that was all that was left: a survivor was called 39,000 times a second, accepted 250, and had 1.6 cores idle.
 4. **The anchor log is called from 6 s after the freeze,** and its readers then wait 20 s or more.
 
-*Wrong guess:* that the wait for outcomes opens many of the connections. At each cutoff, calls fell from about 150,000 a second to under 50,000, until the next wave.
+*Wrong guess:* that the wait for outcomes opens many of the connections. At each cutoff, calls fell from about 150,000 a second to between 20,000 and 60,000, until the next wave.
 
 **The tunnels make a collapse last longer than a real network would.** They queue what they cannot carry, where a router would drop it. The anchor log was still getting 15,000 calls a second 70 s after the clients had stopped making them.
