@@ -182,3 +182,39 @@ Two more runs were not audited, so we know only how many entries their batches h
 - With all 25 up, 250,000 were all listed in their first two epochs. We did not run that crowd for five, nor 400,000 again.
 
 So these machines held 150,000 with 8 failing, and the earlier ones 200,000. The target of 400,000 is missed, and by more when validators fail.
+
+## A third trial: after the cures for the storm that follows a failure
+
+### The question
+
+[Where the time goes](where-the-time-goes.md) showed that validators were busy with handshakes that nobody needed. A client in a crowd now waits 3 s for its own validator, sends no probes, and ends its other calls once one is taken.
+Its outcomes wait on the connection that it has. A handshake is smaller, a server takes the newest caller first, and a full one keeps its voters. How large a crowd now holds with 8 frozen, and what fills first above it?
+And does a receipted vote survive when the validators' machines really lose power? One machine can answer neither.
+
+### The figures
+
+The set-up is that page's, so the 8 busiest are frozen. The program is that of "Make the next call after 700 ms, since a call ends once another is taken", and the seed was 81.
+**We got newer machines than for that page** (EPYC family 26, model 2), which also lost less to other tenants. We ran no control on them, so part of the gain in counted votes may be theirs. The counts of calls and packets depend less on that.
+
+| clients | gateways | counted in each epoch | later receipt p99 | later outcome p99 | worst lag | calls a client in epochs 1 to 5 | kB a client | MB |
+|---|---|---|---|---|---|---|---|---|
+| 220,000 | | all | 5,069 | 6,994 | 4,888 | 1.1, 0.0, 0.5, 0.1, 0.2 | 5.4 | 901 |
+| 300,000 | | all, all, 99.94%, all, 99.997% | 6,448 | 9,616 | 1,995 | 1.1, 0.0, 1.3, 0.5, 1.0 | 6.0 | 1,122 |
+| **350,000** | 2 | all, all, all, 99.999%, **99.96%** | 7,234 | 5,801 | 2,338 | 1.5, 0.0, 1.3, 1.7, 1.7 | 7.8 | 2,065 |
+| 400,000 | 2 | 99.5%, all, 98.3%, 88%, 77% | 13,848 | 11,574 | 3,537 | 2.8, 0.2, 2.2, 4.8, 5.5 | 7.7 | 2,378 |
+
+No audit found a broken promise, and the load was on time. Before the cures, 220,000 clients made 2.4, 1.6, 4.8, 7.6 and 9.5 calls each. With all up, a connected client now costs 6 packets each way in an epoch, where it cost 29.
+
+- **What fills first is still the processors, with handshakes, but a real queue now starts them.** At 400,000 a survivor needs about 5 s for its wave, and the busiest send at the uplink's limit. After 3 s, everyone who is still waiting calls another validator.
+  In the fourth epoch nearly every client had a live connection, yet the crowd made 1.9 million calls. A survivor then took 9,000 a second, and its receipts fell from about 13,000 a second to 3,500.
+- **Without gateways, the limit on files binds from about 300,000.** Survivors held their 18,976 connections and evicted up to 2,800 a second, and the evicted waited up to 16 s for outcomes.
+- **Gateways cost more than they saved in processor time,** because they had only the public chain of certificates. They took 27% of a machine in a wave, and their validator 15%.
+- The lag of 4.9 s was one agreement that took 3.7 s on idle machines. It passed over its favourite, and needed the coin.
+
+### Cutting the power
+
+150,000 clients sent for eight epochs, with seed 82. A cut ends a machine's programs without closing their connections, and drops whatever they had written and not synced.
+Validators 0 to 7 were cut at the second crest, and started again 9 s later. At the fifth, which is the heavy one, 17 were cut. The other 8 followed 3 s later, and all were started again 7 to 8 s after the crest.
+
+**The audit found every receipted vote in a batch,** and no other broken promise. Receipts and batches resumed 4.0 s after a quorum was back. The fifth epoch, whose cutoff came as they started, counted 22%. Every other counted all.
+While all the ports refused, the crowd made up to 700,000 calls a second.
