@@ -17,6 +17,9 @@ const ROUND_MS = 1300;
 /** The same in a large crowd. */
 const LONG_MS = 2000;
 const LONG_ROUND_MS = 3 * LONG_MS;
+/** The time of the validator that served last, unless that would leave less than it takes to move to another. */
+const OWN_MS = 3000;
+const MOVING_MS = 3500;
 /** However patient it is, a round ends this long before the cutoff. */
 const LAST_CALL_MS = 1000;
 /** The fewest tries that are spread over an outage's epoch. */
@@ -30,6 +33,8 @@ export class Failover {
   readonly #mesh: Mesh;
   /** What has last cost a vote, by the word of f + 1 validators, and how many receipts it takes to end that. */
   #trouble?: { kind: "outage" | "overload"; receipts: number };
+  /** For each epoch, the one vote that keeps trying a busy mesh. The others follow when it has its receipt. */
+  readonly #scouts = new Map<number, Promise<unknown>>();
 
   constructor(mesh: Mesh) {
     this.#mesh = mesh;
@@ -48,12 +53,15 @@ export class Failover {
   #sendTo(era: Era, submission: Submission, giveUpMs: number, signal?: AbortSignal): Promise<Receipted | Era> {
     const [mesh, race, enough] = [this.#mesh, new Race<Receipted | Era>(signal), faults(era) + 1];
     const [waiting, trouble] = [this.#inTurn(mesh.validators(era)), this.#trouble?.kind];
-    const isPaced = trouble === "outage" || mesh.network.voters >= LARGE_CROWD;
+    const isCrowded = mesh.network.voters >= LARGE_CROWD;
+    const isPaced = trouble === "outage" || isCrowded;
     const [reasons, refusals] = [new Map<string, Reason>(), [] as string[]];
     let [free, underWay, asks, rounds, endMs, isEnding] = [enough, 0, 0, 0, 0, false];
     const count = (is: (code: string) => boolean) => [...reasons.values()].filter((it) => is(it.code)).length;
     const isBusy = () => count((it) => it === "busy") >= (trouble === "overload" ? 1 : enough);
     const untilCutoff = () => mesh.network.cutoffMs(submission.claim.epoch) - Date.now();
+    /** Handshakes take too long to save a vote that is sent at the last moment, so a crowd does not hurry for it. */
+    const hurries = !isCrowded || trouble === "outage" || untilCutoff() >= LONG_MS;
     /** The receipts that promise only a later batch, earliest first. */
     const late: Receipted[] = [];
 
@@ -63,7 +71,9 @@ export class Failover {
         void ask(url);
         const turn = ++asks;
         const timeMs = isPaced ? Math.min(Math.max((endMs - Date.now()) / 3, PROMPT_MS), LONG_MS) : PROMPT_MS;
-        copyAfter(timeMs, () => +(turn === asks));
+        const isOwn = isCrowded && turn === 1 && url === mesh.served;
+        copyAfter(timeMs, () => +(turn === asks && !(isOwn && reasons.get(url)?.code === "silent")));
+        if (isOwn) copyAfter(Math.min(Math.max(untilCutoff() - MOVING_MS, LONG_MS), OWN_MS), () => +(turn === asks));
       }
     };
 
@@ -110,7 +120,7 @@ export class Failover {
         }
         const hasTime = isPaced && Date.now() < endMs && (trouble === "outage" || error instanceof Problem);
         // In an outage, a large crowd waits on the connections that it has, until time gets short.
-        const stays = trouble === "outage" && mesh.network.voters >= LARGE_CROWD && error instanceof Problem;
+        const stays = trouble === "outage" && isCrowded && error instanceof Problem;
         waiting.splice(stays && untilCutoff() > 3 * LONG_MS ? 0 : waiting.length, 0, url);
         // A try at a validator that is down has added nothing to an overload, so another takes its place.
         if (isBusy()) free = +(reason.code !== "busy" && count((it) => it !== "busy") < enough);
@@ -134,7 +144,7 @@ export class Failover {
     const round = (tries: number) => {
       const [leftMs, number] = [untilCutoff(), ++rounds];
       const longestMs = trouble === "outage" ? leftMs : LONG_ROUND_MS;
-      const pacedMs = leftMs > 0 ? Math.min(longestMs, leftMs - LAST_CALL_MS) : longestMs;
+      const pacedMs = leftMs > 0 && hurries ? Math.min(longestMs, leftMs - LAST_CALL_MS) : longestMs;
       const lengthMs = isPaced && tries > 1 ? Math.max(pacedMs, ROUND_MS) : ROUND_MS;
       // With more than f under way, an honest validator is at work.
       [free, endMs] = [underWay < enough ? tries : 0, Date.now() + lengthMs];
@@ -153,9 +163,28 @@ export class Failover {
       const known = canCount ? trouble : this.#trouble?.kind;
       const isInVain = isBusy() ? known === "overload" || (rounds > 1 && !canCount) : known === "outage";
       if (rounds > 1 && !canCount) noteLoss();
-      if (!isInVain) return round(canCount && !isBusy() ? enough : 1);
+      if (!isInVain) return isBusy() ? comeBack() : round(canCount ? enough : 1);
       if (underWay === 0) return end();
       unlessServedWithin(LONG_MS, () => retry(false));
+    };
+
+    const comeBack = () => {
+      const { epoch } = submission.claim;
+      const scout = this.#scouts.get(epoch);
+      if (scout && scout !== race.outcome) {
+        const follow = () => {
+          if (race.signal.aborted) return;
+          // It goes where the scout was served.
+          waiting.sort((a, b) => +(b === mesh.served) - +(a === mesh.served));
+          round(1);
+        };
+        return void scout.then(follow, () => race.signal.aborted || retry(true));
+      }
+      if (!scout) {
+        this.#scouts.set(epoch, race.outcome);
+        race.signal.addEventListener("abort", () => this.#scouts.delete(epoch));
+      }
+      round(1);
     };
 
     const end = async (refusal?: Reason) => {

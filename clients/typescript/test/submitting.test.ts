@@ -97,10 +97,10 @@ test.each([
   expect(await client.submitter(SEED).submit({ ...vote, time: new Date() })).toMatchObject({ deadline });
 });
 
-test("an overloaded mesh gets f + 1 requests and one retry for each late vote, and then one request each", async () => {
+test("an overloaded mesh gets f + 1 requests for each late vote and one retry in all, and then one request each", async () => {
   const { client, posted } = await meshThat(...Array(4).fill(refusing("busy", { retry_after_ms: 1 })));
   const submitter = client.submitter(SEED);
-  for (const total of [10 * 3, 10 * 3 + 10]) {
+  for (const total of [10 * 2 + 1, 10 * 2 + 1 + 10]) {
     const ends = await Promise.all(Array.from({ length: 10 }, () => submitter.submit(vote).catch((it) => it.code)));
     expect(ends).toEqual(Array(10).fill("unavailable"));
     expect(posted()).toHaveLength(total);
@@ -224,7 +224,7 @@ test("votes come back to a busy mesh only until it has cost one, and are then se
     for (let turn = 0; turn < 10; turn++) cast(submitter);
     await vi.advanceTimersByTimeAsync(24_000);
   }
-  expect(postedAt.filter((ms) => ms < 12_000).length).toBeLessThanOrEqual(10 * (9 + 5));
+  expect(postedAt.filter((ms) => ms < 12_000).length).toBeLessThanOrEqual(10 * 9 + 5);
   expect(postedAt.filter((ms) => ms >= 12_000)).toHaveLength(10);
 });
 
@@ -233,6 +233,28 @@ test("a vote that a wave turned away is counted once the wave has passed", async
   const votes = Array.from({ length: 40 }, () => cast());
   await vi.advanceTimersByTimeAsync(30_000);
   expect(await Promise.all(votes)).toEqual(Array(40).fill("timely"));
+});
+
+test("so are all the votes of one submitter, although only one of them kept trying", async () => {
+  const { client, cast, postedAt } = modelMesh((_, ms) => (ms < 9000 ? "busy" : "up"));
+  const submitter = client.submitter(SEED);
+  const votes = Array.from({ length: 10 }, () => cast(submitter));
+  await vi.advanceTimersByTimeAsync(30_000);
+  expect(await Promise.all(votes)).toEqual(Array(10).fill("timely"));
+  expect(postedAt.filter((ms) => ms < 9000).length).toBeLessThanOrEqual(10 * 9 + 5);
+});
+
+test.each([
+  [1000, [0, 3000, 4000, 4700, 5400, 6000, 6000, 6000, 6000]],
+  [8000, [0, 2000, 2700, 3000, 3000, 3000, 3000, 3000, 3000]],
+  [11_800, [0, 2000, 3300, 4200, 4900, 5600, 6000, 6000, 6000]],
+])("in a crowd, a vote at %i ms whose own validator is silent asks at %j ms", async (sentMs, times) => {
+  const { cast, postedAt } = modelMesh((_, ms) => (ms < sentMs ? "up" : "hung"), 50_000);
+  cast();
+  await vi.advanceTimersByTimeAsync(sentMs);
+  cast();
+  await vi.advanceTimersByTimeAsync(6100);
+  expect(postedAt.slice(1).map((ms) => ms - sentMs - (ms % 100))).toEqual(times);
 });
 
 test.each([

@@ -1,5 +1,6 @@
 //! The failover against a model of the mesh, in paused time and with seeded draws.
 
+mod calls;
 mod crests;
 mod crowds;
 mod liars;

@@ -1,5 +1,6 @@
 //! One submitter, which must return to its usual habits once trouble has passed.
 
+use tidemark_types::ValidatorId;
 use tokio::time::Instant;
 
 use super::liars::{HOME, newcomer, requests};
@@ -69,14 +70,16 @@ async fn a_slow_mesh_gets_copies_only_once_and_is_soon_forgotten() {
 async fn a_long_outage_gets_one_round_of_each_vote_and_leaves_no_retry_for_the_next_epoch() {
     let (outage, experience) = (Mesh::new(|_| Response::Refusal(ms(1_000))), newcomer(0));
     let asked = counts(&requests(&outage, &experience, 5).await);
-    assert!(asked[0] > 9 && asked[1..] == [9, 9, 9, 9], "{asked:?}");
+    // The first vote cannot know that the outage will last, and has five rounds at most.
+    let is_first = |asks| (10..=5 * 9).contains(&asks);
+    assert!(is_first(asked[0]) && asked[1..] == [9; 4], "{asked:?}");
     let (outage, began_at) = (Mesh::new(|_| Response::Refusal(ms(1_000))), Instant::now());
     assert_eq!(outage.request(HOME, &experience).await.asked.len(), 9);
     assert!(began_at.elapsed() < EPOCH);
 
     requests(&sound(), &experience, 10).await;
     let asked = counts(&requests(&outage, &experience, 2).await);
-    assert!(asked[0] > 9 && asked[1] == 9, "{asked:?}");
+    assert!(is_first(asked[0]) && asked[1] == 9, "{asked:?}");
 }
 
 /// As in an upgrade: 17 validators restart together, and 8 stay behind without a quorum.
@@ -111,4 +114,17 @@ async fn a_key_that_is_over_its_quota_everywhere_does_not_make_its_client_wait_l
     let experience = newcomer(0);
     requests(&Mesh::new(|_| Response::OverQuota), &experience, 1).await;
     assert_eq!(experience.lock().hedge(committee()), PROMPT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_rounds_reach_the_only_validator_that_takes_calls() {
+    let last = ValidatorId(24);
+    let mesh = Mesh::new(move |visit| match visit.validator == last {
+        true => Response::Receipt(ms(300)),
+        false => Response::Failure(ms(0)),
+    });
+    for seed in 0..200 {
+        let record = mesh.request(HOME, &newcomer(seed)).await;
+        assert!(record.served_by == Some(last) && record.asked.len() <= 3 * 9);
+    }
 }
