@@ -201,8 +201,8 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `but_padded_requests_add_up…`, `requests_that_cache_nothing…`, `a_cached_header_is_noticed…`, `a_connection_that_keeps_making_requests…` | The server no longer parses headers to guess what they keep, and gives connections [fixed slots](serving.md). | The bound on memory is stricter, and no request may be lost. **Weaker, and not restored,** in one way: when memory is scarce, a client that caches no header is now asked to reconnect, and is closed if it ignores that. |
 | `nor_does_one_that_always_has_a_request_open`, `submitters_connections_count_in_the_budget` | Expected failures that now pass. | Neither passes as it was written. The first reconnects when asked, and the second has a bound of its own, above the readers' budget. Both follow the reference as it now stands. |
 | `a_mesh_that_is_busy_all_over…`, `in_a_lasting_overload…`, `after_a_survey…`, and two expected failures of the client's failover | The budget of retries and the survey gave way to [one rule](one-rule.md). | As strict or stricter. The survey's successor no longer shows that dead validators are left out, which only the survey did. |
-| `a_long_outage_leaves_no_retries_waiting…` | After ten receipts, a new outage's first vote made exactly 10 asks. It now makes more than 9. | **Weaker, and not restored:** that clause has no upper bound, and is 45 in fact. The rest is stricter. |
-| TypeScript's tests of an overloaded and of a busy mesh | The first ten votes make 30 asks and up to 140, where they made 25 and 95. The next ten make one each. | **Weaker** in an overload's first epoch, and stricter from the second. That is the price of counting a vote that a wave turned away. |
+| `a_long_outage_leaves_no_retries_waiting…` | After ten receipts, a new outage's first vote made exactly 10 asks. It now makes more than 9. | **Still weaker:** that clause now allows six rounds, or 54 asks. Only the budget gave 10, and it [lost the votes of a herd](one-handshake.md#the-weakened-tests). The rest is stricter, and the first clause has the same bound, where it had none. |
+| TypeScript's tests of an overloaded and of a busy mesh | The first ten votes made 25 and 95 asks, and for a while 30 and up to 140. They now make 21 and up to 95. The next ten make one each. | [Restored](one-handshake.md#the-weakened-tests), and stricter from the second epoch. |
 | `a_gateway_that_refuses_stalls_swaps…` | It failed once, since the audit was not told that a liar answers at that URL. | As strict: it now asks the validator behind the liar for every batch. |
 | `a_fleet_of_one_key_deletes_a_receipt…` | An expected failure that now passes, with a mock that has statements. | Sound. Against servers that have none, the fleet still downloads the batch. |
 | `one_liar_that_replays_to_every_desk…`, `nor_does_a_stranger_with_twenty_thousand_keys` | No longer expected to fail. | Restored, with the same 800 ms and four seeds; and stricter. |

@@ -21,7 +21,10 @@
 
 **Since then,** [each copy gets a third of the time that is left](../../one-rule.md), so a second frozen validator makes no vote late either.
 
+**In a large crowd,** a client that had found f + 1 slow asked only two at a time, so two silent validators made its vote late. [That limit](../../one-handshake.md#two-silent-validators) now
+applies only once a vote has missed its cutoff.
+
 **What is left.** The vote is still late if the wait is due to slow links. With less than two waits left, only a copy
 that leaves before the first validator could have answered would help, and every honest wave would pay for those.
 
-**Tests.** `a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_for_the_cutoff` and `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen`.
+**Tests.** `a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_for_the_cutoff`, `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` and `two_silent_validators_make_no_vote_late_although_many_have_been_slow`.

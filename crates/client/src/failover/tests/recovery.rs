@@ -70,8 +70,8 @@ async fn a_slow_mesh_gets_copies_only_once_and_is_soon_forgotten() {
 async fn a_long_outage_gets_one_round_of_each_vote_and_leaves_no_retry_for_the_next_epoch() {
     let (outage, experience) = (Mesh::new(|_| Response::Refusal(ms(1_000))), newcomer(0));
     let asked = counts(&requests(&outage, &experience, 5).await);
-    // The first vote cannot know that the outage will last, and has five rounds at most.
-    let is_first = |asks| (10..=5 * 9).contains(&asks);
+    // The first vote cannot know that the outage will last, and has six rounds at most.
+    let is_first = |asks| (10..=6 * 9).contains(&asks);
     assert!(is_first(asked[0]) && asked[1..] == [9; 4], "{asked:?}");
     let (outage, began_at) = (Mesh::new(|_| Response::Refusal(ms(1_000))), Instant::now());
     assert_eq!(outage.request(HOME, &experience).await.asked.len(), 9);

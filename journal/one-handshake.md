@@ -1,0 +1,97 @@
+# One handshake for a failover
+
+## The problem
+
+When 8 of 25 validators froze at a crest, [a storm of handshakes](crowd-benchmark.md#a-second-trial-in-the-field) began and fed itself. Only the frozen validators' clients need a new connection, once.
+[In the field](where-the-time-goes.md), 220,000 clients opened 1,050,000 in that epoch. With all 25 up, each opened 2.3 in its first epoch and 1.6 in its second.
+
+These places in the client opened a connection, or kept calling:
+
+| cause | cure |
+|---|---|
+| A request that was unanswered for 700 ms sent a ping, and a second later opened another connection to the same validator, to see whether a firewall had forgotten the first. | A member of a crowd does neither. Failover deals with a dead path. |
+| After 2 s a client called a second validator, although a receipt at a crest often takes that long. | Its first validator gets 3 s, if the cutoff allows. |
+| It went on to a third and a fourth while the second was at work. | A finished handshake shows that a validator runs. The client ends its other calls, and waits there until the round's end. |
+| Calls ran on for 3 s after the receipt, and otherwise for 8 s. The kernel sent each SYN again every second. | A call ends with the request, or after 4 s. Those at a round's end get 900 ms. |
+| A vote of the epoch's last 200 ms had no time left, so it asked nine within 1.3 s, after its cutoff. | Such a vote has the whole round. |
+| A client that had found nine slow drew a new validator whenever a receipt took over 6 s, and for four epochs after a lost vote. | It stays if its last vote got any receipt, apart from one draw in eight. |
+
+[The API page](../docs/api.md#failing-over) has the rule. All f + 1 are still asked within 6 s, and a second before the cutoff, so liars gain no time.
+
+## The model
+
+`crates/client/src/failover/tests/storms.rs` plays 5,000 clients for seven epochs of the benchmark's waves, and scales their costs to the crowd. Eight validators freeze at the third crest. It has two kinds of validator:
+
+- **Few packets,** as in the field. One passes 40,000 a second, and queues the rest without limit. A vote takes 7, a handshake 10, and a SYN is sent again every second.
+- **Slow processors.** Packets are cheap, and a vote and a handshake each take 250 µs.
+
+Its machines are all alike, and it has no loss, no outcomes, no limit on connections and no larger fifth epoch. It also leaves out the old client's pings and second connections, which flatters that.
+So its crowds are larger than the field's, and only their ratios say anything. We tuned the rule on the same seeds. The old rule is that of `a83b4b98`.
+
+| | before | now |
+|---|---|---|
+| the largest crowd that we saw count 99.9%: few packets | 300,000 | 450,000 |
+| slow processors | 200,000 | 275,000 |
+| 400,000 with few packets: calls for each client in the first epoch | 4.48 | 1.10 |
+| in the epoch of the failure | 7.71 | 0.42 |
+| late votes in the worst epoch | 95%, for good | 0.04% |
+| 500,000: late votes in the worst epoch | | 7.7% |
+
+### What each part gains by itself
+
+Each row takes one part out of the new rule. These are the late votes of the worst epoch, with few packets.
+
+| without | 425,000 | 500,000 |
+|---|---|---|
+| nothing | 0.04% | 7.7% |
+| the first validator's longer time, so that a first handshake too gets only 700 ms | 21% | 95% |
+| ending calls early at all | 1.4% | 95% |
+| waiting at a validator that has made a handshake | 0.06% | 95% |
+| the whole round for a vote of the last moment | 0.04% | 29% |
+| ending the other calls at the first handshake | 0.08% | 20% |
+| the brief calls at a round's end | 0.04% | 11% |
+| going back to its first validator only while receipts are prompt | 0.04% | 6.4% |
+
+The last gained nothing, so we took it out again.
+
+## Pings lost
+
+The first design, in "Let a client in a crowd wait for a validator that shows life", pinged after 1 s. It waited for a validator that answered, and left a silent one after 2 s.
+The field then showed that the wait is mostly in a queue of packets, where a ping waits as long as a vote, and adds to it. "Try pings, call lifetimes and first waits in the model of a storm" has the switches.
+
+| the largest crowd that we saw count 99.9% | few packets | slow processors |
+|---|---|---|
+| a ping after 1 s | 375,000 | 300,000 |
+| the same, and 3 s for the first validator | 375,000 | 300,000 at most |
+| no ping, and 3 s | 450,000 | 275,000 |
+
+Pings win where processors are the limit, but the field's limit is packets. A proxy also answers pings for a frozen validator, and the design without them is shorter.
+
+## The price
+
+- In the epoch of a failure, the p99 of `crowds.rs` is 5.9 s, where it was 5.75. With 3 s for the first validator and the old pace after it, it was 6.17 s, which failed that test. So each further call now gets only 700 ms.
+- In a late wave, that test counts 99.90% where it counted 99.98%. A frozen validator's client that has 4 s left now waits 2 of them, where it waited 1.
+- A member of a crowd whose connection a firewall has forgotten loses 3 s and moves to another validator. It used to reconnect after 1.7 s.
+- A vote of the last 2 s whose validator has frozen is now late. A copy after 700 ms could save some.
+- **The rule grew,** by about 150 lines and three timers. We had hoped to shorten it.
+
+## Two silent validators
+
+A client that had found f + 1 slow asked only two at a time, so two silent validators made its vote late. That limit now needs a vote that has missed its cutoff, or a round that was in vain.
+At 350,000 with slow processors, which is far too many, the last epoch then loses 61% where it lost 52%. Smaller crowds showed no difference.
+A client that has just had a late vote can still lose the next in that way. We see no cure, since two silent validators then look just like a jam.
+
+## New rounds
+
+Each round forgot who had failed, and drew again. So a client that could reach only one of four validators sometimes gave up after 15 s without having asked it. A round now prefers those that the request has not tried.
+
+## The weakened tests
+
+- **TypeScript.** Every vote came back to a busy mesh by itself, so ten made up to 140 asks where they had made 95. Now one vote of each submitter keeps trying, and the others follow when it has its receipt. They are later by that receipt's time.
+- **Rust.** A new outage's first vote once made 10 asks, because ten receipts had earned one retry. That budget is what [lost a herd's votes](one-rule.md#the-problem). The test now bounds the vote at six rounds.
+
+## Not built
+
+- **Preferring the signers of the last receipt.** A frozen validator's client has only receipts from before the freeze, and needs no second failover afterwards. A needless call to a frozen validator also costs the survivors nothing.
+- **Waiting 5 s for the first validator.** A wave can begin 7 s before its cutoff. At 3.5 s, the model already lost a little more.
+- **Calls that end at the first handshake, in TypeScript.** `fetch` does not say when that is. That client has the longer first time, and the whole round for a last moment's vote.
