@@ -73,7 +73,7 @@ Pings win where processors are the limit, but the field's limit is packets. A pr
 - In a late wave, that test counts 99.90% where it counted 99.98%. A frozen validator's client that has 4 s left now waits 2 of them, where it waited 1.
 - A member of a crowd whose connection a firewall has forgotten loses 3 s and moves to another validator. It used to reconnect after 1.7 s.
 - A vote of the last 2 s whose validator has frozen is now late. A copy after 700 ms could save some.
-- **The rule grew,** by about 150 lines and three timers. We had hoped to shorten it.
+- **The rule grew,** by about 170 lines and three timers. We had hoped to shorten it.
 
 ## Two silent validators
 
