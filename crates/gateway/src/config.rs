@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidemark_http::TlsSettings;
@@ -23,6 +24,10 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// How many threads serve clients.
     pub threads: NonZeroUsize,
+    /// The file with a key of the gateway's own. If the validator lists it under `gateways`, clients
+    /// that know the validator's key are spared the certificate chain.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gateway_key: Option<PathBuf>,
     /// The port for TLS and its certificate, if it is to have one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsSettings>,
@@ -35,6 +40,7 @@ impl Default for Config {
             listen: ([127, 0, 0, 1], 7405).into(),
             metrics_listen: None,
             threads: THREADS,
+            gateway_key: None,
             tls: None,
         }
     }

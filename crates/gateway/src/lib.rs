@@ -1,4 +1,4 @@
-//! A *gateway* faces clients on one validator's behalf. It has no key and no disk, and serves the
+//! A *gateway* faces clients on one validator's behalf. It has no validator's key and no disk, and serves the
 //! validator's API. `docs/gateways.md` is the operator's guide.
 //!
 //! It holds the clients' connections, and turns their many small requests into few large ones. The
@@ -21,12 +21,14 @@ mod stream;
 mod timers;
 mod upstream;
 mod votes;
+mod voucher;
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::FutureExt;
 use tidemark_http::{Ports, ServerLimits, Site, listen, open_port};
+use tidemark_types::files::read_key;
 use tokio::runtime::Builder;
 use tracing::info;
 
@@ -54,6 +56,7 @@ async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
     let (stop, metrics) = (stop.shared(), Arc::<Metrics>::default());
     let validator = Arc::new(Validator::at(&config.validator)?);
     config.tls.as_ref().map(|it| it.read()).transpose()?;
+    let key = config.gateway_key.as_deref().map(read_key).transpose()?;
     if let Some(address) = config.metrics_listen {
         let port = open_port(listen, address, "metrics_listen")?;
         let (routes, forever) = (metrics::routes(metrics.clone()), std::future::pending());
@@ -69,7 +72,10 @@ async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
     let ports = Ports::open_shared(config.listen, "listen", config.tls.as_ref())?;
     info!(address = %config.listen, validator = %config.validator, "serving");
 
-    let site = site(validator, follower.following(), &metrics, config);
+    let mut site = site(validator.clone(), follower.following(), &metrics, config);
+    if let Some(key) = key {
+        site = voucher::show(&validator.own, key, site);
+    }
     let count_busy = move |reason| metrics.count_busy(reason);
     let (serving, stop_serving) = tokio::sync::oneshot::channel::<()>();
     let server = tokio::spawn(tidemark_http::serve(

@@ -221,8 +221,8 @@ impl ConnectionServer {
         let socket = (self.turns.pace(newcomer, client.clone(), backlog.clone())).await;
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await;
         let hello = hello.ok().filter(|_| is_fresh())?;
-        let proof = self.site.proof.as_ref();
-        let config = (proof.and_then(|it| it.if_asked_by(&hello.client_hello())))
+        let config = (self.site.proof.borrow().as_ref())
+            .and_then(|it| it.if_asked_by(&hello.client_hello()))
             .unwrap_or_else(|| certificate.settings_for(&hello.client_hello()));
         let rest =
             hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request};
+use axum::http::HeaderValue;
 use axum::response::Response;
-use tidemark_types::SecretKey;
 use tidemark_types::api::ERA_HEADER;
+use tidemark_types::{PublicKey, SecretKey};
+use tokio::sync::watch;
 use tower_service::Service;
 
-use crate::tls::KeyProof;
+use crate::tls::{KeyProof, Vouching};
 use crate::uplink::Uplink;
 use crate::{BatchReader, conventions};
 
@@ -18,6 +20,10 @@ use crate::{BatchReader, conventions};
 pub const BACKLOG_HEADER: &str = "tidemark-backlog-ms";
 /// The same for the queue in front of the uplink. A gateway paces its own clients by both.
 pub const UPLINK_QUEUE_HEADER: &str = "tidemark-uplink-queue-ms";
+/// In a request for `/livez`: the public key of a gateway that wants a voucher.
+pub const GATEWAY_HEADER: &str = "tidemark-gateway";
+/// In the reply: that voucher in JSON, if the key is one of the validator's gateways'.
+pub const VOUCHER_HEADER: &str = "tidemark-voucher";
 
 /// A service's routes, and what is done around all of them. That is not left to the router's layers,
 /// each of which costs every request several allocations.
@@ -31,7 +37,8 @@ pub struct Site {
     pub(crate) backlog: Arc<dyn Fn() -> Duration + Send + Sync>,
     pub(crate) uplink: Option<Arc<Uplink>>,
     /// The key that it proves to the clients which ask for that.
-    pub(crate) proof: Option<KeyProof>,
+    pub(crate) proof: watch::Receiver<Option<KeyProof>>,
+    pub(crate) vouching: Option<Arc<Vouching>>,
 }
 
 impl From<Router> for Site {
@@ -42,7 +49,8 @@ impl From<Router> for Site {
             backlog: Arc::new(|| Duration::ZERO),
             era: None,
             uplink: None,
-            proof: None,
+            proof: watch::channel(None).1,
+            vouching: None,
         }
     }
 }
@@ -78,8 +86,26 @@ impl Site {
     /// Proves a validator's key, in place of the certificate, to the TLS clients that ask for that.
     #[must_use]
     pub fn proving(self, key: Option<&SecretKey>) -> Self {
-        let proof = key.map(KeyProof::new);
+        self.proving_by(watch::channel(key.map(KeyProof::own)).1)
+    }
+
+    /// The same for a gateway, whose proof changes.
+    #[must_use]
+    pub fn proving_by(self, proof: watch::Receiver<Option<KeyProof>>) -> Self {
         Self { proof, ..self }
+    }
+
+    /// Has a validator's key vouch for these gateways' keys.
+    #[must_use]
+    pub fn vouching(self, key: Option<&SecretKey>, gateways: &[PublicKey]) -> Self {
+        let vouching = key.map(|key| Arc::new(Vouching::new(key, gateways)));
+        Self { vouching, ..self }
+    }
+
+    fn voucher_for(&self, request: &Request) -> Option<HeaderValue> {
+        let gateway = request.headers().get(GATEWAY_HEADER)?.to_str().ok()?;
+        let voucher = self.vouching.as_ref()?.vouch_for(gateway.parse().ok()?)?;
+        serde_json::to_string(&voucher).ok()?.try_into().ok()
     }
 
     /// How long the work that has been admitted will take to clear, and its replies to leave.
@@ -100,11 +126,17 @@ impl Site {
             &self.bare
         };
         let is_health_check = request.uri().path() == "/livez";
+        let voucher = is_health_check
+            .then(|| self.voucher_for(&request))
+            .flatten();
         let handling = Box::pin(router.clone().call(request));
         async move {
             let Ok(mut response) = handling.await;
             if let Some(era @ 1..) = self.era.as_ref().map(|newest| newest()) {
                 response.headers_mut().insert(ERA_HEADER, era.into());
+            }
+            if let Some(voucher) = voucher {
+                response.headers_mut().insert(VOUCHER_HEADER, voucher);
             }
             if is_health_check {
                 let [backlog, queue] =

@@ -16,10 +16,13 @@ pub const SLOW_HANDSHAKE: Duration = Duration::from_secs(2);
 pub const SQUATTING: Duration = Duration::from_secs(30);
 /// A submitter is not asked to replace a connection that is younger than this.
 pub const SHORTEST_LIFE: Duration = Duration::from_mins(5);
-/// Handshakes begin freely while the work that has been admitted would clear within this time.
+/// Handshakes begin freely while the work that has been admitted would clear within this time, and
+/// none waits for a thread.
 pub const SHORT_BACKLOG: Duration = Duration::from_millis(50);
 /// Otherwise each thread begins one this often, which takes about a tenth of its time.
 pub const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
+/// How long a gateway's voucher lasts. A client whose clock is in the wrong time zone still takes it.
+pub const VOUCHER_LIFE: Duration = Duration::from_hours(48);
 /// A queue in front of the uplink that is no longer than this may be only the round trips' jitter.
 pub const SHORT_QUEUE: Duration = Duration::from_millis(15);
 /// How often the uplink's rate may change. Peers' round trips are reported as often.

@@ -6,16 +6,20 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{PrivateKeyDer, UnixTime};
 use rustls::server::{ClientHello, NoServerSessionStorage};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey};
 use rustls::version::TLS13;
-use rustls::{DEFAULT_VERSIONS, NamedGroup, ServerConfig, SupportedProtocolVersion};
+use rustls::{
+    DEFAULT_VERSIONS, NamedGroup, ServerConfig, SignatureScheme, SupportedProtocolVersion,
+};
 use serde::{Deserialize, Serialize};
-use tidemark_types::SecretKey;
-use tidemark_types::api::key_protocol;
+use tidemark_types::api::{Voucher, key_protocol};
 use tidemark_types::files::{FileError, read_certificates, read_text};
+use tidemark_types::{PublicKey, SecretKey, Signature, encode};
+
+use crate::timers::VOUCHER_LIFE;
 
 /// The `[tls]` table of a server's settings, which opens a second port for the public.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,28 +112,73 @@ fn for_http(
     Arc::new(config)
 }
 
-/// A validator's own key, as a certificate of 44 bytes for the clients that know it from the committee.
+/// A validator's key or its voucher, as a tiny certificate for the clients that know that key from the committee.
 #[derive(Clone)]
-pub(crate) struct KeyProof {
+pub struct KeyProof {
     protocol: Vec<u8>,
     config: Arc<ServerConfig>,
 }
 
 impl KeyProof {
-    pub fn new(key: &SecretKey) -> Self {
-        let signer = aws_lc_rs::sign::any_eddsa_type(&key.to_der().into())
-            .expect("any 32 bytes are a secret key");
-        let proof = CertifiedKey::new(vec![key.public().to_der().into()], signer);
-        // In TLS 1.2 the key would sign bytes that begin as the client chooses, and so could be made to vote.
-        let config = for_http(without_p384(), &[&TLS13], Arc::new(proof.into()));
+    pub(crate) fn own(key: &SecretKey) -> Self {
+        Self::new(&key.public(), key.public().to_der(), key)
+    }
+
+    /// The proof of a gateway that has this key, and this voucher for it.
+    pub fn vouched(key: &SecretKey, voucher: &Voucher) -> Self {
+        Self::new(&voucher.validator, encode(voucher), key)
+    }
+
+    fn new(validator: &PublicKey, shown: Vec<u8>, held: &SecretKey) -> Self {
+        let proof = CertifiedKey::new(vec![shown.into()], for_tls(held));
         Self {
-            protocol: key_protocol(&key.public()),
-            config,
+            protocol: key_protocol(validator),
+            // In TLS 1.2 the key would sign bytes that begin as the client chooses, and so could be made to vote.
+            config: for_http(without_p384(), &[&TLS13], Arc::new(proof.into())),
         }
     }
 
-    pub fn if_asked_by(&self, hello: &ClientHello<'_>) -> Option<Arc<ServerConfig>> {
+    pub(crate) fn if_asked_by(&self, hello: &ClientHello<'_>) -> Option<Arc<ServerConfig>> {
         let is_asked = hello.alpn()?.any(|it| it == self.protocol);
         is_asked.then(|| self.config.clone())
+    }
+}
+
+fn for_tls(key: &SecretKey) -> Arc<dyn SigningKey> {
+    aws_lc_rs::sign::any_eddsa_type(&key.to_der().into()).expect("any 32 bytes are a secret key")
+}
+
+/// Signs vouchers for the gateways that a validator's operator has listed. Anyone may ask for one, since
+/// it is of no use without the gateway's secret key.
+pub(crate) struct Vouching {
+    validator: PublicKey,
+    signer: Box<dyn Signer>,
+    gateways: Vec<PublicKey>,
+}
+
+impl Vouching {
+    pub fn new(key: &SecretKey, gateways: &[PublicKey]) -> Self {
+        let signer = for_tls(key).choose_scheme(&[SignatureScheme::ED25519]);
+        Self {
+            validator: key.public(),
+            signer: signer.expect("that is its scheme"),
+            gateways: gateways
+                .iter()
+                .copied()
+                .filter(PublicKey::is_sound)
+                .collect(),
+        }
+    }
+
+    pub fn vouch_for(&self, gateway: PublicKey) -> Option<Voucher> {
+        self.gateways.contains(&gateway).then_some(())?;
+        let until = UnixTime::now().as_secs() + VOUCHER_LIFE.as_secs();
+        let signature = self.signer.sign(&Voucher::terms(&gateway, until)).ok()?;
+        Some(Voucher {
+            validator: self.validator,
+            gateway,
+            until,
+            signature: Signature(signature.try_into().ok()?),
+        })
     }
 }

@@ -8,8 +8,8 @@ mod tests;
 use std::sync::Arc;
 
 use tidemark_http::{BatchReader, Ports, ServerLimits, Site};
-use tidemark_types::SecretKey;
 use tidemark_types::api::Addresses;
+use tidemark_types::{PublicKey, SecretKey};
 
 use crate::Handle;
 
@@ -19,6 +19,7 @@ pub async fn serve(
     validator: Handle,
     addresses: Option<Addresses>,
     key: Option<SecretKey>,
+    gateways: Vec<PublicKey>,
     threads: usize,
     stop: impl Future<Output = ()>,
 ) {
@@ -26,9 +27,10 @@ pub async fn serve(
         BatchReader::new(validator.clone()),
         validator.clone(),
         addresses,
-        key,
+        key.clone(),
         threads,
-    );
+    )
+    .vouching(key.as_ref(), &gateways);
     let count_busy = move |reason| validator.count_busy(reason);
     tidemark_http::serve(ports, router, ServerLimits::default(), count_busy, stop).await;
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidemark_http::TlsSettings;
+use tidemark_types::PublicKey;
 use tidemark_types::api::Url;
 
 /// Where one validator finds its files, its peers and the anchor log.
@@ -53,6 +54,9 @@ pub struct Config {
     /// The port for TLS and its certificate, if it is to have one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsSettings>,
+    /// The public keys of the gateways that may stand for this validator in TLS.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<PublicKey>,
     /// The anchor log's URL.
     pub anchor: Url,
     /// A `mesh.json` whose URLs this validator publishes, so that a client needs only this
@@ -82,6 +86,7 @@ impl Default for Config {
             api_listen: ([127, 0, 0, 1], 7401).into(),
             anchor: "http://127.0.0.1:7402".into(),
             tls: None,
+            gateways: Vec::new(),
             directory: None,
             threads: None,
             peers: BTreeMap::new(),

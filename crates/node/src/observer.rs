@@ -89,6 +89,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         log,
         api_ports,
         published: Some(addresses),
+        gateways: Vec::new(),
     };
     process.run(terminated())
 }

@@ -94,6 +94,8 @@ pub struct Process {
     pub api_ports: Ports,
     /// The URLs that the API publishes.
     pub published: Option<Addresses>,
+    /// The keys that the API vouches for.
+    pub gateways: Vec<tidemark_types::PublicKey>,
 }
 
 impl Process {
@@ -109,6 +111,7 @@ impl Process {
             handle.clone(),
             self.published,
             setup.key.clone(),
+            self.gateways,
             threads,
             async { _ = stop_serving.await },
         ));

@@ -1,7 +1,7 @@
 //! Lets a validator prove the key that the committee lists for it, in place of a certificate.
 //!
-//! That makes a handshake a fraction of the size, and leaves one signature to check. A proxy or a gateway
-//! has no such key, and shows its certificate as usual. See journal/serving.md.
+//! That makes a handshake a fraction of the size, and leaves one signature to check. A gateway may show
+//! that key's voucher for its own. A proxy shows its certificate as usual. See journal/serving.md.
 
 use std::sync::{Arc, LazyLock};
 
@@ -10,9 +10,11 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
-use tidemark_types::PublicKey;
-use tidemark_types::api::key_protocol;
+use rustls::{
+    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, Error, SignatureScheme,
+};
+use tidemark_types::api::{Voucher, key_protocol};
+use tidemark_types::{PublicKey, decode};
 
 /// A post-quantum exchange would take over a kilobyte each way, to hide votes that are about to be published.
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -44,8 +46,25 @@ struct KeyOrChain {
 }
 
 impl KeyOrChain {
-    fn is_key(&self, shown: &CertificateDer) -> bool {
-        PublicKey::from_der(shown) == Some(self.key)
+    /// The key that is to sign the handshake, and any voucher for it, unless what is shown is a certificate.
+    fn signer(&self, shown: &CertificateDer) -> Option<(PublicKey, Option<Voucher>)> {
+        if PublicKey::from_der(shown) == Some(self.key) {
+            return Some((self.key, None));
+        }
+        let voucher = decode::<Voucher>(shown).ok()?;
+        (voucher.validator == self.key).then_some((voucher.gateway, Some(voucher)))
+    }
+
+    fn check(&self, voucher: &Voucher, now: UnixTime) -> Result<(), CertificateError> {
+        let terms = Voucher::terms(&voucher.gateway, voucher.until);
+        let mut schemes = PROVIDER.signature_verification_algorithms.mapping.iter();
+        let ed25519 = schemes.find(|it| it.0 == SignatureScheme::ED25519);
+        (ed25519.expect("the provider has Ed25519").1[0])
+            .verify_signature(&self.key.0, &terms, &voucher.signature.0)
+            .map_err(|_| CertificateError::BadSignature)?;
+        (now.as_secs() <= voucher.until)
+            .then_some(())
+            .ok_or(CertificateError::Expired)
     }
 }
 
@@ -58,13 +77,14 @@ impl ServerCertVerifier for KeyOrChain {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match self.is_key(shown) {
-            true => Ok(ServerCertVerified::assertion()),
-            false => (self.chains).verify_server_cert(shown, intermediates, name, ocsp, now),
-        }
+        let Some((_, voucher)) = self.signer(shown) else {
+            return (self.chains).verify_server_cert(shown, intermediates, name, ocsp, now);
+        };
+        voucher.iter().try_for_each(|it| self.check(it, now))?;
+        Ok(ServerCertVerified::assertion())
     }
 
-    /// A bare key fails here, since it is no certificate.
+    /// A bare key or a voucher fails here, since it is no certificate.
     fn verify_tls12_signature(
         &self,
         message: &[u8],
@@ -80,11 +100,11 @@ impl ServerCertVerifier for KeyOrChain {
         shown: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        if !self.is_key(shown) {
+        let Some((signer, _)) = self.signer(shown) else {
             return (self.chains).verify_tls13_signature(message, shown, signature);
-        }
+        };
         let algorithms = &PROVIDER.signature_verification_algorithms;
-        verify_tls13_signature_with_raw_key(message, &shown.as_ref().into(), signature, algorithms)
+        verify_tls13_signature_with_raw_key(message, &signer.to_der().into(), signature, algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

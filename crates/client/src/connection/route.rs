@@ -112,6 +112,12 @@ impl Route {
         {
             Ok(socket) => {
                 progress::note_reached(&server, socket.inner().peer_addr()?.ip());
+                // The server's half of the handshake is then acknowledged by ours, which saves a packet.
+                #[cfg(target_os = "linux")]
+                if is_secure {
+                    // Without it, that packet is merely sent.
+                    _ = socket.inner().set_quickack(false);
+                }
                 Ok(MaybeHttpsStream::Http(socket))
             }
             Err(error) if proxy.is_some() => {

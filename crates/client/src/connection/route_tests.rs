@@ -13,6 +13,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{HandshakeKind, ServerConfig};
 use tidemark_types::SecretKey;
+use tidemark_types::api::Voucher;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional, sink};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::tcp::OwnedWriteHalf;
@@ -326,8 +327,15 @@ async fn a_second_connection_resumes_the_first_ones_session_until_the_process_fo
 
 /// A server that shows one key in place of a certificate, and signs with another, or the same.
 async fn key_server(shown: &SecretKey, held: &SecretKey) -> u16 {
-    let signer = rustls::crypto::aws_lc_rs::sign::any_eddsa_type(&held.to_der().into()).unwrap();
-    let proof = CertifiedKey::new(vec![shown.public().to_der().into()], signer);
+    server_showing(shown.public().to_der(), held).await
+}
+
+fn for_tls(key: &SecretKey) -> Arc<dyn rustls::sign::SigningKey> {
+    rustls::crypto::aws_lc_rs::sign::any_eddsa_type(&key.to_der().into()).unwrap()
+}
+
+async fn server_showing(shown: Vec<u8>, held: &SecretKey) -> u16 {
+    let proof = CertifiedKey::new(vec![shown.into()], for_tls(held));
     let config =
         ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()
@@ -358,6 +366,43 @@ async fn a_validator_proves_its_own_key_or_shows_a_trusted_certificate_and_nothi
         let url = format!("https://localhost:{port}").parse().unwrap();
         let mut connector = route.expecting(expected.map(SecretKey::public));
         assert_eq!(connector.call(url).await.is_ok(), is_accepted);
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_is_taken_for_its_validator_only_with_that_ones_unexpired_voucher_for_its_key() {
+    let [ours, other, gateway] = [1, 2, 3].map(|it| SecretKey::from_seed([it; 32]));
+    let now = crate::unix_ms() / 1000;
+    let voucher = |by: &SecretKey, until| {
+        let signer = for_tls(by).choose_scheme(&[rustls::SignatureScheme::ED25519]);
+        let signature = signer
+            .unwrap()
+            .sign(&Voucher::terms(&gateway.public(), until));
+        Voucher {
+            validator: by.public(),
+            gateway: gateway.public(),
+            until,
+            signature: tidemark_types::Signature(signature.unwrap().try_into().unwrap()),
+        }
+    };
+    let (sound, expired) = (voucher(&ours, now + 600), voucher(&ours, now - 1));
+    let mut forged = [voucher(&other, sound.until), expired, sound];
+    forged[0].validator = ours.public();
+    forged[1].until = sound.until;
+    forged[2].gateway = other.public();
+    for (shown, held, is_accepted) in [
+        (sound, &gateway, true),
+        (sound, &other, false),
+        (expired, &gateway, false),
+        (voucher(&other, sound.until), &gateway, false),
+        (forged[0], &gateway, false),
+        (forged[1], &gateway, false),
+        (forged[2], &other, false),
+    ] {
+        let port = server_showing(tidemark_types::encode(&shown), held).await;
+        let url = format!("https://localhost:{port}").parse().unwrap();
+        let mut connector = route("", "", &[]).expecting(Some(ours.public()));
+        assert_eq!(connector.call(url).await.is_ok(), is_accepted, "{shown:?}");
     }
 }
 

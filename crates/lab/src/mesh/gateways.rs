@@ -8,9 +8,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use tidemark_types::SecretKey;
+use tidemark_types::files::write_key;
 
 use super::network::url;
 use super::{Network, Node};
+
+/// The key that a validator's gateways share, beside their settings.
+const KEY_FILE: &str = "gateway.key";
 
 /// One of a validator's gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,7 +64,8 @@ impl Network {
         let file = self.config(validator);
         let mut config: tidemark_node::Config = toml::from_str(&fs::read_to_string(&file)?)?;
         let listen = std::mem::replace(&mut config.api_listen, hidden);
-        let mut tls = config.tls.take();
+        let (mut tls, key) = (config.tls.take(), SecretKey::generate(&mut rand::rng()));
+        config.gateways = vec![key.public()];
         fs::write(&file, toml::to_string(&config)?)?;
         for path in tls
             .iter_mut()
@@ -68,11 +74,13 @@ impl Network {
             *path = PathBuf::from("..").join(&path);
         }
         fs::create_dir_all(file.with_file_name("gateways"))?;
+        write_key(&file.with_file_name("gateways").join(KEY_FILE), &key)?;
         for (number, address) in metrics.enumerate() {
             let config = tidemark_gateway::Config {
                 validator: url(hidden).into(),
                 listen,
                 metrics_listen: Some(address),
+                gateway_key: Some(KEY_FILE.into()),
                 tls: tls.clone(),
                 ..Default::default()
             };

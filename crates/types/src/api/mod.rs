@@ -18,6 +18,7 @@ mod settlement;
 mod status;
 mod submit;
 mod url;
+mod voucher;
 
 pub use addresses::Addresses;
 pub use compact::CompactReply;
@@ -43,6 +44,7 @@ pub use status::{
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 pub use url::Url;
 pub(crate) use url::without_passwords;
+pub use voucher::Voucher;
 
 /// The header in which a request for receipts names all the validators that it is sent to at once,
 /// as in `0,3,7`. It is not a query parameter, because older validators refuse unknown ones.
@@ -64,7 +66,7 @@ pub const BINARY: &str = "application/x-borsh";
 pub const ERA_HEADER: &str = "tidemark-era";
 
 /// What a TLS client lists among its protocols (ALPN), to ask the validator with this key to prove it in
-/// place of a certificate. Any other server ignores it.
+/// place of a certificate. Its gateways may show a [`Voucher`], and any other server ignores it.
 pub fn key_protocol(key: &crate::PublicKey) -> Vec<u8> {
     format!("tidemark-key/{}", const_hex::encode(key.0)).into()
 }
