@@ -28,6 +28,8 @@ const PUSH_PROMISE: u8 = 5;
 /// Flags of a frame of headers.
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
+/// A longer block of headers is taken to add to the cache, and is not looked into.
+const LONGEST_READ_BLOCK: usize = 2 << 10;
 /// The most that an HTTP/1 connection may send while it has a small slot.
 const SMALL_INPUT_BYTES: usize = 2 << 10;
 /// `SETTINGS` and `GOAWAY` make the library visit every request on the connection. A client may send
@@ -42,6 +44,8 @@ pub(crate) struct CountedFrames<R> {
     client: Arc<OpenConnection>,
     backlog: Arc<Backlog>,
     next: Expected,
+    /// As much of that block as has come.
+    block: Vec<u8>,
     /// How much has come since the last headers that may have been cached, or in all if there have been none.
     since_headers: usize,
     /// When the client will again be allowed [`MOST_SETTINGS`] at once.
@@ -53,6 +57,8 @@ enum Expected {
     /// A frame's head, and how much of it has come.
     Head([u8; HEAD_BYTES], usize),
     Payload(usize),
+    /// So many more bytes of a block of headers.
+    Block(usize),
     Http1,
 }
 
@@ -64,6 +70,7 @@ impl<R> CountedFrames<R> {
             client,
             backlog,
             since_headers: 0,
+            block: Vec::new(),
             next: Expected::Preface(PREFACE),
             rested_at: Instant::now(),
         }
@@ -94,11 +101,28 @@ impl<R> CountedFrames<R> {
                 }
                 Expected::Head([a, b, c, kind, flags, ..], filled) if filled + 1 == HEAD_BYTES => {
                     let length = u32::from_be_bytes([0, a, b, c]) as usize;
+                    self.count(kind, length)?;
                     let is_whole_block = kind == HEADERS && flags & !END_STREAM == END_HEADERS;
-                    let may_be_cached = matches!(kind, HEADERS | CONTINUATION | PUSH_PROMISE)
-                        && !(is_whole_block && rest.get(..length).is_some_and(adds_nothing));
-                    self.count(kind, length, may_be_cached)?;
-                    (Expected::Payload(length), rest)
+                    if is_whole_block && (1..=LONGEST_READ_BLOCK).contains(&length) {
+                        (Expected::Block(length), rest)
+                    } else {
+                        if matches!(kind, HEADERS | CONTINUATION | PUSH_PROMISE) {
+                            self.charge_for_headers();
+                        }
+                        (Expected::Payload(length), rest)
+                    }
+                }
+                Expected::Block(left) => {
+                    let (here, rest) = bytes.split_at(left.min(bytes.len()));
+                    self.block.extend(here);
+                    if here.len() < left {
+                        (Expected::Block(left - here.len()), rest)
+                    } else {
+                        if !adds_nothing(&std::mem::take(&mut self.block)) {
+                            self.charge_for_headers();
+                        }
+                        (Expected::Payload(0), rest)
+                    }
                 }
                 Expected::Head(mut head, filled) => {
                     head[filled] = byte;
@@ -109,12 +133,13 @@ impl<R> CountedFrames<R> {
         Ok(())
     }
 
-    fn count(&mut self, kind: u8, length: usize, may_be_cached: bool) -> io::Result<()> {
+    fn charge_for_headers(&mut self) {
+        let bytes = std::mem::take(&mut self.since_headers);
+        self.client.update_slot(|it| it.read_headers(bytes));
+    }
+
+    fn count(&mut self, kind: u8, length: usize) -> io::Result<()> {
         self.since_headers = self.since_headers.saturating_add(HEAD_BYTES + length);
-        if may_be_cached {
-            let bytes = std::mem::take(&mut self.since_headers);
-            self.client.update_slot(|it| it.read_headers(bytes));
-        }
         // A body is only copied.
         let decoded = if kind == DATA { 0 } else { length };
         self.backlog.add_work(FRAME_WORK + decoded);

@@ -132,6 +132,20 @@ async fn a_connection_that_keeps_making_requests_does_not_outgrow_the_budget() {
     poll_on_one_connection(true).await;
 }
 
+#[tokio::test]
+async fn nor_does_one_whose_headers_are_cut_between_two_reads() {
+    let limits = ServerLimits {
+        held_bytes: 256 << 10,
+        ..ServerLimits::default()
+    };
+    let sender = connect(start(Router::new().fallback(async || ()), limits)).await;
+    for length in 0..1000 {
+        let head = Request::get(format!("http://validator/{}", "x".repeat(length)));
+        let sent = sender.clone().send_request(head.body(()).unwrap(), true);
+        sent.expect("it was closed").0.await.unwrap();
+    }
+}
+
 /// Makes 5,000 requests to a server with little memory, each with a new header for the cache, and
 /// reconnects whenever it is asked to.
 /// Every request that is sent must be answered. Returns how often it reconnected.

@@ -15,4 +15,7 @@ It counted a `HEADERS` frame that was split between two reads as caching, and ab
 
 **The second fix** removed the parser. A connection that outgrows its slot while memory is scarce is [asked to reconnect](../../serving.md#slots), and its open requests are still answered.
 
-**Tests.** `a_client_that_keeps_making_requests_loses_none_however_small_the_budget` and `nor_does_one_that_always_has_a_request_open`, in `crates/http/tests/honest_clients.rs`.
+**A third** brought back a smaller parser, since the second made a client that only repeats one request reconnect, which `20459948` did not. A block of up to 2 KiB is put together across reads,
+and is not charged if it adds nothing to the cache. Its first version charged a block that was split, and so repeated the mistake above, although the old test passed.
+
+**Tests.** `a_connection_that_keeps_making_requests_does_not_outgrow_the_budget`, `nor_does_one_whose_headers_are_cut_between_two_reads`, `a_client_that_keeps_making_requests_loses_none_however_small_the_budget` and `nor_does_one_that_always_has_a_request_open`, in `crates/http/tests/honest_clients.rs`.
