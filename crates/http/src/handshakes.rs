@@ -5,8 +5,9 @@
 //! overload. So callers queue, and the queue slows down while the server is behind. It never stops, or
 //! whoever kept the server busy could lock newcomers out.
 //!
-//! The newest caller goes first. In a long queue the oldest is always about to hang up, so serving
-//! that one would fill the server with handshakes that lead to nothing. See journal/storms.md.
+//! Callers go in order, but those that have waited long go after all the others. In a long queue the
+//! oldest is always about to hang up, so serving that one would fill the server with handshakes that lead
+//! to nothing. See journal/storms.md.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,7 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use crate::timers::{HANDSHAKE_GAP, SHORT_BACKLOG};
+use crate::timers::{HANDSHAKE_GAP, LONG_CALL, SHORT_BACKLOG};
 
 /// How many handshakes begin for each thread, before the requests that are ready meanwhile have run.
 const AT_ONCE: u32 = 2;
@@ -26,13 +27,16 @@ const AT_ONCE: u32 = 2;
 /// The callers that wait for a handshake, by their order of arrival.
 #[derive(Default)]
 pub(crate) struct Handshakes {
-    waiting: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+    waiting: Mutex<BTreeMap<Arrival, oneshot::Sender<()>>>,
     arrivals: AtomicU64,
     has_callers: Notify,
 }
 
+/// When a caller came, and a number that tells it from others who came then.
+type Arrival = (Instant, u64);
+
 /// A place in the queue. Dropping it leaves the queue.
-struct Place<'a>(&'a Handshakes, u64);
+struct Place<'a>(&'a Handshakes, Arrival);
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
@@ -44,7 +48,7 @@ impl Handshakes {
     /// Waits for a turn, which [`give_turns`](Self::give_turns) gives.
     pub async fn wait(&self) {
         let (place, (give, turn)) = (
-            Place(self, self.arrivals.fetch_add(1, Relaxed)),
+            Place(self, (Instant::now(), self.arrivals.fetch_add(1, Relaxed))),
             oneshot::channel(),
         );
         self.waiting.lock().insert(place.1, give);
@@ -74,11 +78,11 @@ impl Handshakes {
                 if is_behind && due > now {
                     break;
                 }
-                let Some((_, newest)) = self.waiting.lock().pop_last() else {
+                let Some(next) = self.next(now) else {
                     break;
                 };
                 // One that has just left needs no turn.
-                _ = newest.send(());
+                _ = next.send(());
                 due = (due + gap).min(now + gap);
             }
             match is_held_up {
@@ -86,6 +90,14 @@ impl Handshakes {
                 false => yield_now().await,
             }
         }
+    }
+
+    /// Takes the oldest caller that has not waited long, or else the newest.
+    fn next(&self, now: Instant) -> Option<oneshot::Sender<()>> {
+        let mut waiting = self.waiting.lock();
+        let mut fresh = waiting.range((now - LONG_CALL, 0)..);
+        let arrival = *fresh.next().or(waiting.last_key_value())?.0;
+        waiting.remove(&arrival)
     }
 }
 
@@ -101,16 +113,14 @@ mod tests {
 
     use super::*;
 
-    /// Queues 100 callers, of which only so many stay. Returns those in the order of their turns, and how
-    /// long that took.
-    async fn serve(staying: usize, backlog: Duration) -> (Vec<usize>, Duration) {
-        let (handshakes, order) = (Handshakes::default(), Mutex::new(Vec::new()));
+    /// Queues 100 callers, of which only so many stay. Returns how long it takes to serve those.
+    async fn serve(staying: usize, backlog: Duration) -> Duration {
+        let handshakes = Handshakes::default();
         let call = async |number| {
             let mut turn = pin!(handshakes.wait());
             assert!(turn.as_mut().now_or_never().is_none());
             if number < staying {
                 turn.await;
-                order.lock().push(number);
             }
         };
         let start = Instant::now();
@@ -120,26 +130,32 @@ mod tests {
             () = handshakes.give_turns(|| backlog) => {}
         }
         assert!(handshakes.waiting.lock().is_empty());
-        (order.into_inner(), start.elapsed())
+        start.elapsed()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_backlog_slows_handshakes_and_never_stops_them() {
-        assert_eq!(serve(100, SHORT_BACKLOG).await.1, Duration::ZERO);
-        let slowed = serve(100, Duration::MAX).await.1;
+        assert_eq!(serve(100, SHORT_BACKLOG).await, Duration::ZERO);
+        let slowed = serve(100, Duration::MAX).await;
         assert_eq!(slowed, 99 * HANDSHAKE_GAP);
     }
 
     #[tokio::test(start_paused = true)]
     async fn clients_that_have_left_take_none_of_the_newcomers_share() {
-        let slowed = serve(3, Duration::MAX).await.1;
+        let slowed = serve(3, Duration::MAX).await;
         assert_eq!(slowed, 2 * HANDSHAKE_GAP);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_newest_caller_goes_first() {
-        let (order, _) = serve(100, Duration::MAX).await;
-        assert_eq!(order, Vec::from_iter((0..100).rev()));
+    async fn callers_go_in_order_but_those_that_have_waited_long_go_last_and_newest_first() {
+        let (handshakes, mut callers) = (Arc::<Handshakes>::default(), JoinSet::new());
+        for number in 0..6 {
+            let handshakes = handshakes.clone();
+            callers.spawn(async move { handshakes.wait().map(|()| number).await });
+            sleep(LONG_CALL * 2 / 7).await;
+        }
+        tokio::spawn(async move { handshakes.give_turns(Duration::default).await });
+        assert_eq!(callers.join_all().await, [3, 4, 5, 2, 1, 0]);
     }
 
     #[tokio::test(start_paused = true)]

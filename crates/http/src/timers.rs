@@ -21,6 +21,8 @@ pub const SHORTEST_LIFE: Duration = Duration::from_mins(5);
 pub const SHORT_BACKLOG: Duration = Duration::from_millis(50);
 /// Otherwise each thread begins one this often, which takes about a tenth of its time.
 pub const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
+/// A caller that has queued this long for its handshake may well hang up before its receipt.
+pub const LONG_CALL: Duration = Duration::from_secs(1);
 /// How long a gateway's voucher lasts. A client whose clock is in the wrong time zone still takes it.
 pub const VOUCHER_LIFE: Duration = Duration::from_hours(48);
 /// A queue in front of the uplink that is no longer than this may be only the round trips' jitter.
