@@ -27,10 +27,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::FutureExt;
+use rustix::process::{getpriority_process, setpriority_process};
 use tidemark_http::{Ports, ServerLimits, Site, listen, open_port};
 use tidemark_types::files::read_key;
 use tokio::runtime::Builder;
-use tracing::info;
+use tracing::{info, warn};
 
 pub use self::config::Config;
 use self::following::{Follower, Following};
@@ -40,10 +41,21 @@ use self::reads::Reads;
 use self::upstream::Validator;
 use self::votes::Votes;
 
+/// How far a gateway gives way to a validator on its machine, when the processors are full. Each of its
+/// threads then gets a third as much time as one that votes. See journal/storms.md.
+const NICENESS: i32 = 5;
+
 /// Runs a gateway until `stop` resolves.
 pub fn run(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
+    let nice = getpriority_process(None)? + NICENESS;
     let runtime = Builder::new_multi_thread()
         .worker_threads(config.threads.get())
+        // On Linux this sets one thread's priority. Lowering it needs no privilege.
+        .on_thread_start(move || {
+            if let Err(error) = setpriority_process(None, nice) {
+                warn!(%error, "the gateway will compete with its validator for the processor");
+            }
+        })
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(serve(config, stop));
