@@ -58,6 +58,8 @@ With 64,000 clients on four validators, each filled its 18,976 connections, in a
 
 ## Handshakes
 
+[A later page](storms.md) replaces this rule, and the order of eviction.
+
 A handshake waits until the requests that are ready on its thread have run. While admitted submissions would take over 50 ms to clear, each thread begins only one every 2 ms.
 A client that has hung up meanwhile costs nothing, and one that waits holds no slot.
 
@@ -79,6 +81,6 @@ So a validator signs with its own key, as it already does for anyone who calls i
 - **Only TLS 1.3.** In 1.2 the signed bytes begin with 32 that the client chooses.
 - **The key is that one validator's,** and not any member's. Clients believe a refusal from f + 1, so one validator must not pass for another.
 - **Not for a URL with a password,** which is meant for a proxy.
-- These connections prefer X25519, since what they carry is about to be published.
+- These connections prefer X25519, since what they carry is about to be published. [That preference had no effect.](storms.md#the-packets-of-a-handshake)
 
-A gateway has no key, and still shows its chain.
+Gateways [later got vouchers](storms.md#gateways) after all.

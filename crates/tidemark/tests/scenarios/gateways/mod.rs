@@ -1,6 +1,7 @@
 //! Validators that clients reach only through gateways.
 
 mod faults;
+mod handshakes;
 mod outcomes;
 mod reading;
 mod submitting;
@@ -20,6 +21,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Four validators with so many gateways each, and a trace of lone clients that await their outcomes.
 async fn start(name: &str, epochs: u64, gateways: usize) -> (Mesh, Trace) {
+    start_with(name, epochs, gateways, false).await
+}
+
+async fn start_with(name: &str, epochs: u64, gateways: usize, tls: bool) -> (Mesh, Trace) {
     let spec = Spec {
         validators: 4,
         await_outcomes: true,
@@ -30,6 +35,7 @@ async fn start(name: &str, epochs: u64, gateways: usize) -> (Mesh, Trace) {
     let network = Network::found(&folder, &spec, DEFAULT_SEED, start_ms).unwrap();
     let setup = MeshSetup {
         gateways,
+        tls,
         ..MeshSetup::plain(PROGRAM.into(), folder.join("logs"))
     };
     let mesh = Mesh::start(network, setup).await.unwrap();
