@@ -1,0 +1,126 @@
+# A server in a storm of calls
+
+## The problem
+
+[In the field](crowd-benchmark.md#a-second-trial-in-the-field), a validator finished thousands of handshakes a second, and few led to a receipt. It also evicted live clients, who called again.
+A server's receipts should not fall as calls rise, whatever its clients do.
+
+## A storm on one machine
+
+The example `storm` sends a wave of 2 s to validator 0 of four, in each epoch. Each caller has one connection, from one of 40 addresses, and a round trip of 150 ms for its handshake. It hangs up and calls again whenever a receipt takes 2 s, until the cutoff 9 s later.
+The network came from `tidemark layout --tls --open-projects --scale 0.5`, with `threads = 4`. We made validator 0 short of one thing at a time:
+
+| set-up | how |
+|---|---|
+| starved | one core, shared with two busy loops |
+| two cores | `taskset` |
+| full | 8,000 open files, which leaves 6,976 places |
+| few packets | `tc` lets 14,000 a second pass each way, and drops the rest |
+
+**These were development builds, on 32 cores whose load average was 70 to 180.** Each figure is one run, and equal runs differed by a factor of two or more when starved. Only the large differences mean anything.
+
+## The order of handshakes
+
+Callers queued in order, for up to 5 s. Once the queue was longer than their patience, the server reached each one just as it hung up.
+
+| 16,000 callers, starved | receipts in the first epoch | in the second |
+|---|---|---|
+| before | 2,172; 5,334 | 10,398; 7,554 |
+| newest first, and after the work that waits for the threads | 9,990; 12,342; 8,858; 3,200 | all, in both runs that had one |
+| **in order, but after newer callers once it has waited 0.75 s** | 11,832 | |
+| the same with 1.2 s | 8,485 | |
+
+**Newest first has a cost,** which we saw only after we had chosen it. In a rush that the server can clear, it leaves the first callers waiting to the end.
+
+| 16,000 callers, two cores | receipt p50, p99, ms | calls |
+|---|---|---|
+| before | 1,166, 1,609 | 16,000 |
+| newest first | 463, 2,433; 469, 2,426 | 17,054; 20,035 |
+| in order for 0.75 s | 903, 2,367 | 16,429 |
+| in order for 1.2 s | 911, 1,461 | 16,000 |
+
+We kept 1 s, which leaves an impatient caller another second for its receipt. That value itself was not run.
+
+The old pacing yielded to the tasks on its own thread. But a receipt wakes its task through the runtime's common queue, where tasks also go when a thread has too many. Handshakes now slow to the newcomers' share while that queue holds any.
+This reads a length and not a delay, and so needs no threshold. It was not measured apart from the order. A caller that hangs up now also frees its socket at once, and not at its turn.
+
+**Receipts can still fall as calls rise.** Starved, the server gave 8,000 callers all their receipts within 5 s, and 16,000 only about as many in 9 s. It must accept and close 50,000 calls meanwhile.
+
+### What did not help
+
+The field's machines seemed short of packets, so we tried to shed calls earlier. Both ways are in "Try a window of unfinished handshakes, and a short queue in the kernel".
+
+| 16,000 callers, few packets | receipts in the first epoch |
+|---|---|
+| before | 12,722; 11,832 |
+| newest first | 12,390 |
+| and at most 1,024 unfinished handshakes, beyond the newcomers' share | 11,487 |
+| at most 256 | 10,418 |
+| at most 512, and the kernel drops calls once 256 wait | 11,052 |
+
+What fills is the way in, and nothing that a server does keeps a call off that. Only clients can. The short queue gave 14,003 against 12,342 when starved, which is within the noise.
+
+We ask for a listen backlog of 16,384, and Linux gives `net.core.somaxconn`, which is 4,096 here. We left that, since the server empties it into its own queue, where it can choose.
+
+## A full server
+
+Three things made evictions feed themselves.
+
+1. **A new caller outranked an idle voter** for 0.5 s. Now it ranks below, except for the newest few, so that voters cannot lock newcomers out.
+2. **The largest address lost everything,** down to connections that awaited a receipt, before any other lost an unused one. In the field each of 40 addresses had hundreds. Addresses are now cut down to one level, and a voter counts as an eighth.
+3. **The voter that had been idle longest went first.** That is the one about to vote, so it called again and evicted the next. Now the last to have voted goes first.
+
+| 8,000 callers and 6,976 places | calls in epoch 1, 2, 3 | evicted | of those, awaiting a reply |
+|---|---|---|---|
+| before | 8,004, 3,707, 3,164 | 7,957 | 72 |
+| only the new order of handshakes | 8,006, 3,646, 3,389 | 8,066 | 74 |
+| and the new order of eviction | 8,949, 1,259, 1,254 | 4,578 | 198 |
+
+The least possible is 1,024 calls in an epoch. The cost is in the first epoch, where more honest newcomers were under way than the sixteenth that is kept for them, and its p99 went from 0.5 s to 1.1.
+The three changes were not measured apart. These callers do not wait for outcomes. A crowd that does, and outnumbers the places, must still lose some of those waits.
+
+*Wrong guess:* counting an address's voters and its other connections apart. Behind one address, voters then went before unused connections.
+
+A submitter's connection now counts as unused after 30 s without a new vote, where it was 60. So squatting takes twice as many genuine votes.
+
+The anchor log has the same rules, so a crowd's calls and idle connections go before a reader's open stream. We did not send it a storm. Its validators have no standing of their own there, and on the port for TLS they queue like anyone else.
+
+## The packets of a handshake
+
+The API's profile is flat. X25519 has 7%, Ed25519 under 2%, and no other function over 1.3%. A third or more is the kernel, so we counted packets, with the real client in `bench --workload crowd --tls --validators 4 --scale 0.01`.
+These are the means for a connection's first second, which holds its handshake and its first receipt. The commits between these rows also changed when the client asks for its outcome.
+
+| | packets in, out | bytes in, out |
+|---|---|---|
+| before | 10.9, 8.2 | 2,760, 2,807 |
+| no post-quantum exchange in a hello to a known key | 11.0, 9.3 | 1,989, 1,954 |
+| the server acknowledges a hello by its reply | 10.9, 8.2 | 1,979, 1,905 |
+| no second hello for P-384; the handshake ends in the request's packet | 7.3, 5.5 | 1,424, 1,592 |
+| the client acknowledges by its reply too | **6.4, 5.5** | **1,375, 1,582** |
+
+- *Wrong guess:* [that listing X25519 first](serving.md#a-small-certificate) made both ends choose it. The library ranks the exchanges by itself, so every hello had taken two packets.
+- *A second:* that leaving the post-quantum one out was enough. The server then asked every client to begin again with P-384, which cost a round trip. Our test measured only the hello, and a trace of packets showed it.
+  The server did the same to any other client that lists P-384 and nothing post-quantum. It now offers P-384 only to one that has neither X25519 nor P-256.
+- No session tickets are sent. A close still takes up to seven packets, which we left, since a client now seldom closes.
+- We left the three looks at a new socket and its two options, whose system calls do not show in the profile.
+- Node's `fetch` hangs up after 4 s unless a reply says `Keep-Alive`, so such a client shook hands in every epoch. Replies in HTTP/1.1 now say it.
+
+## Gateways
+
+A gateway's half of a handshake was 2,066 bytes in two packets, where a validator's is 335. Checking the chain also made the benchmark's clients up to 1.5 s late in their first epoch.
+
+| a way to spare the chain | why not, or why |
+|---|---|
+| give the gateway the validator's key | It could then vote. |
+| vouch for whoever asks on loopback | A proxy on that machine passes on anyone's request, and whoever has a voucher can refuse in the validator's name. |
+| a command that writes a voucher to a file | Someone must renew it, so it would have to last for months. |
+| **the validator lists its gateways' keys, and they fetch vouchers** (kept) | A voucher is no secret, and can be short-lived. It gives no more than the TLS key that a gateway holds already. |
+
+That half is now 427 bytes, and a new client's first second takes 5.6 packets and 1,687 bytes out, where it took 6.7 and 3,303.
+
+**Gateways are still dearer than a direct connection.** On two cores, for 16,000 callers and two epochs, a validator alone took 8.7 s of processor time, and with two gateways 10.4. Under `bench --scale 0.4`, which leaves threads idle between requests, it was 0.87 cores against 1.35.
+Both were before vouchers. The difference is spread thin: switching threads, a second HTTP/2 hop, copies, and 5% for checking signatures. We found nothing large to cut, and did not run `--validators 7 --scale 2.8`, for which the machine was too full.
+
+A gateway's threads had the priority of those that vote, and more than the validator's API. They now give way. Two pairs of runs on one core could not tell that from the noise, so it rests on reasoning: with 8 down, every receipt in the mesh waits for the slowest validator.
+
+We did not slow handshakes whenever receipts are slow. The cause may be another machine, and the clients of a failed validator would then wait beside idle processors.
