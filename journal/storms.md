@@ -121,6 +121,7 @@ That half is now 427 bytes, and a new client's first second takes 5.6 packets an
 **Gateways are still dearer than a direct connection.** On two cores, for 16,000 callers and two epochs, a validator alone took 8.7 s of processor time, and with two gateways 10.4. Under `bench --scale 0.4`, which leaves threads idle between requests, it was 0.87 cores against 1.35.
 Both were before vouchers. The difference is spread thin: switching threads, a second HTTP/2 hop, copies, and 5% for checking signatures. We found nothing large to cut, and did not run `--validators 7 --scale 2.8`, for which the machine was too full.
 
-A gateway's threads had the priority of those that vote, and more than the validator's API. They now give way. Two pairs of runs on one core could not tell that from the noise, so it rests on reasoning: with 8 down, every receipt in the mesh waits for the slowest validator.
+A gateway's threads had the priority of those that vote, and more than the validator's API. They now give way as far as that API does, by a niceness of 2. This rests on reasoning: with 8 down, every receipt in the mesh waits for the slowest validator.
+We first tried 5, which two pairs of runs on one core could not tell from none. Two fault tests then failed, on a machine with a load average of 190 where they had no priority. A like benchmark failed there with or without it, so that proves little, but a gateway may well have such neighbours.
 
 We did not slow handshakes whenever receipts are slow. The cause may be another machine, and the clients of a failed validator would then wait beside idle processors.

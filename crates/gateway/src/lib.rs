@@ -41,9 +41,9 @@ use self::reads::Reads;
 use self::upstream::Validator;
 use self::votes::Votes;
 
-/// How far a gateway gives way to a validator on its machine, when the processors are full. Each of its
-/// threads then gets a third as much time as one that votes. See journal/storms.md.
-const NICENESS: i32 = 5;
+/// How far a gateway gives way to a validator on its machine, when the processors are full. That is as far
+/// as the validator's own API does, whose work it takes over. See journal/storms.md.
+const NICENESS: i32 = 2;
 
 /// Runs a gateway until `stop` resolves.
 pub fn run(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
