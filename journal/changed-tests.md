@@ -227,3 +227,7 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `a_backlog_slows_handshakes_and_never_stops_them`, `clients_that_have_left_take_none…` | The first handshake no longer waits, so *n* take *n* − 1 gaps. | As exact, and the same rate. |
 | `no_cache_may_keep_a_reply…`, `requests_for_nobody_for_too_many_or_far_ahead…` | One more assertion each. | Stricter. The second pins the false `not_final` that the scene `far-behind` found. |
 | `a_fleet_waits_for_a_fate_through_an_outage_of_every_server` | It was new. Its outage began so early that the epoch was void, and now begins at 40%. | The first form went against D105. It still demands `backed`. |
+| `a_storm_of_handshakes_ends_by_itself`, and the failover's model | The model says when each handshake ends, which the client now goes by. | The same limits. That test's queue lies before the handshake, as its comment always said. |
+| `a_long_outage_gets_one_round_of_each_vote…` | A first vote makes 54 asks at most. | Stricter than it had become. It is still **weaker** than the 10 of `20459948`. |
+| TypeScript's tests of an overloaded and of a busy mesh, again | The first ten votes make 21 asks and up to 95. | Restored: `20459948` had 25 and 95. |
+| `the_newest_caller_goes_first` | It was new, and went with that order. | Rightly deleted. `callers_go_in_order_but_those_that_have_waited_long…` pins the order that replaced it. |

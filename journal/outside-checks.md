@@ -106,3 +106,16 @@ These ran on the release build of "Record the second trial in the field, and wha
 
 The new scenes of gateways, summaries, repeats, racing followers and absent newcomers were first played on that build too, and two needed mending. `summary` started its fleet at a validator that published no directory.
 In `gateway-lying` the fleet never asked the one liar, so the liar is now another in each epoch.
+
+## With the first of those cures
+
+These ran on dev builds, with `--waves`.
+
+| build | run | seed | result |
+|---|---|---|---|
+| "Make --wait wait for what it promises, and refuse a hopeless vote before holding it" | 191 scenes | 6101 | 170 passed, and nine must fail. **Twelve are void** |
+| | 74 scenes, with gateways that are killed | 6102 | 71 passed. **Three are void** |
+| "Count the rule's lines" | 28 scenes, with those twelve among them | 6101 | All passed |
+
+The void runs were three of `room` and twelve of `outage`. They broke B22, D9, D79 or D106, and each of those is about time. None lost a receipt or gave a wrong answer.
+Other work had used up the machine's memory, so that the kernel was killing processes. Every violation that the reports date fell within those 41 s, and in each run the checker's own timer ran 4 to 18 s late.
