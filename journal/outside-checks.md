@@ -7,7 +7,7 @@
 It ran on the release build of `fa58f836`, on one 32-core machine. Three small changes to the fleet's store and to Python's `close` came later, and no run here covers them.
 Each run in the table was played once. All but `hostile.js` overlapped with others.
 
-**Inside the fault model, no run lost a receipt, showed two batches for an epoch, or gave a wrong result. One broke D79.** Open bugs break [many more promises](#broken).
+**Inside the fault model, no run lost a receipt, showed two batches for an epoch, or gave a wrong result. One broke D79.** Open bugs broke many more promises.
 
 | run | seed | result |
 |---|---|---|
