@@ -60,6 +60,10 @@ won, and our wrong guesses.
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1. The budget has since gone |
 | [spreading.md](spreading.md) | clients that spread, and share what they learn |
 | [one-rule.md](one-rule.md) | one rule of failover in the client, in place of the budget and the survey |
+| [one-handshake.md](one-handshake.md) | a client in a crowd bears with a validator that is probably at work, and ends needless calls |
+| [patient-outcomes.md](patient-outcomes.md) | why a crowd's outcomes wait on the connections that it has, and take turns at the anchor log |
+| [storms.md](storms.md) | a server in a storm of calls: the order of handshakes and evictions, and vouchers for gateways |
+| [client-packets.md](client-packets.md) | every packet of a lone client's epoch, and why a receipt does not fit one |
 | [gateways.md](gateways.md) | a keyless front that the validator need not know of or trust |
 | [serving.md](serving.md) | what a lone client costs a server: wake-ups, slots, handshakes and a small certificate |
 | [uplink.md](uplink.md) | one order for the uplink, with no stated rate |
@@ -140,6 +144,7 @@ won, and our wrong guesses.
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [waves.md](waves.md) | waves and fleets in the benchmark |
 | [crowd-benchmark.md](crowd-benchmark.md) | lone clients, TLS and limited uplinks in the benchmark |
+| [where-the-time-goes.md](where-the-time-goes.md) | each phase of an epoch in the field, beside the hardware's limit |
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [figures-with-the-gate.md](figures-with-the-gate.md) | all figures from before bundles and the waiting room |
