@@ -30,7 +30,7 @@ There were no pings, settings or window updates. Only 5 and 6 can go.
 | **and on a new connection too** | 3.04, 3.04 | **8.08, 6.09** |
 
 The last column already has the shorter handshake. The request goes with the votes if the caller awaited its last outcome. In a large crowd it also goes with a client's first votes.
-A wrong guess costs one statement. The server is unchanged, so gateways and older clients need nothing.
+A wrong guess costs one statement. The server is unchanged, so older clients need nothing. Through a gateway we counted the same: 3.04 and 3.06.
 
 *Wrong guess:* that two requests which are queued together leave together. `h2` ends a write with any body of 256 bytes or more, and three votes have 341. So the short request must be first.
 *Wrong guess:* that a new connection would save two packets as well. There the request had carried the receipt's acknowledgement.
@@ -54,5 +54,7 @@ Each is one run, and the second build has other changes too, none of them to thi
 |---|---|---|---|
 | before | 333 µs | 1.99 | 2,530 |
 | with the request beside the votes | 315 µs | 1.79 | 2,423 |
+
+With 400 clients, `strace -c` counted 11.9 system calls of the API's threads for each client and epoch before, and 9.5 after. Reads fell from 2.45 to 1.44, and the rest of the gain is waking threads. Writes stayed at 2.5. Those include the benchmark's readers.
 
 The API's profile is flat: 38% in the kernel, of which nearly half is switching threads, 10% in `h2` and `hyper`, 6% each in copying, in `tokio` and in allocating, 5% in TLS, 5% in routing and header maps, and 7% in our own code.

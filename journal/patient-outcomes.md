@@ -35,6 +35,19 @@ A *member* of a crowd is a lone client that has voted among 50,000 or more. Read
   *Wrong guess:* that a fresh receipt could stand in for the log's word that no rescue has happened. A committee that a last resort has replaced may go on giving receipts, and could then
   show its replaced batches for longer than 20 s. That design is in "Only put off a crowd's calls to the anchor log".
 
+## Measured
+
+`tidemark bench --workload crowd --tls --spread --validators 7 --scale 1.4 --epochs 7 --faulty 3:frozen --at-crest 1 --back-at-crest 3` gives 56,000 clients an outage of two epochs. We counted their calls in a network namespace.
+Each row is one run, on 32 cores that had over six times as many busy threads. **Both loads ran up to 30 or 40 s late,** and the second build also has the new failover of votes. So these show little but the calls to the log. Both audits were clean.
+
+| | calls to the log | the most in 6 s | calls to validators | outcome p99 | waits that the load gave up, 36 s after the cutoff |
+|---|---|---|---|---|---|
+| before | 63,512 | 20,698 | 381,689 | 26 s | 0 |
+| after | 31,658 | 6,180 | 448,801 | 32 s | 2,131 |
+
+We take the last column to be the price of the turns: the batch was 18 s late, and a turn at a validator and one at the log can add 32 s. We did not trace those clients.
+`crates/client/tests/hostile/crowds.rs` has exact counts for one client.
+
 ## What it costs
 
 - A validator that gives receipts and withholds outcomes delays them by 12 to 18 s, where it was 2 to 4. So does a dead one, for a client that does not vote again.
