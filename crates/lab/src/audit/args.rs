@@ -8,7 +8,6 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 use tidemark_client::Client;
-use tidemark_types::SubmitterId;
 
 use super::{Figures, Violation};
 use crate::authority::read_directory;
@@ -64,11 +63,12 @@ impl Args {
                 .iter()
                 .map(|sent| sent.claim.submitter)
                 .collect();
-            let registry = (0..record.genesis.charter().submitters.len() as u32).map(SubmitterId);
-            record
-                .conditions
-                .other_submitters
-                .extend(registry.filter(|id| !played.contains(id)));
+            let entries = record
+                .batches
+                .iter()
+                .flat_map(|it| it.entries.iter().flatten());
+            let listed = BTreeSet::from_iter(entries.map(|it| it.claim.submitter));
+            (record.conditions.other_submitters).extend(listed.difference(&played));
         }
 
         let report = AuditReport {
