@@ -79,6 +79,18 @@ fn a_summary_that_was_only_saved_again_is_the_same_summary() {
 }
 
 #[test]
+fn a_slip_in_a_summarys_json_is_not_blamed_on_its_hash() {
+    let network = Network::founded();
+    let desk = &network.outsider;
+    desk.run("genesis --summary summary.json");
+    desk.write(
+        "slip.json",
+        desk.read("summary.json").replace("\n}", ",\n}"),
+    );
+    desk.refuses("genesis slip.json", "trailing comma");
+}
+
+#[test]
 fn a_vote_under_an_edited_genesis_gets_no_receipt() {
     let network = Network::founded();
     let (desk, _servers) = (&network.outsider, network.start());

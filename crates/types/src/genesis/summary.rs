@@ -50,9 +50,11 @@ impl Genesis {
     pub fn from_json(text: &str) -> Result<Self, String> {
         /// No summary is longer, so a large genesis is parsed only once.
         const LONGEST: usize = 1 << 20;
-        let is_summary = text.len() <= LONGEST
-            && serde_json::from_str::<serde_json::Value>(text)
-                .is_ok_and(|it| it.get("genesis").is_some() && it.get("coin").is_some());
+        let is_summary = text.len() <= LONGEST && {
+            let json: serde_json::Value =
+                serde_json::from_str(text).map_err(|it| it.to_string())?;
+            json.get("genesis").is_some() && json.get("coin").is_some()
+        };
         let genesis = match is_summary {
             true => serde_json::from_str(text).map(Self::from_summary),
             false => serde_json::from_str(text).map(Self::trusted),
