@@ -28,7 +28,10 @@ export interface MeshOptions {
   patienceMs?: number;
   /** For how long after the next epoch has ended a batch still passes as the latest. By default, 0. */
   maxLagMs?: number;
-  /** The longest batch, genesis or page of amendments to take from a server. By default, 16 MiB. */
+  /**
+   * The longest batch, genesis or page of amendments to take from a server. By default, 16 MiB.
+   * A client that has a summary allows the genesis more, for the keys and projects that the summary counts.
+   */
   maxReplyBytes?: number;
 }
 

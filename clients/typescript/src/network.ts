@@ -25,6 +25,8 @@ export class Network {
   readonly provedBy: string;
   /** The genesis hash, which is the network's identity. */
   readonly hash: string;
+  /** How many submitters the genesis has. */
+  readonly foundingKeys: number;
   #eras: Eras;
   #crowd: { voters: number; epoch: number };
 
@@ -33,22 +35,21 @@ export class Network {
     try {
       const json = typeof genesis === "string" || isBytes(genesis) ? JSON.parse(textOf(genesis)) : genesis;
       this.isWhole = F.field(json, "genesis") === undefined;
-      let voters: number;
       if (this.isWhole) {
         const encoding = F.encodeUntrusted(F.charter, json, "genesis");
         [this.genesis, this.hash] = [F.charter.decode(encoding), F.tagged("genesis", encoding)];
-        [this.provedBy, voters] = [this.hash, this.genesis.submitters.length];
+        [this.provedBy, this.foundingKeys] = [this.hash, this.genesis.submitters.length];
       } else {
         const encoding = F.encodeUntrusted(F.summary, json, "summary");
         const { genesis: hash, submitters, ...rest } = F.summary.decode(encoding);
         [this.genesis, this.hash] = [{ ...rest, submitters: [], described: [], assignments: [] }, hash];
-        [this.provedBy, voters] = [F.summaryHash(encoding), submitters];
+        [this.provedBy, this.foundingKeys] = [F.summaryHash(encoding), submitters];
         const isIntact = F.field(json, "summary_hash") === this.provedBy;
         ensure(isIntact, "The summary was changed after it was written: get a new copy.");
       }
       ensure(this.genesis.epoch_ms > 0, "Its epochs have no length.");
       this.#eras = Eras.founding(this.genesis, this.hash);
-      this.#crowd = { voters, epoch: -1 };
+      this.#crowd = { voters: this.foundingKeys, epoch: -1 };
     } catch (error) {
       // The parser would quote the text, which may be a key file that was given by mistake.
       const why = error instanceof SyntaxError ? "It is not JSON." : (error as Error).message;

@@ -11,6 +11,10 @@ import { Sharing } from "./sharing.js";
 import { fetchNetwork } from "./start.js";
 import type { BatchHeader, Charter, Project } from "./types.js";
 
+/** Room in a genesis for a project with the longest name, or for a key with about twenty assignments. */
+const RECORD_BYTES = 200;
+const MOST_REGISTRY_BYTES = 256 << 20;
+
 type Change = { projects: Project[]; submitters: { submitter: number; key: string | null; projects: number[] }[] };
 
 /** `voters` is how many submitters may vote on it, leaving out the revoked. */
@@ -80,7 +84,8 @@ export class Registry {
     const { network, patienceMs, maxReplyBytes } = this.#mesh;
     if (network.isWhole) return network.genesis;
     const fetch = async (signal: AbortSignal) => {
-      const options = { patienceMs, maxReplyBytes, signal };
+      const records = RECORD_BYTES * (network.foundingKeys + network.genesis.projects);
+      const options = { patienceMs, maxReplyBytes: maxReplyBytes + Math.min(records, MOST_REGISTRY_BYTES), signal };
       this.#whole = (await fetchNetwork("genesis", network.hash, this.#mesh.urls(), options)).genesis;
     };
     if (!this.#whole) await this.#downloads.join("genesis", signal, fetch);

@@ -68,6 +68,19 @@ test("a reader with no validators believes no server's number, and fetches the g
   expect(asked(servers, /^genesis/)).toHaveLength(1);
 });
 
+test("a genesis may be as long as the summary's counts need, and no longer", async () => {
+  const keys = Array.from({ length: 2000 }, (_, at) => at.toString(16).padStart(64, "0"));
+  const large = new History({ ...genesis, submitters: keys, assignments: keys.map(() => [0, 1, 2]) }).agree(HASH);
+  const counted = withHash({ ...rest, genesis: large.network.hash, submitters: keys.length });
+  const padded = (json: string) => (json.includes('"assignments"') ? json + " ".repeat(1 << 20) : json);
+  const list = async (handler: Handler) => {
+    const servers = urls(await serveAll(handler));
+    return new Client({ genesis: counted, servers, maxLagMs: 1e9, maxReplyBytes: 1 << 16 }).projects();
+  };
+  expect((await list(telling(large))).map((it) => it.voters)).toEqual([2000, 2000, 2000]);
+  await expect(list(telling(large, padded))).rejects.toMatchObject({ reasons: [{ code: "too_long" }] });
+});
+
 test("a summary is proved only by its own hash, although it names the genesis's", async () => {
   const forged = withHash({ ...summary, validators: summary.validators.slice(0, 4) });
   const [liar] = await serveAll((_, response) => response.end(JSON.stringify(forged)));
