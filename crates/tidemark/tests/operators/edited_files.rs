@@ -1,5 +1,7 @@
 //! A client's files, changed by hand. A vote then fails, or is the same vote: it never becomes another.
 
+use std::time::{Duration, SystemTime};
+
 use serde_json::{Value, json};
 
 use crate::desk::{Desk, error_of};
@@ -35,7 +37,7 @@ const VOTE: &str =
 
 #[test]
 fn a_summary_with_any_field_edited_or_left_out_is_refused() {
-    let network = Network::founded_with(std::time::SystemTime::now(), " --compute-time 4s");
+    let network = Network::founded_with(SystemTime::now(), " --compute-time 4s");
     let desk = &network.outsider;
     desk.run("genesis --summary summary.json");
     let summary = read(desk, "summary.json");
@@ -108,6 +110,18 @@ fn a_vote_under_an_edited_genesis_gets_no_receipt() {
     desk.run(VOTE);
 }
 
+/// After the first epochs, a client believes refusals only beside a header that verifies.
+#[test]
+fn an_edited_genesis_is_named_as_the_cause_in_an_older_network() {
+    let network = Network::founded_for(SystemTime::now() - Duration::from_secs(20));
+    let (desk, _servers) = (&network.outsider, network.start());
+    let mut genesis = read(desk, "genesis.json");
+    genesis["projects"] = json!(11);
+    write_edited(desk, &genesis);
+    let error = error_of(&mut desk.command(VOTE));
+    assert!(error.contains("have another genesis"), "{error}");
+}
+
 #[test]
 fn a_server_that_gives_no_summary_is_named_as_such() {
     let network = Network::founded();
@@ -116,7 +130,9 @@ fn a_server_that_gives_no_summary_is_named_as_such() {
     let shown = desk.json("genesis");
     let hash = shown["summary_hash"].as_str().unwrap();
     let read = format!("batch --mesh http://{server}/v1 --network {hash}");
-    desk.refuses(&read, "give the genesis's hash");
+    // The anchor log writes in the outsider's folder.
+    let reader = Desk::new(desk.folder.parent().unwrap(), "reader");
+    reader.refuses(&read, "give the genesis's hash");
 }
 
 #[test]
