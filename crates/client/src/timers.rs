@@ -32,7 +32,7 @@ pub(crate) const LONGEST_RESEND: Duration = Duration::from_secs(2);
 
 /// How long a connection attempt, a keep-alive ping or a read may go unanswered.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a ping may go unanswered before a new connection is tried.
+/// How long a ping may go unanswered before a new connection, or another validator, is tried.
 pub(crate) const PONG: Duration = Duration::from_secs(1);
 /// How long all of a connection's requests may fail before another way to the server is sought. That
 /// doubles each time, up to the longest, which is less than a usual epoch.

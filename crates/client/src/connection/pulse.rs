@@ -34,6 +34,7 @@ pub(super) struct Pulse {
     pub heard: AtomicUsize,
     /// A request is overdue, and nothing has come since it was sent.
     pub has_doubt: Notify,
+    has_pong: Notify,
     pub has_ended: AtomicBool,
     /// Whether the last request was that of a [crowd's member](super::InCrowd).
     pub is_in_crowd: AtomicBool,
@@ -100,6 +101,12 @@ impl Pulse {
         Expectation(self.clone())
     }
 
+    pub async fn until_pong(&self) {
+        let pong = self.has_pong.notified();
+        self.has_doubt.notify_one();
+        pong.await;
+    }
+
     pub fn abandon(&self) {
         self.is_abandoned.store(true, Relaxed);
         self.is_needed.notify_one();
@@ -139,6 +146,7 @@ impl Pulse {
                     biased;
                     _ = poll_fn(|it| pinger.lock().pings.poll_pong(it)) => {
                         pinger.lock().behind = None;
+                        self.has_pong.notify_waiters();
                         self.arrived_bytes.fetch_max(sent, Relaxed);
                     }
                     () = self.until_silent_for(longest) => return,

@@ -2,13 +2,15 @@
 //!
 //! A *call* is a try that still waits for its TLS handshake. That costs a validator more packets than a vote
 //! does, and in a wave those packets are what makes everyone wait. So a member of a crowd bears with a validator
-//! that is probably at work, and ends each call as soon as it is of no use. See journal/one-handshake.md.
+//! that is probably at work, and ends each call as soon as it is of no use. If its receipts have lately been slow,
+//! it pings its validator before it leaves, and waits longer for one that answers. See journal/one-handshake.md.
 
+use futures_util::FutureExt;
 use futures_util::future::AbortHandle;
 use tokio::time::Instant;
 
 use super::{Call, Errand, Experience, Failover, ReplySummary, Try};
-use crate::timers::{BRIEF_CALL, LONGEST_HOLD, MOVING, OWN_TIME, POLL};
+use crate::timers::{BRIEF_CALL, LONGEST_HOLD, MOVING, OWN_TIME, POLL, PONG};
 
 impl Failover {
     /// Notes that the last try waits for a handshake. One that tests a validator in doubt, or that the
@@ -30,13 +32,17 @@ impl Failover {
         }
     }
 
-    /// When to tend the calls next, if there are any.
-    pub(super) fn tends_calls_at(&self, now: Instant) -> Option<Instant> {
-        let first_end = self.calls().map(|it| it.ends_at).min()?;
-        Some(first_end.min(now + POLL))
+    /// When to tend the calls and pings next, if there are any.
+    pub(super) fn tends_calls_at(&self, experience: &Experience, now: Instant) -> Option<Instant> {
+        let next = |it: &Try| match (&it.call, &it.ping) {
+            (Some(call), _) => Some(call.ends_at.min(now + POLL)),
+            (_, Some(_)) => Some(now + POLL),
+            _ => self.pings_at(it, experience),
+        };
+        self.awaited().filter_map(next).min()
     }
 
-    /// Notes the handshakes that are done, and ends the calls that have had their time or are needless.
+    /// Pings if it is time, notes the handshakes that are done, and ends the calls that have had their time or are needless.
     pub(super) fn tend_calls(
         &mut self,
         errand: &impl Errand,
@@ -44,7 +50,15 @@ impl Failover {
         now: Instant,
     ) {
         let mut has_reached_one = false;
-        for it in &mut self.tries {
+        for place in 0..self.tries.len() {
+            let pings_at = self.pings_at(&self.tries[place], experience);
+            let it = &mut self.tries[place];
+            if pings_at.is_some_and(|at| at <= now) {
+                it.ping = Some(errand.ping(it.validator));
+            }
+            if (it.ping.take_if(|ping| ping.now_or_never().is_some())).is_some() {
+                it.ponged_at = Some(now);
+            }
             match it.call.take().filter(|_| it.heard.is_none()) {
                 Some(mut call) if !errand.needs_handshake(it.validator) => {
                     (call.handle, it.is_reached, has_reached_one) = (None, true, true);
@@ -74,8 +88,16 @@ impl Failover {
         }
         let is_own = it.asked_at == self.started_at && !experience.doubts(it.validator);
         let spare = (self.cutoff_at - it.asked_at).saturating_sub(MOVING);
-        (is_own && experience.is_crowded())
-            .then(|| it.asked_at + spare.clamp(LONGEST_HOLD, OWN_TIME))
+        let usual = it.asked_at + spare.clamp(LONGEST_HOLD, OWN_TIME);
+        let earned = |at| Instant::min(at + OWN_TIME, it.asked_at + experience.trust());
+        (is_own && experience.is_crowded()).then(|| usual.max(it.ponged_at.map_or(usual, earned)))
+    }
+
+    /// When to ping a validator that an answer would earn more time.
+    fn pings_at(&self, it: &Try, experience: &Experience) -> Option<Instant> {
+        let most = (it.asked_at + experience.trust()).min(self.round_ends_at(experience));
+        let until = self.counts_on(it, experience).filter(|&at| at < most)?;
+        (it.heard.is_none() && it.call.is_none() && it.ping.is_none()).then(|| until - PONG)
     }
 
     fn calls(&self) -> impl Iterator<Item = &Call> {

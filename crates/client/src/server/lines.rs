@@ -7,6 +7,8 @@
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, select_all};
 use tidemark_types::PublicKey;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -67,6 +69,11 @@ impl Lines {
 
     pub fn is_established(&self) -> bool {
         self.main.iter().any(Connection::is_established)
+    }
+
+    pub fn ping(&self) -> BoxFuture<'static, ()> {
+        let pings = self.main.iter().map(|it| Box::pin(it.ping()));
+        Box::pin(select_all(pings).map(drop))
     }
 
     pub fn open(&self) -> usize {

@@ -22,6 +22,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use futures_util::future::BoxFuture;
 use hyper::Uri;
 use hyper::header::HeaderValue;
 use serde::de::DeserializeOwned;
@@ -174,6 +175,11 @@ impl Server {
     /// Whether a submission must wait for a TLS handshake.
     pub(crate) fn needs_handshake(&self) -> bool {
         self.0.submissions.scheme_str() == Some("https") && !self.0.lines.is_established()
+    }
+
+    /// Ends when it has answered a ping, on a connection on which it owes us a receipt.
+    pub(crate) fn ping(&self) -> BoxFuture<'static, ()> {
+        self.0.lines.ping()
     }
 
     /// Closes its connections, once the requests that are under way have ended.

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_types::ValidatorSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::liars::{HOME, newcomer};
-use super::mesh::{EPOCH, Mesh, Record, Response, Visit, committee, ms};
+use super::mesh::{EPOCH, Figures, Mesh, Record, Response, Visit, committee, ms};
 use crate::experience::Experience;
 
 fn member(seed: u64) -> Arc<Mutex<Experience>> {
@@ -98,4 +98,66 @@ async fn a_client_that_was_served_late_in_a_jam_mostly_stays_where_it_is() {
         moved += usize::from(vote(&experience, 8_000, slow).await.asked[0] != served_by);
     }
     assert!(moved < 200 / 5, "{moved}");
+}
+
+/// The second votes of clients whose first receipts took `first_ms`.
+async fn second_votes(first_ms: u64, second: fn(usize) -> Response) -> Vec<Record> {
+    let mut records = Vec::new();
+    for experience in (0..50).map(member) {
+        let mut places = 0..;
+        let mesh = Mesh::new(move |visit| match visit.epoch() {
+            0 => Response::Receipt(ms(first_ms)),
+            _ => second(places.next().unwrap()),
+        });
+        let (mesh, next_at) = (mesh.with_handshakes(), Instant::now() + EPOCH);
+        let vote = || mesh.request_to(ValidatorSet::EMPTY, HOME, &experience);
+        vote().await;
+        sleep_until(next_at).await;
+        records.push(vote().await);
+    }
+    records
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_slow_receipt_a_client_waits_longer_but_only_for_a_validator_that_answers_pings() {
+    let slow = second_votes(3_000, |_| Response::Receipt(ms(8_000))).await;
+    assert!(slow.iter().all(|it| it.asked.len() == 1));
+    let frozen = second_votes(3_000, |place| match place {
+        0 => Response::Hang,
+        _ => Response::Receipt(ms(0)),
+    });
+    assert!(Figures::of(&frozen.await).worst < ms(4_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_quick_receipt_a_proxy_that_answers_pings_hides_no_frozen_validator() {
+    let records = second_votes(300, |place| match place {
+        0 => Response::Receipt(100 * EPOCH),
+        _ => Response::Receipt(ms(0)),
+    });
+    assert!(Figures::of(&records.await).worst < ms(4_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_that_earn_time_with_a_slow_receipt_and_with_pings_make_no_vote_late() {
+    let records = second_votes(5_000, |place| match place {
+        ..8 => Response::Receipt(100 * EPOCH),
+        _ => Response::Receipt(ms(0)),
+    });
+    assert!(Figures::of(&records.await).worst < EPOCH);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overdue_receipts_move_few_clients_in_an_epoch_and_most_in_the_end() {
+    let (mut soon, mut ever) = (0, 0);
+    for experience in (0..200).map(member) {
+        let mut firsts = Vec::new();
+        for _ in 0..20 {
+            let record = vote(&experience, 11_000, |_, _| Response::Receipt(ms(2_100)));
+            firsts.push(record.await.asked[0]);
+        }
+        soon += usize::from(firsts[2] != firsts[0]);
+        ever += usize::from(firsts.iter().any(|it| *it != firsts[0]));
+    }
+    assert!(soon < 200 / 5 && ever > 200 * 4 / 5, "{soon} {ever}");
 }

@@ -24,6 +24,7 @@ const CLIENTS: u32 = 5_000;
 const SYN: u32 = 1;
 const HELLO: u32 = 4;
 const FINISH: u32 = 5;
+const PING: u32 = 2;
 const VOTE: u32 = 7;
 /// How often a kernel sends a SYN again.
 const RESEND: Duration = Duration::from_secs(1);
@@ -165,6 +166,15 @@ impl Errand for Vote {
 
     fn time_to_cutoff(&self) -> Duration {
         (self.world.began_at + EPOCH * (self.epoch as u32 + 1)) - Instant::now()
+    }
+
+    fn ping(&self, validator: ValidatorId) -> BoxFuture<'static, ()> {
+        let world = self.world.clone();
+        let answered_at = world.send(validator, PING) + round_trip(self.beside, validator);
+        Box::pin(async move {
+            sleep_until(answered_at).await;
+            world.unless_frozen(validator).await;
+        })
     }
 
     fn needs_handshake(&self, validator: ValidatorId) -> bool {
