@@ -120,7 +120,7 @@ async fn second_votes(first_ms: u64, second: fn(usize) -> Response) -> Vec<Recor
 
 #[tokio::test(start_paused = true)]
 async fn after_a_slow_receipt_a_client_waits_longer_but_only_for_a_validator_that_answers_pings() {
-    let slow = second_votes(3_000, |_| Response::Receipt(ms(8_000))).await;
+    let slow = second_votes(3_000, |_| Response::Receipt(ms(5_500))).await;
     assert!(slow.iter().all(|it| it.asked.len() == 1));
     let frozen = second_votes(3_000, |place| match place {
         0 => Response::Hang,
@@ -139,12 +139,12 @@ async fn after_a_quick_receipt_a_proxy_that_answers_pings_hides_no_frozen_valida
 }
 
 #[tokio::test(start_paused = true)]
-async fn liars_that_earn_time_with_a_slow_receipt_and_with_pings_make_no_vote_late() {
+async fn liars_that_earn_time_with_a_slow_receipt_and_with_pings_cannot_lengthen_the_round() {
     let records = second_votes(5_000, |place| match place {
         ..8 => Response::Receipt(100 * EPOCH),
         _ => Response::Receipt(ms(0)),
     });
-    assert!(Figures::of(&records.await).worst < EPOCH);
+    assert!(Figures::of(&records.await).worst <= ms(6_000 + 3 * 230));
 }
 
 #[tokio::test(start_paused = true)]
