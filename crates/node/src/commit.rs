@@ -37,7 +37,6 @@ pub trait Sink: Disk<Error: std::error::Error + Send + Sync + 'static> + Send {
 pub struct Committer<'a, S: Sink> {
     shared: &'a CommitState<S>,
     queue: SyncSender<SyncGroup<S>>,
-    held: Option<SyncGroup<S>>,
 }
 
 struct CommitState<S> {
@@ -73,7 +72,7 @@ pub fn with_committer<S: Sink, T>(
             keep_freed_pages();
             shared.sync_in_groups(&waiting)
         })?;
-        let driven = drive(Committer { shared, queue, held: None });
+        let driven = drive(Committer { shared, queue });
         syncer
             .join()
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
@@ -85,38 +84,17 @@ impl<S: Sink> Committer<'_, S> {
     /// Syncs and releases a step, now or later, but after every step before it. After an error the
     /// driver must stop.
     pub fn commit(&mut self, unsynced: Unsynced, attachment: S::Attachment) -> Result<()> {
-        let step = SyncGroup::of(unsynced, attachment);
-        let Some(mut held) = self.held.take() else {
-            return self.sync(step);
+        let would_stall = unsynced.has_writes() && self.shared.last_sync_was_slow.load(SeqCst);
+        let step = SyncGroup {
+            unsynced,
+            attachments: vec![attachment],
         };
-        let left_over = held.absorb(step);
-        self.sync(held)?;
-        left_over.map_or(Ok(()), |step| self.sync(step))
-    }
-
-    /// Lets a step wait for the next, which must come at once, so that they share a sync and their
-    /// messages share packets. Only one step waits at a time.
-    pub fn commit_with_next(&mut self, unsynced: Unsynced, attachment: S::Attachment) -> Result<()> {
-        if self.held.is_some() || !unsynced.has_writes() {
-            return self.commit(unsynced, attachment);
-        }
-        self.held = Some(SyncGroup::of(unsynced, attachment));
-        Ok(())
-    }
-
-    /// Commits the step that waits for the next, if none will come.
-    pub fn finish(mut self) -> Result<()> {
-        self.held.take().map_or(Ok(()), |step| self.sync(step))
-    }
-
-    fn sync(&mut self, step: SyncGroup<S>) -> Result<()> {
-        let would_stall = step.unsynced.has_writes() && self.shared.last_sync_was_slow.load(SeqCst);
         if !would_stall && self.shared.handed_over.load(SeqCst) == 0 {
             self.shared.finish(step)?;
             return Ok(());
         }
         // A step whose sync fails is never taken off this count, so no later step can overtake it.
-        (self.shared.handed_over).fetch_add(step.attachments.len(), SeqCst);
+        self.shared.handed_over.fetch_add(1, SeqCst);
         self.queue
             .send(step)
             .map_err(|_| anyhow::anyhow!("the disk has failed"))
@@ -160,13 +138,6 @@ impl<S: Sink> CommitState<S> {
 }
 
 impl<S: Sink> SyncGroup<S> {
-    fn of(unsynced: Unsynced, attachment: S::Attachment) -> Self {
-        Self {
-            unsynced,
-            attachments: vec![attachment],
-        }
-    }
-
     /// Merges the steps that are waiting, and those that come while this group can wait. Returns the
     /// first that cannot share its sync.
     fn gather(&mut self, waiting: &Receiver<Self>, times: SyncTimes) -> Option<Self> {

@@ -49,18 +49,16 @@ pub type Question = Box<dyn FnOnce(&Seats<Box<dyn Machine>>) -> QuestionCallback
 /// A function that gives the asker what was read. It is called once that step is on disk.
 pub type QuestionCallback = Box<dyn FnOnce() + Send>;
 
-/// A packet, with the time at which it came, its sender, and the flow-control credit that it holds.
-pub type Delivery = (Instant, Peer, Packet, OwnedSemaphorePermit);
-
 /// What has come since the driver last looked.
 #[derive(Default)]
 pub struct Arrivals {
     pub connected: BTreeSet<Peer>,
     /// The peers that sent something that could not be decoded.
     pub malformed: BTreeSet<Peer>,
-    /// The packets that were left while the driver dozed. They came before all else.
-    pub left: Vec<Delivery>,
-    pub packets: Vec<Delivery>,
+    /// The packets that were left while the driver dozed, each with the time at which it came. They came
+    /// before all else.
+    pub left: Vec<(Instant, Peer, Packet, OwnedSemaphorePermit)>,
+    pub packets: Vec<(Peer, Packet, OwnedSemaphorePermit)>,
     /// The results of jobs, each with the era of the seat that started it.
     pub done: Vec<(u64, Done)>,
     pub news: Vec<ShellInput>,
@@ -86,10 +84,7 @@ struct InboxState {
     doze: Option<Doze>,
     /// The peers whose packets the protocol is ignoring.
     muted: BTreeMap<u64, ValidatorSet>,
-    /// Whether something has come for which the driver must wake.
     pending: bool,
-    /// Whether that is more than packets and calls.
-    is_pressing: bool,
     closed: bool,
 }
 
@@ -100,14 +95,12 @@ impl Inbox {
 
     pub fn packet(&self, from: Peer, packet: Packet, credit: OwnedSemaphorePermit) {
         let mut state = self.state.lock();
-        let now = Instant::now();
-        // A packet must not overtake another, nor the news of its connection.
-        if !state.pending && state.turn.packets.is_empty() && state.leaves(now, from, &packet) {
+        if let Some(now) = state.leaves(from, &packet) {
             state.turn.left.push((now, from, packet, credit));
         } else if !state.closed {
             let can_wait =
                 packet.messages.iter().all(is_routine) && state.wakes_within(PACKET_DELAY);
-            state.turn.packets.push((now, from, packet, credit));
+            state.turn.packets.push((from, packet, credit));
             if !can_wait {
                 self.wake(state);
             }
@@ -225,9 +218,6 @@ impl Inbox {
     pub fn take(&self, deadline: Instant, doze: Option<Doze>) -> Option<Arrivals> {
         let mut state = self.state.lock();
         (state.deadline, state.doze) = (Some(deadline), doze);
-        if tidemark_protocol::sw('i') && state.doze.is_some() && !state.is_pressing {
-            state.pending = !state.leaves_all();
-        }
         self.filled
             .wait_while_until(&mut state, |state| !state.pending, deadline);
         state.deadline = None;
@@ -240,7 +230,6 @@ impl Inbox {
             turn.calls.push(call);
         }
         state.pending = state.closed || state.queued > 0;
-        state.is_pressing = state.pending;
         (!state.closed).then_some(turn)
     }
 
@@ -248,7 +237,6 @@ impl Inbox {
         let mut state = self.state.lock();
         if !state.closed {
             change(&mut state);
-            state.is_pressing = true;
             self.wake(state);
         }
     }
@@ -261,23 +249,14 @@ impl Inbox {
 }
 
 impl InboxState {
-    /// Whether the driver is asleep, and a packet that came then can be left until it wakes.
-    fn leaves(&mut self, came: Instant, from: Peer, packet: &Packet) -> bool {
-        (self.deadline.zip(self.doze.as_mut())).is_some_and(|(deadline, doze)| {
-            let asleep_ms = deadline.saturating_duration_since(came).as_millis() as u64;
-            doze.leaves(from, packet, asleep_ms)
-        })
-    }
-
-    /// Treats what came during the last turn as if the driver had been asleep. Returns whether all of it
-    /// can wait.
-    fn leaves_all(&mut self) -> bool {
-        let mut packets = std::mem::take(&mut self.turn.packets);
-        let is_left = |(came, from, packet, _): &&Delivery| self.leaves(*came, *from, packet);
-        let count = packets.iter().take_while(is_left).count();
-        self.turn.left.extend(packets.drain(..count));
-        self.turn.packets = packets;
-        self.turn.packets.is_empty() && (self.calls.is_empty() || self.wakes_within(CALL_DELAY))
+    /// The time now, if the driver is asleep and this packet can be left until it wakes.
+    fn leaves(&mut self, from: Peer, packet: &Packet) -> Option<Instant> {
+        // A packet must not overtake another, nor the news of its connection.
+        let is_first = !self.pending && self.turn.packets.is_empty();
+        let (deadline, doze) = (self.deadline.filter(|_| is_first)?, self.doze.as_mut()?);
+        let now = Instant::now();
+        let asleep_ms = deadline.saturating_duration_since(now).as_millis() as u64;
+        doze.leaves(from, packet, asleep_ms).then_some(now)
     }
 
     /// Whether the driver is asleep, and will wake by itself within `delay`.

@@ -130,9 +130,6 @@ pub(crate) fn spare_ms(
         .all(is_nearer)
     {
         most_ms
-    } else if crate::sw('B') && may_rest(cx, peers) && !crate::epoch::is_near_cutoff(cx, cx.genesis.epoch_at(cx.unix_ms)) {
-        let allowed_ms = cx.tuning.receipt_ms - 2 * beat_ms(cx, peers) - cx.tuning.fill_ms / 2;
-        most_ms.min(peers.distance_ms().max(allowed_ms).saturating_sub(own_ms))
     } else {
         most_ms.min(peers.distance_ms().saturating_sub(own_ms))
     }

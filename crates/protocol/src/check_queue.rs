@@ -30,8 +30,6 @@ pub(crate) struct CheckQueue {
     heavy_slots: usize,
     /// The index of the peer that is first in line for the next heavy job.
     turn: usize,
-    /// How long a pushed parcel waits for company.
-    gather_ms: u64,
 }
 
 #[derive(Default)]
@@ -82,7 +80,6 @@ impl CheckQueue {
             light_running: false,
             heavy_slots: workers.saturating_sub(1).max(1),
             turn: 0,
-            gather_ms: cx.tuning.gather_ms(),
         }
     }
 
@@ -100,12 +97,6 @@ impl CheckQueue {
         self.queues[peer.index()].spare_ms = spare_ms;
     }
 
-    /// Notes how long the shell [naps](crate::Doze::nap_ms). Parcels wait for company in its sockets
-    /// meanwhile, so they wait that much less here.
-    pub fn set_nap(&mut self, cx: &Context, nap_ms: u64) {
-        self.gather_ms = cx.tuning.gather_ms().saturating_sub(nap_ms);
-    }
-
     pub fn spare_ms(&self, peer: ValidatorId) -> u64 {
         self.queues[peer.index()].spare_ms
     }
@@ -119,8 +110,8 @@ impl CheckQueue {
         let left_ms = cx.genesis.cutoff_ms(task.epoch).saturating_sub(cx.unix_ms);
         let (came, due_at) = match beat::next_within(cx, queue.spare_ms.min(left_ms)) {
             _ if urgent => (cx.now, cx.now),
-            Some(wait_ms) if task.size() < WORTH_A_PARCEL * if crate::sw('L') { 2 } else { 1 } => (cx.now + wait_ms, cx.now + wait_ms),
-            _ => (cx.now, cx.now + self.gather_ms),
+            Some(wait_ms) if task.size() < WORTH_A_PARCEL => (cx.now + wait_ms, cx.now + wait_ms),
+            _ => (cx.now, cx.now + cx.tuning.gather_ms()),
         };
         if queue.tasks.is_empty() || due_at < queue.due_at {
             queue.due_at = due_at;
@@ -204,7 +195,7 @@ impl CheckQueue {
         let mut batch = Vec::new();
         for peer in (cx.peers() - self.busy).iter() {
             let (queue, mut room) = (&mut self.queues[peer.index()], LIGHT);
-            while queue.due_at <= cx.now + self.gather_ms
+            while queue.due_at <= cx.now + cx.tuning.gather_ms()
                 && let Some(task) = queue.pop_if(|weight| weight <= room)
             {
                 room -= task.weight();

@@ -33,7 +33,6 @@
 //! | `follower` | decides which final batches to fetch, skip, keep and believe |
 //! | `seats` | runs one validator for each committee that has this process's key |
 
-#[doc(hidden)] pub fn sw(c: char) -> bool { static S: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("SW").unwrap_or_default()); S.contains(c) }
 mod amendments;
 mod beat;
 mod check;

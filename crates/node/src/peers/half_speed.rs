@@ -23,12 +23,12 @@ use super::packets::SinglePackets;
 
 /// Converts a real duration to QUIC's clock.
 pub fn to_quic(real: Duration) -> Duration {
-    real / if tidemark_protocol::sw('q') { 4 } else { 2 }
+    real / 2
 }
 
 /// Converts a duration on QUIC's clock to real time.
 pub fn to_real(quic: Duration) -> Duration {
-    quic * if tidemark_protocol::sw('q') { 4 } else { 2 }
+    quic * 2
 }
 
 /// Tokio, with a clock that has gone at half speed since it was made.

@@ -251,7 +251,6 @@ impl Link {
                 return Err(io::Error::other("too much was waiting for it"));
             }
             let stats = connection.stats();
-            if tidemark_protocol::sw('T') && live_beats % 10 == 0 { eprintln!("LINK {} {} rtt {} mtu {} ios {} dgrams {} bytes {} stream {} acks {} ping {} dg {} maxsd {} ackf {} imm {} lost {}", live_beats, self.peer.0, super::half_speed::to_real(stats.path.rtt).as_millis(), stats.path.current_mtu, stats.udp_tx.ios, stats.udp_tx.datagrams, stats.udp_tx.bytes, stats.frame_tx.stream, stats.frame_tx.acks, stats.frame_tx.ping, stats.frame_tx.datagram, stats.frame_tx.max_stream_data, stats.frame_tx.ack_frequency, stats.frame_tx.immediate_ack, stats.path.lost_packets); }
             if std::mem::replace(&mut frames_sent, stats.frame_tx.stream) == frames_sent {
                 // Nothing was sent since the last beat, so send a keep-alive. Unlike stream data, a
                 // datagram gets through to a peer that is too busy to read.
