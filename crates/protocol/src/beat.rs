@@ -62,7 +62,8 @@ pub(crate) fn is_worth_waiting(cx: &Context) -> bool {
     cx.committee().size() >= FEWEST_TO_WAIT
 }
 
-fn may_rest(cx: &Context, peers: &Peers) -> bool {
+/// Whether our lane is so near a quorum that its receipts have time to spare.
+pub(crate) fn may_rest(cx: &Context, peers: &Peers) -> bool {
     is_worth_waiting(cx) && 2 * beat_ms(cx, peers) + peers.distance_ms() <= cx.tuning.receipt_ms
 }
 
@@ -109,6 +110,9 @@ impl HeartbeatTimer {
 /// How long a peer can leave our parcels unchecked without delaying our receipts, up to the
 /// next beat at which no lane rests. `signers` made our latest certificate. They include distant peers only if
 /// nearer ones have failed us.
+///
+/// A lane that may rest always spares enough for its parcels to wait for others, or for a beat that is
+/// about to come. The slowest receipts are those of the other lanes, whose parcels wait for neither.
 pub(crate) fn spare_ms(
     cx: &Context,
     peers: &Peers,
@@ -119,9 +123,9 @@ pub(crate) fn spare_ms(
     let Some(own_ms) = own_ms.filter(|_| is_worth_waiting(cx)) else {
         return 0;
     };
-    let most_ms = match may_rest(cx, peers) {
-        true => 2 * shortest_ms(cx),
-        false => shortest_ms(cx).max(2 * cx.tuning.fill_ms),
+    let (least_ms, most_ms) = match may_rest(cx, peers) {
+        true => (2 * cx.tuning.gather_ms(), 2 * shortest_ms(cx)),
+        false => (0, shortest_ms(cx).max(2 * cx.tuning.fill_ms)),
     };
     let is_nearer = |ms| ms + cx.tuning.gather_ms() < own_ms;
     if signers
@@ -131,7 +135,7 @@ pub(crate) fn spare_ms(
     {
         most_ms
     } else {
-        most_ms.min(peers.distance_ms().saturating_sub(own_ms))
+        (peers.distance_ms().saturating_sub(own_ms)).clamp(least_ms, most_ms)
     }
 }
 
@@ -205,10 +209,19 @@ mod tests {
     }
 
     #[test]
+    fn a_lane_that_may_rest_lets_even_the_peers_that_complete_a_quorum_wait_a_little() {
+        let waits = [150, 250].map(|round_trip_ms| {
+            let (cx, peers) = validator(16, round_trip_ms);
+            spare_ms(&cx, &peers, cx.peers(), ValidatorId(0))
+        });
+        assert_eq!(waits, [10, 0]);
+    }
+
+    #[test]
     fn only_the_peers_that_complete_a_quorum_have_no_time_to_spare() {
         let (mut cx, _) = validator(16, 0);
         let mut peers = Peers::new(&cx, 0);
-        let round_trips = [[10; 3], [120; 3], [150; 3], [150; 3], [200; 3]];
+        let round_trips = [[110; 3], [220; 3], [250; 3], [250; 3], [300; 3]];
         exchange_heartbeats(&mut cx, &mut peers, round_trips.as_flattened(), 4);
         let spare = |signers: std::ops::Range<u8>| {
             let signers = signers.map(ValidatorId).collect();

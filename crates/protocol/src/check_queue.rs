@@ -43,9 +43,23 @@ struct TaskQueue {
     due_at: u64,
     /// How long the peer says that its parcels may wait.
     spare_ms: u64,
+    /// When a parcel may next be [hurried](Self::hurries).
+    hurries_from: u64,
 }
 
 impl TaskQueue {
+    /// Whether a parcel that comes now should wait for no others, because its owner cannot spare the
+    /// time. An honest owner packs once a beat, and a liar must not get a sync for each of many parcels.
+    fn hurries(&mut self, cx: &Context) -> bool {
+        let hurries = beat::is_worth_waiting(cx)
+            && self.spare_ms < cx.tuning.gather_ms()
+            && self.hurries_from <= cx.now;
+        if hurries {
+            self.hurries_from = cx.now + cx.tuning.fill_ms / 2;
+        }
+        hurries
+    }
+
     /// Whether the next task is too large for a shared batch.
     fn is_heavy(&self) -> bool {
         self.tasks
@@ -108,9 +122,11 @@ impl CheckQueue {
             || task.parcels.iter().any(|it| it.parcel.header().closes);
         let queue = &mut self.queues[task.from.index()];
         let left_ms = cx.genesis.cutoff_ms(task.epoch).saturating_sub(cx.unix_ms);
+        let is_small = task.size() < WORTH_A_PARCEL;
         let (came, due_at) = match beat::next_within(cx, queue.spare_ms.min(left_ms)) {
             _ if urgent => (cx.now, cx.now),
-            Some(wait_ms) if task.size() < WORTH_A_PARCEL => (cx.now + wait_ms, cx.now + wait_ms),
+            Some(wait_ms) if is_small => (cx.now + wait_ms, cx.now + wait_ms),
+            None if is_small && queue.hurries(cx) => (cx.now, cx.now),
             _ => (cx.now, cx.now + cx.tuning.gather_ms()),
         };
         if queue.tasks.is_empty() || due_at < queue.due_at {
@@ -248,6 +264,22 @@ mod tests {
     use crate::fixtures::{Network, claim};
     use crate::job::JobResult;
 
+    fn pushed(network: &Network, from: u8, closes: bool) -> Task {
+        let parcel = network.parcel(None, &[claim(0, 0, 0)]);
+        let parcel = network.edit(&parcel, |it| it.signed.header.closes = closes);
+        let parcels = vec![Unchecked {
+            parcel: parcel.shared(),
+            signatures: Vec::new(),
+            registry: network.genesis.registry().clone(),
+        }];
+        Task {
+            from: ValidatorId(from),
+            epoch: Epoch(0),
+            purpose: Purpose::Push { in_full: false },
+            parcels,
+        }
+    }
+
     /// When each job starts, and whose tasks it has. Each parcel comes at 10 ms, from a peer that has
     /// so much time to spare, and may close its lane.
     fn jobs_for(parcels: &[(u8, u64, bool)], step_ms: usize) -> Vec<(u64, Vec<u8>)> {
@@ -256,28 +288,8 @@ mod tests {
         let mut queue = CheckQueue::new(cx, 2);
         (cx.now, cx.unix_ms) = (10, 10);
         for &(from, spare_ms, closes) in parcels {
-            let parcel = network.parcel(None, &[claim(0, 0, 0)]);
-            let parcel = network.edit(&parcel, |it| it.signed.header.closes = closes);
-            let parcels = vec![Unchecked {
-                parcel: parcel.shared(),
-                signatures: Vec::new(),
-                registry: network.genesis.registry().clone(),
-            }];
-            let (from, epoch, purpose) = (
-                ValidatorId(from),
-                Epoch(0),
-                Purpose::Push { in_full: false },
-            );
-            queue.set_spare(from, spare_ms);
-            queue.push(
-                cx,
-                Task {
-                    from,
-                    epoch,
-                    purpose,
-                    parcels,
-                },
-            );
+            queue.set_spare(ValidatorId(from), spare_ms);
+            queue.push(cx, pushed(&network, from, closes));
         }
         let job_at = |now| {
             (cx.now, cx.unix_ms) = (now, now);
@@ -296,6 +308,21 @@ mod tests {
     fn parcels_with_time_to_spare_wait_for_a_beat_and_are_no_backlog() {
         let jobs = jobs_for(&[(0, 80, false), (1, 75, false), (2, 0, false)], 1);
         assert_eq!(jobs, [(15, vec![2]), (80, vec![0, 1])]);
+    }
+
+    #[test]
+    fn a_parcel_with_no_time_to_spare_is_checked_at_once_but_only_twice_a_beat() {
+        let network = Network::of(16);
+        let cx = &mut network.context();
+        let mut queue = CheckQueue::new(cx, 2);
+        let waits = [(1, 0), (2, 0), (21, 0), (41, 10)].map(|(now, spare_ms)| {
+            (cx.now, cx.unix_ms) = (now, now);
+            queue.set_spare(ValidatorId(0), spare_ms);
+            queue.push(cx, pushed(&network, 0, false));
+            queue.queues[0].pop_if(|_| true);
+            queue.queues[0].due_at - now
+        });
+        assert_eq!(waits, [0, 5, 0, 5]);
     }
 
     #[test]
