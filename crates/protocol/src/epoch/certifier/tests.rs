@@ -90,6 +90,15 @@ fn three_slow_checkers_cost_a_loaded_lane_three_more_checks_and_a_light_one_asks
 }
 
 #[test]
+fn a_light_lane_whose_owner_has_a_backlog_replaces_only_its_slow_checkers() {
+    let mut owner = Owner::new(LOADED - 1, 24);
+    owner.peers.tick(&owner.cx, owner.cx.tuning.fill_ms);
+    let slow = owner.first_checkers(3);
+    assert_eq!(owner.round(slow).len(), 3);
+    assert!(owner.round(slow).is_empty() && owner.is_certified());
+}
+
+#[test]
 fn a_loaded_lane_asks_everyone_once_replacements_have_failed_it_twice() {
     let mut owner = Owner::new(LOADED, 24);
     let mut idle = owner.first_checkers(3);
