@@ -5,7 +5,7 @@
 //! overload. So callers queue, and the queue slows down while the server is behind. It never stops, or
 //! whoever kept the server busy could lock newcomers out.
 //!
-//! Callers go in order, but those that have waited long go after all the others. In a long queue the
+//! Callers go in order while the queue is short, and otherwise newest first. In a long queue the
 //! oldest is always about to hang up, so serving that one would fill the server with handshakes that lead
 //! to nothing. See journal/storms.md.
 
@@ -45,10 +45,11 @@ impl Drop for Place<'_> {
 }
 
 impl Handshakes {
-    /// Waits for a turn, which [`give_turns`](Self::give_turns) gives.
-    pub async fn wait(&self) {
+    /// Waits for a turn, which [`give_turns`](Self::give_turns) gives. The caller may have been waiting
+    /// `since` long before it was accepted.
+    pub async fn wait(&self, since: Instant) {
         let (place, (give, turn)) = (
-            Place(self, (Instant::now(), self.arrivals.fetch_add(1, Relaxed))),
+            Place(self, (since, self.arrivals.fetch_add(1, Relaxed))),
             oneshot::channel(),
         );
         self.waiting.lock().insert(place.1, give);
@@ -92,12 +93,15 @@ impl Handshakes {
         }
     }
 
-    /// Takes the oldest caller that has not waited long, or else the newest.
+    /// Takes the oldest caller, or the newest if the oldest has waited long.
     fn next(&self, now: Instant) -> Option<oneshot::Sender<()>> {
         let mut waiting = self.waiting.lock();
-        let mut fresh = waiting.range((now - LONG_CALL, 0)..);
-        let arrival = *fresh.next().or(waiting.last_key_value())?.0;
-        waiting.remove(&arrival)
+        let (&(oldest, _), _) = waiting.first_key_value()?;
+        let next = match now - oldest > LONG_CALL {
+            true => waiting.pop_last(),
+            false => waiting.pop_first(),
+        };
+        next.map(|(_, turn)| turn)
     }
 }
 
@@ -117,7 +121,7 @@ mod tests {
     async fn serve(staying: usize, backlog: Duration) -> Duration {
         let handshakes = Handshakes::default();
         let call = async |number| {
-            let mut turn = pin!(handshakes.wait());
+            let mut turn = pin!(handshakes.wait(Instant::now()));
             assert!(turn.as_mut().now_or_never().is_none());
             if number < staying {
                 turn.await;
@@ -147,15 +151,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn callers_go_in_order_but_those_that_have_waited_long_go_last_and_newest_first() {
-        let (handshakes, mut callers) = (Arc::<Handshakes>::default(), JoinSet::new());
-        for number in 0..6 {
-            let handshakes = handshakes.clone();
-            callers.spawn(async move { handshakes.wait().map(|()| number).await });
-            sleep(LONG_CALL * 2 / 7).await;
+    async fn callers_go_in_order_unless_the_oldest_has_waited_long_and_then_newest_first() {
+        for (gap, order) in [(LONG_CALL / 5, [0, 1, 2, 3]), (LONG_CALL / 3, [3, 2, 1, 0])] {
+            let (handshakes, mut callers) = (Arc::<Handshakes>::default(), JoinSet::new());
+            for number in 0..4 {
+                let (handshakes, now) = (handshakes.clone(), Instant::now());
+                callers.spawn(async move { handshakes.wait(now).map(|()| number).await });
+                sleep(gap).await;
+            }
+            tokio::spawn(async move { handshakes.give_turns(Duration::default).await });
+            assert_eq!(callers.join_all().await, order);
         }
-        tokio::spawn(async move { handshakes.give_turns(Duration::default).await });
-        assert_eq!(callers.join_all().await, [3, 4, 5, 2, 1, 0]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -172,7 +178,7 @@ mod tests {
         for _ in 0..100 {
             let (handshakes, done) = (handshakes.clone(), done.clone());
             callers.spawn(async move {
-                handshakes.wait().await;
+                handshakes.wait(Instant::now()).await;
                 done.load(Relaxed)
             });
         }

@@ -213,7 +213,7 @@ impl ConnectionServer {
         tokio::select! {
             biased;
             () = until_hung_up(&newcomer.socket) => return None,
-            _ = timeout_at(stale_at, self.handshakes.wait()) => is_fresh().then_some(())?,
+            _ = timeout_at(stale_at, self.handshakes.wait(newcomer.queued_at)) => is_fresh().then_some(())?,
         }
         client.update_slot(Slot::begin_handshake);
         backlog.begin_handshake();
