@@ -63,8 +63,22 @@ pub(crate) fn is_worth_waiting(cx: &Context) -> bool {
 }
 
 /// Whether our lane is so near a quorum that its receipts have time to spare.
-pub(crate) fn may_rest(cx: &Context, peers: &Peers) -> bool {
+fn may_rest(cx: &Context, peers: &Peers) -> bool {
     is_worth_waiting(cx) && 2 * beat_ms(cx, peers) + peers.distance_ms() <= cx.tuning.receipt_ms
+}
+
+/// How long the shell may [nap](crate::Doze::nap_ms). That is a small part of the round trip to a quorum.
+///
+/// The slowest receipts are those of the lanes that cannot rest, and each waits out a nap at both ends.
+/// So naps are shorter while such a lane of ours `awaits_acks`, and if we have lately hurried a peer's
+/// parcel.
+pub(crate) fn nap_ms(cx: &Context, peers: &Peers, awaits_acks: bool, has_hurried: bool) -> u64 {
+    let naps_in_a_round_trip = match (awaits_acks && !may_rest(cx, peers), has_hurried) {
+        (true, _) => 200,
+        (false, true) => 96,
+        (false, false) => 32,
+    };
+    (peers.distance_ms() / naps_in_a_round_trip).min(cx.tuning.gather_ms())
 }
 
 /// Times our heartbeats. In a large committee each falls on a beat at which no lane rests, and waits for
@@ -229,6 +243,16 @@ mod tests {
         };
         assert_eq!(spare(0..10), [80, 30, 0, 0, 80]);
         assert_eq!(spare(3..13), [80, 30, 0, 0, 0], "the nearest gave no acks");
+    }
+
+    #[test]
+    fn naps_are_short_only_while_a_distant_lanes_receipts_may_wait_for_them() {
+        let naps = |round_trip_ms| {
+            let (cx, peers) = validator(16, round_trip_ms);
+            let cases = [(false, false), (false, true), (true, false)];
+            cases.map(|(awaits_acks, has_hurried)| nap_ms(&cx, &peers, awaits_acks, has_hurried))
+        };
+        assert_eq!([naps(200), naps(250)], [[5, 2, 5], [5, 2, 1]]);
     }
 
     #[test]

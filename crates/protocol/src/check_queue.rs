@@ -115,6 +115,11 @@ impl CheckQueue {
         self.queues[peer.index()].spare_ms
     }
 
+    /// Whether a parcel has been [hurried](TaskQueue::hurries) since about the last heartbeat.
+    pub fn has_hurried(&self, cx: &Context) -> bool {
+        (self.queues.iter()).any(|it| cx.now < it.hurries_from + cx.tuning.heartbeat_ms)
+    }
+
     pub fn push(&mut self, cx: &Context, task: Task) {
         // Validators pack at the same moments, so it pays to wait briefly for more pushed parcels.
         // But a closing parcel, a pulled one or a recheck may be holding up the agreement.
@@ -323,6 +328,9 @@ mod tests {
             queue.queues[0].due_at - now
         });
         assert_eq!(waits, [0, 5, 0, 5]);
+        assert!(queue.has_hurried(cx));
+        cx.now += cx.tuning.heartbeat_ms;
+        assert!(!queue.has_hurried(cx));
     }
 
     #[test]

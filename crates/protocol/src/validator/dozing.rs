@@ -1,15 +1,11 @@
 //! Decides whether the validator may [doze](crate::doze), and what it is then waiting for.
 
+use std::collections::BTreeMap;
+
 use super::Validator;
 use crate::Phase;
 use crate::beat;
 use crate::doze::{Doze, PeerDoze};
-
-/// A nap lasts this part of the round trip to a quorum, and no longer than parcels wait for company.
-const NAPS_IN_A_ROUND_TRIP: u64 = 32;
-/// The same for a lane that is too distant to rest. Its acks wait out a nap too, and its receipts are
-/// the slowest.
-const NAPS_IN_A_LONG_ROUND_TRIP: u64 = 128;
 
 impl Validator {
     /// We stay alert from just before a cutoff until its batch is final, and whenever any message may
@@ -22,19 +18,20 @@ impl Validator {
             && cx.unix_ms + cx.tuning.slack_ms < cx.genesis.cutoff_ms(first.epoch)
             && self.epochs.values().all(|open| open.is_calm(cx));
         let spare = |peer| PeerDoze::new(shared.queue.spare_ms(peer));
-        let naps = match beat::may_rest(cx, &shared.peers) {
-            true => NAPS_IN_A_ROUND_TRIP,
-            false => NAPS_IN_A_LONG_ROUND_TRIP,
-        };
-        is_calm.then(|| Doze {
+        if !is_calm {
+            return None;
+        }
+        let missing_acks: BTreeMap<_, _> = (self.epochs.values())
+            .flat_map(|open| open.missing_acks(cx))
+            .collect();
+        let (awaits_acks, has_hurried) = (!missing_acks.is_empty(), shared.queue.has_hurried(cx));
+        Some(Doze {
             era: cx.era(),
-            nap_ms: (shared.peers.distance_ms() / naps).min(cx.tuning.gather_ms()),
+            nap_ms: beat::nap_ms(cx, &shared.peers, awaits_acks, has_hurried),
             longest_ms: 2 * cx.tuning.fill_ms,
             large_parcel: beat::WORTH_A_PARCEL,
             peers: cx.committee().members().map(spare).collect(),
-            missing_acks: (self.epochs.values())
-                .flat_map(|open| open.missing_acks(cx))
-                .collect(),
+            missing_acks,
         })
     }
 }
