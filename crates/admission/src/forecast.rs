@@ -39,6 +39,15 @@ impl Queues {
         self.stated_ms.max(self.unstated_ms)
     }
 
+    /// The same, but neither is shorter than this.
+    #[must_use]
+    pub fn at_least(self, ms: u64) -> Self {
+        Self {
+            stated_ms: self.stated_ms.max(ms),
+            unstated_ms: self.unstated_ms.max(ms),
+        }
+    }
+
     /// Admits a submission if the queue will clear within its wait and before its cutoff. A refusal's retry
     /// time is the length of the queue, or `least_retry_ms` if that is more.
     pub fn admit(self, patience: Patience, least_retry_ms: u64) -> Result<(), Refusal> {

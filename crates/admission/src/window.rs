@@ -56,6 +56,8 @@ pub struct Window {
     round_ms: u64,
     /// How long a flight takes when nothing queues here.
     quiet_ms: u64,
+    /// How many were in flight with the last parcel that met the goal.
+    prompt: Option<u64>,
 }
 
 /// One of our parcels, which has just got its certificate.
@@ -89,7 +91,7 @@ impl Window {
         // only after the whole wave has.
         let is_stalled = self.narrowed.is_none()
             && self.goal_ms.is_some_and(|goal_ms| oldest_ms > goal_ms)
-            && in_flight > MOST_FOR_A_DELAY
+            && in_flight > room_for_a_delay(oldest_ms)
             && !is_last_third(now);
         if is_too_few || is_stalled { 0 } else { free }
     }
@@ -145,11 +147,20 @@ impl Window {
         let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);
         // The peers' flights include our holdup once, so with it twice our window narrows before theirs.
         let charged_ms = flight_ms + 2 * parcel.holdup_ms;
-        let is_quiet = parcel.in_flight <= NARROWEST / 2 && parcel.backlog_ms < now.beat_ms;
+        if charged_ms <= goal_ms {
+            self.prompt = Some(parcel.in_flight);
+        }
+        // A queue builds up as more sets out. Any other delay strikes parcels just like the prompt ones.
+        let few = (self.prompt).map_or(u64::MAX, |it| it + it / 4 + NARROWEST / 16);
+        let is_quiet =
+            parcel.in_flight <= few.min(NARROWEST / 2) && parcel.backlog_ms < now.beat_ms;
         if is_quiet || flight_ms < self.quiet_ms {
             self.quiet_ms = flight_ms;
         }
-        let least = (self.quiet_ms * LEAST_PER_SECOND / 1000).clamp(NARROWEST, MOST_FOR_A_DELAY);
+        // If flights grow beyond the quiet one, that was only the start of a queue, which narrowing does cure.
+        // They grow in step with the width, so the room that we made for it must shrink faster.
+        let least =
+            room_for_a_delay(self.quiet_ms * self.quiet_ms / flight_ms * self.quiet_ms / flight_ms);
         let fitting =
             least.max(parcel.in_flight * goal_ms / charged_ms + wanting / WANTING_PER_PLACE);
         self.narrowed = if charged_ms > goal_ms {
@@ -165,6 +176,10 @@ impl Window {
             (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))
         });
     }
+}
+
+fn room_for_a_delay(ms: u64) -> u64 {
+    (ms * LEAST_PER_SECOND / 1000).clamp(NARROWEST, MOST_FOR_A_DELAY)
 }
 
 /// The slack grows with the round trip. On links of 6 s, a delay of 200 ms harms nobody, and a window

@@ -302,6 +302,19 @@ fn a_delay_that_refusing_does_not_cure_leaves_room_for_a_share_of_the_rated_load
     assert_eq!(model.offer(400, 60).0, 400);
 }
 
+/// Its first slow parcels hold so little that they pass for such a delay.
+#[test]
+fn a_mesh_that_cannot_carry_that_share_keeps_no_room_for_it() {
+    let mut model = Model::new(200, 80);
+    model.has_clock = false;
+    model.offer(125, 30);
+    let (taken, longest_ms) = model.offer(125, 60);
+    assert!(
+        taken >= 76 && longest_ms < 5000,
+        "{taken} a second, in up to {longest_ms} ms"
+    );
+}
+
 #[test]
 fn that_room_is_soon_made_if_the_delay_begins_later_and_is_gone_once_it_ends() {
     assert!(longest_flight_after_a_passing_delay(false) < 1000);

@@ -321,6 +321,20 @@ fn an_open_window_takes_no_more_of_a_wave_while_a_parcel_is_overdue() {
 }
 
 #[test]
+fn what_waits_for_that_parcel_is_a_queue_which_no_late_vote_joins() {
+    let mut scene = Scene::overloaded();
+    scene.land(1);
+    assert_eq!(scene.offer(2, 2 * WINDOW, PATIENT), None);
+    scene.pass(80);
+    scene.pass(500);
+    assert_eq!(scene.offer(3, 1, PATIENT), None);
+    scene.pass(80);
+    assert!(!scene.newly_packed().contains(&Ticket(3)));
+    scene.cx.unix_ms = scene.cx.genesis.cutoff_ms(Epoch(0)) + 1_000;
+    assert_eq!(scene.offer(4, 1, PATIENT), Some(TooManyWaiting));
+}
+
+#[test]
 fn a_request_that_states_no_wait_leaves_the_room_when_the_default_is_over() {
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, 1, None), None);
