@@ -40,7 +40,7 @@ These are single runs of the simulator's tests, with the clients from before [th
 So a mesh that is short of processor time carries no more than it did. The last row is [an open bug](bugs/load/unread-overload-outlasts-itself.md), and got worse. Copies now skip the queue, and when
 their patience ran out they joined it with no deadline, and moved on from epoch to epoch. A cutoff now ends their wait too, if the window is full. With that and the newer clients, the row is 82% and 3.5 s.
 
-**The aim of 85% at three and ten times the capacity is not met.** The one case that we played [collapses after the first](bugs/load/overload-on-thin-links-collapses.md).
+The one overload that we played on thin links [collapsed](bugs/load/overload-on-thin-links-collapses.md), for an older reason that has since been fixed.
 
 ### Size
 

@@ -7,6 +7,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | bug | found by |
 |---|---|
 | [The end of an outage passed for an overload](a-thaw-passes-for-an-overload.md) | the checker, in CI |
+| [On very thin links, an overload outlasted itself](overload-on-thin-links-collapses.md) | the simulator |
 | [Votes that had left the waiting room had no deadline](bundles-of-six-wait-unseen.md) | a tester on real processes |
 | [After one overloaded epoch the mesh stayed collapsed](collapse-outlasts-overload.md) | the simulator |
 | [Liars slowed receipts by faking crowds for their clients](faked-crowds.md) | the simulator |
