@@ -230,4 +230,7 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `a_storm_of_handshakes_ends_by_itself`, and the failover's model | The model says when each handshake ends, which the client now goes by. | The same limits. That test's queue lies before the handshake, as its comment always said. |
 | `a_long_outage_gets_one_round_of_each_vote…` | A first vote makes 54 asks at most. | Stricter than it had become. It is still **weaker** than the 10 of `20459948`. |
 | TypeScript's tests of an overloaded and of a busy mesh, again | The first ten votes make 21 asks and up to 95. | Restored: `20459948` had 25 and 95. |
-| `the_newest_caller_goes_first` | It was new, and went with that order. | Rightly deleted. `callers_go_in_order_but_those_that_have_waited_long…` pins the order that replaced it. |
+| `the_newest_caller_goes_first` | It was new, and went with that order. So did its first successor. | Rightly deleted. `callers_go_in_order_unless_the_oldest_has_waited_long…` pins the order that stayed. |
+| `only_the_peers_that_complete_a_quorum_have_no_time_to_spare` | Every round trip is 100 ms longer, since a lane with near peers now always spares a little. | The same expected values. The near case changed on purpose, and `a_lane_that_may_rest_lets_even_the_peers…` pins it. |
+| `votes_that_were_refused_in_an_outage_are_counted…`, `an_overload_is_counted_to_capacity_and_ends_when_it_ends` | The first demands every vote again, and the second must pass. | Restored, and stricter. |
+| `a_server_that_gives_no_summary_is_named_as_such` | Its command runs in a folder of its own, since a running log wrote in the one that it compared. | The same assertions. |
