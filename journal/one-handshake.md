@@ -28,7 +28,9 @@ These places in the client opened a connection, or kept calling:
 Its machines are all alike, and it has no loss, no outcomes, no limit on connections and no larger fifth epoch. It also leaves out the old client's pings and second connections, which flatters that.
 So its crowds are larger than the field's, and only their ratios say anything. We tuned the rule on the same seeds. The old rule is that of `a83b4b98`.
 
-| | before | now |
+These figures are those of the first version, before [the second](#a-real-queue).
+
+| | before | after |
 |---|---|---|
 | the largest crowd that we saw count 99.9%: few packets | 300,000 | 450,000 |
 | slow processors | 200,000 | 275,000 |
@@ -54,7 +56,7 @@ Each row takes one part out of the new rule. These are the late votes of the wor
 
 The last gained nothing, so we took it out again.
 
-## Pings lost
+## Pings lost at first
 
 The first design, in "Let a client in a crowd wait for a validator that shows life", pinged after 1 s. It waited for a validator that answered, and left a silent one after 2 s.
 The field then showed that the wait is mostly in a queue of packets, where a ping waits as long as a vote, and adds to it. "Try pings, call lifetimes and first waits in the model of a storm" has the switches.
@@ -65,7 +67,33 @@ The field then showed that the wait is mostly in a queue of packets, where a pin
 | the same, and 3 s for the first validator | 375,000 | 300,000 at most |
 | no ping, and 3 s | 450,000 | 275,000 |
 
-Pings win where processors are the limit, but the field's limit is packets. A proxy also answers pings for a frozen validator, and the design without them is shorter.
+Pings win where processors are the limit, but the field's limit was packets. A proxy also answers pings for a frozen validator, and the design without them is shorter.
+
+## A real queue
+
+With that rule and with fewer packets at the servers, the field held 350,000 with 8 frozen. At 400,000 the limit had moved to the processors and the uplink. A survivor needed about 5 s for its wave, and read its
+votes promptly. Everyone who had waited 3 s then called another validator. So pings came back, in a smaller form, and we found one more cause:
+
+- **A client pings only if an answer could earn more time,** which is up to three times its slowest recent receipt. So a calm mesh gets no pings, and a proxy cannot hide a frozen validator there.
+- **Two overdue receipts in a row made a client leave its validator.** In a slow wave that moved a third of the crowd or more in each epoch. Now one in eight leaves.
+
+| late votes in the worst epoch | slow processors: 325,000 | 350,000 | few packets: 425,000 | 450,000 | 500,000 |
+|---|---|---|---|---|---|
+| with both | 0.22% | 0.92% | 0.14% | 1.1% | 4.2% |
+| without the pings | 5.3% | 9.5% | 0.02% | 0.08% | 2.6% |
+| with the old leaving | 0.90% | 16% | 0.18% | 1.9% | 10% |
+
+The largest crowds that count 99.9% are now 300,000 with slow processors, and 400,000 with few packets. **So pings cost about a tenth where packets are the limit,** and we chose by what limits the field today.
+
+We also tried these, in "Let a crowd's patience follow its receipts, and stop moving for overdue ones" or beside it:
+
+| trial | result |
+|---|---|
+| A round of three times the slowest receipt, in place of 6 s. | It gained next to nothing, and one liar can forge a slow receipt. |
+| A round of 9 s for a client that has had no receipt, once a validator has made a handshake. | The first epoch of 500,000 lost 0.04%, and not 2.6%. But a liar could then hold a first vote for 9 s, so we left it out. **It is the largest gain that we know of for a cold start.** |
+| 4.5 s for such a client's first validator. | That epoch lost 1.4%. But a newcomer that drew a frozen validator then ran into the round's end, and made several handshakes. |
+| Slower calls after slow receipts, or four times the slowest receipt. | No gain. |
+| A validator that serves handshakes and votes in one queue, and not half and half. | At 350,000 with slow processors, the worst epoch lost 0.06%, and not 0.84%. That is for the servers, and we did not try it on them. |
 
 ## The price
 
@@ -73,7 +101,8 @@ Pings win where processors are the limit, but the field's limit is packets. A pr
 - In a late wave, that test counts 99.90% where it counted 99.98%. A frozen validator's client that has 4 s left now waits 2 of them, where it waited 1.
 - A member of a crowd whose connection a firewall has forgotten loses 3 s and moves to another validator. It used to reconnect after 1.7 s.
 - A vote of the last 2 s whose validator has frozen is now late. A copy after 700 ms could save some.
-- **The rule grew,** by about 170 lines and three timers. We had hoped to shorten it.
+- A client stays about eight epochs with a validator that alone is slow, where it stayed two.
+- **The rule grew,** by about 220 lines and three timers. We had hoped to shorten it.
 
 ## Two silent validators
 
@@ -94,4 +123,5 @@ Each round forgot who had failed, and drew again. So a client that could reach o
 
 - **Preferring the signers of the last receipt.** A frozen validator's client has only receipts from before the freeze, and needs no second failover afterwards. A needless call to a frozen validator also costs the survivors nothing.
 - **Waiting 5 s for the first validator.** A wave can begin 7 s before its cutoff. At 3.5 s, the model already lost a little more.
-- **Calls that end at the first handshake, in TypeScript.** `fetch` does not say when that is. That client has the longer first time, and the whole round for a last moment's vote.
+- **Fewer calls while every port refuses them.** In the first epoch of such an outage, the field saw 4.7 a second from each client. The next epoch was still counted in full.
+- **Calls that end at the first handshake, and pings, in TypeScript.** `fetch` offers neither. That client has the longer first time, and the whole round for a last moment's vote.

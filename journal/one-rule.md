@@ -84,4 +84,4 @@ A storm in the model ends within an epoch, but we did not play it without this l
 ## Not built
 
 - **Leaving with a chance that grows with the wait** would prefer near validators with no memory at all. But over 1% of votes would wait for a far handshake, which is the p99.
-- **Signs of life.** A frozen validator could be left after 1 s, and a live one given 3 s. But a validator that puts off handshakes under load looks frozen. We [tried pings later](one-handshake.md#pings-lost), and they lost.
+- **Signs of life.** A frozen validator could be left after 1 s, and a live one given 3 s. But a validator that puts off handshakes under load looks frozen. We [tried pings later](one-handshake.md#pings-lost-at-first).
