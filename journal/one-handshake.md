@@ -95,6 +95,23 @@ We also tried these, in "Let a crowd's patience follow its receipts, and stop mo
 | Slower calls after slow receipts, or four times the slowest receipt. | No gain. |
 | A validator that serves handshakes and votes in one queue, and not half and half. | At 350,000 with slow processors, the worst epoch lost 0.06%, and not 0.84%. That is for the servers, and we did not try it on them. |
 
+## On real processes
+
+These are single runs on a busy machine, in a network namespace whose TCP counters we read. The command was `bench --workload crowd --tls --spread --validators 13 --scale 4 --shares 0.02 --epochs 4 --seed 78`, so 3,200 clients
+took themselves for a large crowd. Links were stretched by 1.6 s from the second epoch, and four validators froze at the third crest. The later program has all the other changes of that time too.
+
+| | `a83b4b98` | after |
+|---|---|---|
+| connections opened in the whole run | 104,000 | 30,000 |
+| TCP segments sent | 2,120,000 | 670,000 |
+| asks for each request | 2.59 | 2.09 |
+| the worst epoch's share of timely votes | 98.6% | all |
+| receipt p99 | 11.2 s | 8.3 s |
+| waits for outcomes that the load gave up | 2 | 538 |
+
+Both audits were clean. Batches lagged by 8 to 12 s, and a crowd's outcomes now [wait longer](patient-outcomes.md) before they fail over, which is probably why more were given up.
+With four validators and none frozen, 1,000 clients opened about 1,700 connections in the first slow epoch, and 200 to 500 in each later one.
+
 ## The price
 
 - In the epoch of a failure, the p99 of `crowds.rs` is 5.9 s, where it was 5.75. With 3 s for the first validator and the old pace after it, it was 6.17 s, which failed that test. So each further call now gets only 700 ms.
@@ -102,7 +119,7 @@ We also tried these, in "Let a crowd's patience follow its receipts, and stop mo
 - A member of a crowd whose connection a firewall has forgotten loses 3 s and moves to another validator. It used to reconnect after 1.7 s.
 - A vote of the last 2 s whose validator has frozen is now late. A copy after 700 ms could save some.
 - A client stays about eight epochs with a validator that alone is slow, where it stayed two.
-- **The rule grew,** by about 220 lines and three timers. We had hoped to shorten it.
+- **The rule grew,** by about 210 lines and three timers. We had hoped to shorten it.
 
 ## Two silent validators
 
