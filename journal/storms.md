@@ -17,34 +17,48 @@ The network came from `tidemark layout --tls --open-projects --scale 0.5`, with 
 | full | 8,000 open files, which leaves 6,976 places |
 | few packets | `tc` lets 14,000 a second pass each way, and drops the rest |
 
-**These were development builds, on 32 cores whose load average was 70 to 180.** Each figure is one run, and equal runs differed by a factor of two or more when starved. Only the large differences mean anything.
+**These were development builds, on 32 cores whose load average was 70 to 250.** Each figure is one run, and equal runs differed by a factor of two or more when starved. Only the large differences mean anything.
 
 ## The order of handshakes
 
 Callers queued in order, for up to 5 s. Once the queue was longer than their patience, the server reached each one just as it hung up.
 
-| 16,000 callers, starved | receipts in the first epoch | in the second |
+| 16,000 callers, starved | receipts in the first epoch of each run | in the second |
 |---|---|---|
-| before | 2,172; 5,334 | 10,398; 7,554 |
-| newest first, and after the work that waits for the threads | 9,990; 12,342; 8,858; 3,200 | all, in both runs that had one |
-| **in order, but after newer callers once it has waited 0.75 s** | 11,832 | |
-| the same with 1.2 s | 8,485 | |
+| before | 2,172; 5,334; 4,863; 10,071 | 10,398; 7,554; 11,319; all |
+| newest first, and after the work that waits for the threads | 9,990; 12,342; 8,858; 3,200; 8,627; 11,055 | all, in the four runs that had one |
+| the oldest that has waited under 1 s, or else the newest | 6,879; 5,065; 10,588 | 10,111; 15,348; all |
+| **in order, but newest first while any has waited 1 s** (kept) | 8,752; 8,686 | all; all |
 
-**Newest first has a cost,** which we saw only after we had chosen it. In a rush that the server can clear, it leaves the first callers waiting to the end.
+Newest first has a cost, which we saw only after we had chosen it. In a rush that the server can clear, it leaves the first callers waiting to the end.
 
 | 16,000 callers, two cores | receipt p50, p99, ms | calls |
 |---|---|---|
 | before | 1,166, 1,609 | 16,000 |
 | newest first | 463, 2,433; 469, 2,426 | 17,054; 20,035 |
-| in order for 0.75 s | 903, 2,367 | 16,429 |
-| in order for 1.2 s | 911, 1,461 | 16,000 |
+| the oldest that has waited under 1 s | 788, 994 | 16,001 |
+| the rule that we kept, when the machine was quieter | 431, 564 | 16,000 |
 
-We kept 1 s, which leaves an impatient caller another second for its receipt. That value itself was not run.
+The third rule is in "Serve callers in order until they have waited a second". With 0.75 and 1.2 s, its first epochs gave 11,832 and 8,485 when starved. But in a lasting storm it makes every handshake a second late.
+The rule that we kept is the second in a storm, and the old one in a rush. A rush that queues for just over a second still pays the cost of newest first.
 
 The old pacing yielded to the tasks on its own thread. But a receipt wakes its task through the runtime's common queue, where tasks also go when a thread has too many. Handshakes now slow to the newcomers' share while that queue holds any.
 This reads a length and not a delay, and so needs no threshold. It was not measured apart from the order. A caller that hangs up now also frees its socket at once, and not at its turn.
 
-**Receipts can still fall as calls rise.** Starved, the server gave 8,000 callers all their receipts within 5 s, and 16,000 only about as many in 9 s. It must accept and close 50,000 calls meanwhile.
+### Receipts can still fall as calls rise
+
+With a third busy loop, the old and the new program ran side by side four times:
+
+| | receipts in the first epoch | in the second |
+|---|---|---|
+| before | 3,188; 3,150; 2,983; 4,861 | 8,851; 9,888; 8,794; 15,246 |
+| after | 3,970; 6,218; 7,011; 3,617 | 7,210; 15,695; 14,934; 7,043 |
+
+So two runs were far better, and two were worse. In those two, calls came faster than the server could even accept them, at about 7,000 a second on a quarter of a core.
+The kernel's queue is then always full and goes in order, and after 5 s the server closes all that it accepts.
+
+*Wrong guess:* that this closing was the cause, since nobody had waited that long. Bounding each wait by the time that the queue takes to turn over ended it, and three runs gave 3,339 to 3,764 receipts, and then 6,779 to 7,535.
+We think that a wait behind 4,096 others uses up a caller's patience anyway. A short queue in the kernel, or accepting before all else, is the next thing to try for that case.
 
 ### What did not help
 
@@ -60,7 +74,7 @@ The field's machines seemed short of packets, so we tried to shed calls earlier.
 
 What fills is the way in, and nothing that a server does keeps a call off that. Only clients can. The short queue gave 14,003 against 12,342 when starved, which is within the noise.
 
-We ask for a listen backlog of 16,384, and Linux gives `net.core.somaxconn`, which is 4,096 here. We left that, since the server empties it into its own queue, where it can choose.
+We ask for a listen backlog of 16,384, and Linux gives `net.core.somaxconn`, which is 4,096 here. We left that, since the server usually empties it into its own queue, where it can choose.
 
 ## A full server
 
@@ -117,6 +131,7 @@ A gateway's half of a handshake was 2,066 bytes in two packets, where a validato
 | **the validator lists its gateways' keys, and they fetch vouchers** (kept) | A voucher is no secret, and can be short-lived. It gives no more than the TLS key that a gateway holds already. |
 
 That half is now 427 bytes, and a new client's first second takes 5.6 packets and 1,687 bytes out, where it took 6.7 and 3,303.
+In one run each of `bench --validators 4 --scale 0.3 --gateways 2`, the first epoch's receipt p99 went from 3,683 ms to 265. Most of that is the benchmark's own clients, which no longer ran late.
 
 **Gateways are still dearer than a direct connection.** On two cores, for 16,000 callers and two epochs, a validator alone took 8.7 s of processor time, and with two gateways 10.4. Under `bench --scale 0.4`, which leaves threads idle between requests, it was 0.87 cores against 1.35.
 Both were before vouchers. The difference is spread thin: switching threads, a second HTTP/2 hop, copies, and 5% for checking signatures. We found nothing large to cut, and did not run `--validators 7 --scale 2.8`, for which the machine was too full.
