@@ -217,7 +217,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [With short epochs, a slow disk that starts with the rest of a rescue misses its receipts' deadline](bugs/rescues/slow-starter-loses-its-receipts.md) | partial | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
 | [An overload leaves more in flight at the cutoff than the gate did](bugs/load/overload-queues-at-the-cutoff.md) | not tried | `in_an_overload_little_is_left_queueing_at_the_cutoff`, `it_is_gone_although_cutoffs_pass_meanwhile` |
-| [On thin links and a busy machine, receipts come long after their wait](bugs/load/thin-links-delay-receipts.md) | not tried | none |
+| [On thin links and a busy machine, receipts come long after their wait](bugs/load/thin-links-delay-receipts.md) | partial | none |
 | [After an outage or a start, a slow mesh opens an epoch too late for its votes](bugs/load/epoch-opens-too-late.md) | tried | `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted` |
 | [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | partial | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
 | [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |

@@ -81,6 +81,45 @@ In the simulator, nine of 25 froze for an epoch, and returned with 9 s of the ne
 
 Votes on standby are unchecked, since the registry may be out of date. A forger can fill it, and it then gains nothing, but costs one worker at most.
 
+### On real processes
+
+Seven validators served 6,000 clients of `crowd`, each with connections of its own. Three were down for nearly five epochs. Each case ran twice, in a development build on a busy machine, and every audit was clean.
+
+| what returns | left of the epoch | its votes counted (the aim is 99%) | connections a client, two epochs later |
+|---|---|---|---|
+| all three, which were frozen | 6 s | 100% | 1.9 |
+| one of three that were killed | 9 s | 100% | 1.7 |
+| one of three that were frozen | 9 s | **97.1 and 96.9%** | 1.8 |
+
+In the last case every vote got a receipt, but with a p99 of 10 s. We suspect that the late ones lay with the two that were still frozen, where no standby can keep them, and have not checked that.
+The next epoch counted all. We played no outage longer than a minute.
+
+## In an overload of the processors
+
+The checker's overload puts seven validators on one core, with 3 s epochs. We played that scene alone, with a load average of 90 to 190 on 32 cores.
+
+| | runs | median receipt | usual lag | last `busy` after the load ended (6 s are allowed) |
+|---|---|---|---|---|
+| `20459948` | 6 | 0.4 to 0.7 s | 0.5 to 1.3 s | at most 1.9 s |
+| the one queue | about 25 | 0.8 to 1.3 s | 1.3 to 2.2 s | at most 4.3 s, and over 3 s in four runs |
+
+**So this is worse than it was, and we found no cure.** Both list 15,000 to 20,000 entries an epoch. Swapping the two releases' load programs showed that most of the difference is the server's.
+The API now reads and refuses twice as many requests, and takes 39% of the core where it took 32%. We think that the ration's loans used to hold it back.
+
+The last `busy` comes from a burst of late votes. In one trace, the small steady load had been stuck behind the flood for four epochs. Its 6,700 votes then came within a second, 3.4 s after the flood's end, and were a true queue.
+We did not find what releases them so late.
+
+| tried, once or twice each | result |
+|---|---|
+| no room in the window for a hidden delay; or a window that narrows in an epoch's last third too | no change |
+| late votes leave a full window | no change |
+| the API at nice 5 | lags of 1.4 s, and nobody `busy` after the end. Not taken, since [a mesh then did not recover from a heavy overload](unread-overload.md) |
+
+The scene has little to spare. A line of logging for each request, in the thread that votes, made the worst lags of three runs 5, 13 and 17 s.
+
+We have no sound figure on real processes for three and ten times the capacity. One run of `tests/overload.py` counted 28 to 43% of the capacity, and had not recovered three epochs later. But its core was shared with other work,
+so that even its calm first epochs counted 62% and nothing. [The older figures](../docs/performance.md#overload) miss the aim too. In the simulator, with thin links as the bottleneck, [the aim is met](bugs/load/overload-on-thin-links-collapses.md).
+
 ## The end of the cutoff's overtime
 
 A lane stays open while a rush is still being read, and closed at the first pause. Under load there was never a pause, since one request in a hundred comes late. Now a rush goes on only while 1/128 of what is waiting arrives
