@@ -208,7 +208,7 @@ No audit found a broken promise, and the load was on time. Before the cures, 220
 - **What fills first is still the processors, with handshakes, but a real queue now starts them.** At 400,000 a survivor needs about 5 s for its wave, and the busiest send at the uplink's limit. After 3 s, everyone who is still waiting calls another validator.
   In the fourth epoch nearly every client had a live connection, yet the crowd made 1.9 million calls. A survivor then took 9,000 a second, and its receipts fell from about 13,000 a second to 3,500.
 - **Without gateways, the limit on files binds from about 300,000.** Survivors held their 18,976 connections and evicted up to 2,800 a second, and the evicted waited up to 16 s for outcomes.
-- **Gateways cost more than they saved in processor time,** because they had only the public chain of certificates. They took 27% of a machine in a wave, and their validator 15%.
+- **Gateways saved no processor time.** With all up, a connected client cost 0.57 ms an epoch with them, and 0.50 without. They had only the public chain of certificates, and took 27% of a machine in the wave of the freeze, where their validator took 15%.
 - The lag of 4.9 s was one agreement that took 3.7 s on idle machines. It passed over its favourite, and needed the coin.
 
 ### Cutting the power
