@@ -218,3 +218,42 @@ Validators 0 to 7 were cut at the second crest, and started again 9 s later. At 
 
 **The audit found every receipted vote in a batch,** and no other broken promise. Receipts and batches resumed 4.0 s after a quorum was back. The fifth epoch, whose cutoff came as they started, counted 22%. Every other counted all.
 While all the ports refused, the crowd made up to 700,000 calls a second.
+
+## A fourth trial: at `3da8b220`
+
+### The question
+
+A client now pings its own validator before it leaves it, and no longer rests a live one for two slow receipts. Gateways have the small certificate, and a server takes callers in order until they have waited 1 s.
+What is the largest crowd that holds on new seeds, does memory stay level, and does a cut of all 25 machines in the same instant lose anything? The machines were of the same kind as in the third trial.
+
+### The figures
+
+[performance.md](../docs/performance.md#a-crowd-of-lone-clients) has the table. No audit of the ten runs found a broken promise. **300,000 held on four seeds, and 350,000 on two of three.** We tried no size between them, or between 350,000 and 400,000.
+
+| 8 frozen, 2 gateways | seed | third crest, s into its epoch | counted in that epoch | calls a client in epochs 1 to 5 |
+|---|---|---|---|---|
+| 300,000 | 91 | 1.5 | all | 1.1, 0.0, 1.0, 0.1, 1.2 |
+| | 92 | 3.1 | all | 1.1, 0.0, 0.6, 0.1, 0.2 |
+| | 93 | 5.1 | 99.998% | 1.1, 0.0, 1.2, 0.2, 0.2 |
+| | 94 | 2.9 | all | 1.1, 0.0, 0.6, 0.2, 0.1 |
+| 350,000 | 91 | 3.4 | all | 1.3, 0.1, 0.9, 0.9, 0.7 |
+| | 92 | 5.2 | 99.40% | 1.2, 0.0, 1.9, 0.3, 0.5 |
+| | 93 | 4.3 | all | 1.2, 0.0, 0.8, 0.2, 0.2 |
+| 400,000 | 91 | 1.9 | 97.5% | 3.2, 0.1, 2.8, 1.7, 2.4 |
+
+- **400,000 now recovers.** After the freeze it counted 99.8% and 99.96%, where the third trial counted 88% and 77%. The seeds and machines differ, and we did not measure the changes apart.
+- *Wrong guess:* the third trial's one run suggested 350,000. That depends on the seed, and the one that missed has the latest wave.
+- In the run of 400,000, clients gave up on 987 outcomes, and the first epoch's lag was 3.7 s. A cold crowd of that size is at the edge too: it made 3.2 calls a client in that run, and 1.4 with the same traffic in the run with none down.
+- The largest memory in each five of the 25 epochs, at the typical survivor, was 416, 449, 440, 446 and 432 MB. With its gateways it was 1,373, 1,577, 1,598, 1,644 and 1,678. So we have not shown that gateways level off.
+- **All 25 lost power within 0.3 s,** 0.7 s after a crest of 150,000 clients (seed 95). No receipted vote was lost. They were started again with 4 s of the epoch left, and it counted all. The crowd made 12 calls a client in that epoch.
+
+### What was not run
+
+There was no run of 100 epochs, none of this build without gateways while 8 were frozen, and none with 8 killed and back at the full size. The older machines of [the first table](where-the-time-goes.md) never ran a cured build.
+
+We ran two crowds on one 32-core machine, with the third trial's program, while it was also compiling. Both audits were clean, but the load was too late for the figures to mean anything. The second was not run with 2 validators failing.
+
+| `--workload crowd --tls --spread` | the load's lateness, p99 | its cores | counted |
+|---|---|---|---|
+| `--rtt data/world-rtt.csv` | 14.8 s | 21.8 | 34% |
+| `--validators 7 --scale 2.8 --gateways 2 --uplink-mbit 200` | 17.5 s | 10.2 | 49% |

@@ -3,7 +3,7 @@
 ## The problem
 
 A vote went to the epoch in which its block was made. Ethereum's blocks fall 11 s into an epoch that starts on a whole minute, as our guide's did. That left one second
-to see the block, compute and send, so every vote was late. A network like Powerloom allowed 45 s.
+to see the block, compute and send, so every vote was late. Powerloom's network, which closed in 2026, allowed 45 s.
 
 ## What we do
 

@@ -93,3 +93,50 @@ In the third there was no tail, since every machine had too much to do.
 *Wrong guess:* that the wait for outcomes opens many of the connections. At each cutoff, calls fell from about 150,000 a second to between 20,000 and 60,000, until the next wave.
 
 **The tunnels make a collapse last longer than a real network would.** They queue what they cannot carry, where a router would drop it. The anchor log was still getting 15,000 calls a second 70 s after the clients had stopped making them.
+
+## After the cures, at `3da8b220`
+
+These machines were newer (EPYC family 26, model 2), so the two tables do not measure the cures alone. Each validator had two gateways on its machine. All three runs were audited, and broke no promise.
+The first two columns are the epoch of the freeze, with seeds 92 and 91. They counted all, and 97.5%. The third is the second epoch of a run with none down, with seed 91, and counted all.
+
+| | 300,000, 8 frozen | 400,000, 8 frozen | 400,000, all up and connected |
+|---|---|---|---|
+| **From the wave's first vote** | | | |
+| the limit | 3.5 | 4.5 | 3.2 |
+| connecting: 95% of the epoch's calls were made | 6.9, 7.1, 7.4 | 8.9, 8.9, 9.2 | hardly any were |
+| receipts: 97% of a machine's requests had one | 7.0, 7.2, 7.2 | 11.5, 11.5, 11.6 | 4.5, 4.7, 4.8 |
+| **From the cutoff** | | | |
+| the limit for outcomes | 1.5 | 1.7 | 1.1 |
+| the batch was final | 2.1, 2.2, 2.2 | 1.5, 1.7, 1.9 | 0.6, 0.7, 0.8 |
+| the log anchored it | 2.1 | 1.5 | 0.7 |
+| a reader had it | 2.7, 3.0, 3.4 | 2.2, 2.5, 2.8 | 1.9, 2.2, 3.4 |
+| outcomes: 99% of a machine's were verified | 8.3, 9.0, 9.5 | 8.1, 8.1, 8.3 | 3.6, 3.7, 3.8 |
+| **One request: typical, and slowest 1%** | | | |
+| receipt | 1.9, 5.9 | 3.2, none came | 1.4, 3.3 |
+| of that, inside the validator (mean) | 0.7 | 0.9 | 0.8 |
+| outcome | 3.0, 4.4 | 3.0, 8.1 | 1.5, 3.6 |
+| calls that a client began | 0.55 | 2.8 | 0.02 |
+| **A validator's four cores, until 90% had receipts or the cutoff came** | | | |
+| computing: gateways | 17% | 28% | 15% |
+| computing: driver | 5% | 5% | 5% |
+| computing: workers | 4% | 4% | 8% |
+| computing: API, links and other threads | 6% | 6% | 7% |
+| sending and receiving: the tunnel | 17% | 18% | 18% |
+| the rest of the kernel | 11% | 15% | 13% |
+| waiting: stolen by other tenants | 10% | 16% | 9% |
+| waiting: idle, for the disk | 2% | 1% | 2% |
+| waiting: idle, for packets or peers | 28% | 7% | 23% |
+| **Meanwhile** | | | |
+| share of the uplink in use | 49% | 51% | 82% |
+| packets a second, in and out | 31,000 | 59,000 | 42,000 |
+| share of the time in which a sync was under way | 38% | 51% | 45% |
+
+So a wave takes 1.5 times its limit with all up, twice at 300,000 with 8 frozen, and 2.6 times at the target. Outcomes take three to six times theirs.
+The last machine is at most 0.5 s behind the 90%, except among readers, where the last were in distant regions.
+
+**Why the last were last,** and what stands in the way:
+
+- **With all up, it is the uplink, unevenly shared.** Clients drift away from slow machines, so validators had from 4,700 to 21,400. Those with over 19,000 sent at about their limit, and their clients waited 1.6 to 1.8 s on average, against 0.6 s at the emptiest.
+- **At 300,000 it is the fault, and the wait to detect it.** A frozen validator's clients waited 4.3 s on average, and the others 1.5 s. A client gives its own validator 3 s, during which the survivors are partly idle. A shorter wait is what started the storm.
+- **At 400,000 the machines are busy with handshakes again.** The 161,000 clients that lost their validator needed one each, and the crowd made 1.1 million calls. A survivor accepted 4,100 a second, where 900 would have done over that time.
+  Of those clients 18% had no receipt by the cutoff, and of the rest 1%. So the next thing to cut is the calls that a client makes while its first new one is still queued.
