@@ -245,7 +245,7 @@ What is the largest crowd that holds on new seeds, does memory stay level, and d
 - *Wrong guess:* the third trial's one run suggested 350,000. That depends on the seed, and the one that missed has the latest wave.
 - In the run of 400,000, clients gave up on 987 outcomes, and the first epoch's lag was 3.7 s. A cold crowd of that size is at the edge too: it made 3.2 calls a client in that run, and 1.4 with the same traffic in the run with none down.
 - The largest memory in each five of the 25 epochs, at the typical survivor, was 416, 449, 440, 446 and 432 MB. With its gateways it was 1,373, 1,577, 1,598, 1,644 and 1,678. So we have not shown that gateways level off.
-- **All 25 lost power within 0.3 s,** 0.7 s after a crest of 150,000 clients (seed 95). No receipted vote was lost. They were started again with 4 s of the epoch left, and it counted all. The crowd made 12 calls a client in that epoch.
+- **All 25 lost power within 0.3 s,** about half a second after a crest of 150,000 clients (seed 95). No receipted vote was lost. They were started again with 4 s of the epoch left, and it counted all. The crowd made 12 calls a client in that epoch.
 
 ### What was not run
 
