@@ -48,26 +48,53 @@ async fn nothing_is_deleted_on_the_word_of_another_networks_log_or_of_a_validato
 
 #[tokio::test]
 async fn a_mesh_that_goes_back_to_its_backups_makes_no_rival_and_can_be_rescued() {
+    go_back_to_backups(&[]).await;
+}
+
+/// A validator serves a batch a moment before its key folder records it, and may be killed in between.
+#[tokio::test]
+async fn so_can_one_in_which_a_key_folder_has_recorded_no_batch_since_the_backup() {
+    go_back_to_backups(&VALIDATORS[..1]).await;
+}
+
+/// The key folders of the `unaware` have no record of the batches that their backups lack.
+async fn go_back_to_backups(unaware: &[Node]) {
     let rig = Rig::start().await;
     rig.save().await;
     rig.mesh.kill(&VALIDATORS);
+    let recorded = Vec::from_iter(unaware.iter().map(|&it| (it, rig.final_before(it))));
     let backups = VALIDATORS.map(|it| rig.mesh.disk(it).back_up("backup").unwrap());
     rig.resume(&VALIDATORS).await;
     let epoch = rig.listing(&rig.save().await).await;
-    for index in 0..4 {
-        rig.until_final(index, epoch).await;
+    for node in VALIDATORS {
+        let has_recorded = async || (rig.final_before(node) > epoch).then_some(());
+        until("a record of the batch", has_recorded).await;
     }
     rig.mesh.kill(&VALIDATORS);
     let anchored = rig.anchored().await;
     for (node, backup) in VALIDATORS.into_iter().zip(&backups) {
         rig.mesh.disk(node).restore(backup).unwrap();
     }
+    for (node, before) in recorded {
+        rig.lose_final_records_after(node, before);
+    }
 
     rig.launch(&VALIDATORS);
-    let is_recovering = async || (rig.state(0).await? == State::Recovering).then_some(());
-    until("it to find that its disk is old", is_recovering).await;
+    for node in VALIDATORS.into_iter().filter(|it| !unaware.contains(it)) {
+        let is_recovering =
+            async || (rig.status(node).await?.state == State::Recovering).then_some(());
+        until("it to find that its disk is old", is_recovering).await;
+    }
     sleep(6 * EPOCH).await;
-    assert!(rig.status(VALIDATORS[0]).await.unwrap().next <= epoch);
+    for node in VALIDATORS {
+        let status = rig.status(node).await.unwrap();
+        let expected = match unaware.contains(&node) {
+            true => State::Starting,
+            false => State::Recovering,
+        };
+        assert_eq!(status.state, expected);
+        assert!(status.next <= epoch);
+    }
     assert_eq!(rig.client.anchor().anchor_status().await.unwrap().rivals, 0);
 
     rig.mesh.kill(&VALIDATORS);
