@@ -20,7 +20,7 @@ pub struct ServerLimits {
     pub held_bytes: usize,
     /// How many bytes are read from one connection before the others get their turns.
     pub turn_bytes: usize,
-    /// A connection that may have waited longer than this to be accepted is closed.
+    /// How long there may be connections waiting to be accepted. All that wait are then closed.
     /// So is one that has waited as long for its TLS handshake to begin.
     pub accept_timeout: Duration,
     /// The time allowed for a new connection's first headers, and also for any request's body.

@@ -1,9 +1,8 @@
 //! The ports on which a server accepts connections: one for plain HTTP, and perhaps one for TLS.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use anyhow::{Result, anyhow};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -15,8 +14,6 @@ use tokio::time::Instant;
 use tracing::{error, info, warn};
 
 use crate::{Certificate, TlsSettings};
-
-const BACKLOG: usize = 16_384;
 
 /// Listens with a backlog that is deep enough for every client to connect at once, as they do after
 /// a restart.
@@ -39,7 +36,7 @@ fn listen_on(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
     socket.set_reuseport(is_shared)?;
     take_both_families(&SockRef::from(&socket), address);
     socket.bind(address)?;
-    socket.listen(BACKLOG as u32)
+    socket.listen(16_384)
 }
 
 /// Opens a UDP port.
@@ -86,38 +83,8 @@ struct Port {
     listener: TcpListener,
     /// The newest good certificate, if this port speaks TLS.
     tls: Option<watch::Receiver<Certificate>>,
-    queue: KernelQueue,
-}
-
-/// Tells how long a connection may have waited to be accepted.
-struct KernelQueue {
-    /// The most connections that it holds.
-    room: usize,
-    /// When each of the last so many was accepted, if there has been another waiting ever since.
-    accepted: VecDeque<Instant>,
-}
-
-impl KernelQueue {
-    fn new() -> Self {
-        let limit = std::fs::read_to_string("/proc/sys/net/core/somaxconn").ok();
-        let limit = limit.and_then(|it| it.trim().parse().ok());
-        Self {
-            // Linux takes one more than it is asked to.
-            room: limit.unwrap_or(BACKLOG).min(BACKLOG) + 1,
-            accepted: VecDeque::new(),
-        }
-    }
-
-    /// Notes that a connection is accepted, and returns how early it may have come: after the queue was
-    /// last empty, and after there was room for it. In a storm the queue is never empty, yet moves quickly.
-    fn accept(&mut self, now: Instant) -> Instant {
-        self.accepted.push_back(now);
-        let earliest = self.accepted[0];
-        if self.accepted.len() > self.room {
-            self.accepted.pop_front();
-        }
-        earliest
-    }
+    /// The time since which there has always been a connection waiting to be accepted.
+    queued_since: Option<Instant>,
 }
 
 /// A connection that has just been accepted.
@@ -200,20 +167,19 @@ impl Port {
         Self {
             listener,
             tls,
-            queue: KernelQueue::new(),
+            queued_since: None,
         }
     }
 
     fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Newcomer>> {
-        let Poll::Ready(accepted) = self.listener.poll_accept(context) else {
-            self.queue.accepted.clear();
-            return Poll::Pending;
-        };
+        let queued_at = self.queued_since.take().unwrap_or_else(Instant::now);
+        let accepted = ready!(self.listener.poll_accept(context));
+        self.queued_since = Some(queued_at);
         Poll::Ready(accepted.map(|(socket, from)| Newcomer {
             socket,
             from,
             tls: self.tls.as_ref().map(|newest| newest.borrow().clone()),
-            queued_at: self.queue.accept(Instant::now()),
+            queued_at,
         }))
     }
 }
@@ -237,20 +203,6 @@ async fn renew(tls: TlsSettings, mut hangups: Signal, renewed: watch::Sender<Cer
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_queue_that_is_never_empty_has_held_nobody_for_longer_than_it_takes_to_turn_over() {
-        let (room, accepted, start) = (3, VecDeque::new(), Instant::now());
-        let mut queue = KernelQueue { room, accepted };
-        let mut wait_at = |second| {
-            let now = start + std::time::Duration::from_secs(second);
-            (now - queue.accept(now)).as_secs()
-        };
-        assert_eq!(
-            [0, 1, 2, 3, 4, 5, 9].map(&mut wait_at),
-            [0, 1, 2, 3, 3, 3, 6]
-        );
-    }
 
     #[test]
     fn only_a_port_that_is_in_use_is_to_be_freed() {
