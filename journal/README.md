@@ -102,7 +102,8 @@ won, and our wrong guesses.
 | [packets.md](packets.md) | larger packets between validators, where the path takes them |
 | [wake-ups.md](wake-ups.md) | which messages need not wake the driver, and what shares a packet |
 | [fewer-certificates.md](fewer-certificates.md) | checking fewer certificates, and what a full mesh checks twice |
-| [unfinished-packets.md](unfinished-packets.md) | untried ideas for the beat, and for checks in a full mesh |
+| [unfinished-packets.md](unfinished-packets.md) | switches for the beat and for checks in a full mesh, and how they fared |
+| [vote-cost.md](vote-cost.md) | where a vote's processor time goes, and which aims for it are missed |
 | [link-threads.md](link-threads.md) | spare threads for the links, only during a surge |
 | [paths.md](paths.md) | replacing a network path that stops working |
 | [introductions.md](introductions.md) | finding a validator that missed a handover, and what strangers can cost the peer port |
@@ -128,6 +129,8 @@ won, and our wrong guesses.
 | [tls.md](tls.md) | TLS in the servers, and a wave of new connections |
 | [package.md](package.md) | one command for a release |
 | [scheduled-upgrades.md](scheduled-upgrades.md) | switching programs at an agreed epoch, and going back |
+| [upgrade-from-20459948.md](upgrade-from-20459948.md) | the released network, with its files, clients and contract, taken to this release |
+| [calls-timed.md](calls-timed.md) | what each call takes in three clients, and attempts to break the new ones |
 | [reversible-upgrades.md](reversible-upgrades.md) | an upgrade that can be taken back until everyone has followed |
 
 ## Testing and measuring
@@ -139,6 +142,7 @@ won, and our wrong guesses.
 | [crates.md](crates.md) | taking the history and the routes out of the node, and the circles that are left |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side |
 | [changed-tests.md](changed-tests.md) | each test that changed with a fix, and whether it is as strict |
+| [outside-checks.md](outside-checks.md) | earlier checks from outside, with their failures and void runs |
 | [contradictions.md](contradictions.md) | where two documents disagreed, and which stands |
 | [links.md](links.md) | delays, cuts and processes without root |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
@@ -210,6 +214,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | bug | a fix | expected failure |
 |---|---|---|
 | [A crowd that is too large collapses into handshakes, and stays there](crowd-benchmark.md) | partial | none, since it takes many machines |
+| [A bare quorum that returns beside frozen validators counts 97% of a herd](one-queue.md) | not tried | none |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | none |
 | [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
@@ -232,6 +237,8 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 
 | bug | a fix | expected failure |
 |---|---|---|
+| [Receipts take longer in an overload of the processors than they did](one-queue.md) | tried | none, since it is a matter of speed |
+| [A restored validator that has no record of a later batch says `starting`](changed-tests.md) | not tried | pinned by `so_can_one_in_which_a_key_folder_has_recorded_no_batch_since_the_backup` |
 | [A flood of the peer port drops peers' packets](bugs/bounds/flood-of-the-peer-port.md) | not tried | `strangers_packets_leave_room_for_a_peers` |
 | [A flood from many addresses can delay a newcomer's introduction](bugs/bounds/newcomers-wait-behind-strangers.md) | not tried | `nor_does_a_newcomer_wait_behind_strangers` |
 | [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |

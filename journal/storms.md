@@ -58,6 +58,7 @@ So two runs were far better, and two were worse. In those two, calls came faster
 The kernel's queue is then always full and goes in order, and after 5 s the server closes all that it accepts.
 
 *Wrong guess:* that this closing was the cause, since nobody had waited that long. Bounding each wait by the time that the queue takes to turn over ended it, and three runs gave 3,339 to 3,764 receipts, and then 6,779 to 7,535.
+That trial is the commit "Try bounding the wait to be accepted by the queue's turnover".
 We think that a wait behind 4,096 others uses up a caller's patience anyway. A short queue in the kernel, or accepting before all else, is the next thing to try for that case.
 
 ### What did not help
