@@ -213,7 +213,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [A crowd that is too large collapses into handshakes, and stays there](crowd-benchmark.md) | partial | none, since it takes many machines |
+| [When 8 fail under a crowd that is too large, handshakes fill the processors](where-the-time-goes.md) | partial | none, since it takes many machines |
 | [A bare quorum that returns beside frozen validators counts 97% of a herd](one-queue.md) | not tried | none |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | none |
@@ -260,7 +260,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 
 Receipts can also [resume late after many faults at once](bugs/stalls/receipts-resume-just-too-late.md), for the same reason as after a rescue.
 One gap is in the tests alone: [the simulated anchor log never lies](bugs/rescues/simulator-excuses-too-much.md).
-[Some reports](bugs/unconfirmed.md) have not been repeated or looked into.
+No [unconfirmed report](bugs/unconfirmed.md) is left.
 
 ## Fixed bugs
 

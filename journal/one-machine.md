@@ -69,3 +69,17 @@ These are the runs of [performance.md](../docs/performance.md#on-one-machine). A
 | then about 29,800 | 29,286, 29,391, 29,433 | 2,078, 163, 131 | 301, 188, 155 |
 
 So the epoch after an overload counts as many votes as usual, but its receipts are still slow.
+
+## `3da8b220`, in turn with `20459948`
+
+These are three runs of each, of 3 epochs with `--seed 914`, on a 32-core AMD EPYC without AVX-512. Every timely vote counted, and no audit found a broken promise.
+
+| workload | commit | cores | receipt p99 | worst lag | MB |
+|---|---|---|---|---|---|
+| `quarry` | `20459948` | 6.97, 6.54, 7.27 | 314, 313, 318 | 527, 523, 548 | 108, 104, 109 |
+| | `3da8b220` | 5.53, 5.40, 6.02 | 314, 313, 314 | 533, 530, 535 | 92, 95, 94 |
+| `wave --scale 3`, with fleets | `20459948` | 9.91, 9.74, 9.66 | 4,765, 4,393, 4,282 | 525, 531, 524 | 257, 254, 257 |
+| | `3da8b220` | 7.74, 7.57, 9.26 | 2,415, 2,778, 4,531 | 534, 533, 597 | 193, 193, 197 |
+
+So a vote costs about 0.8 of what it did, where the aim was half. In the new commit's third run the machine waited 41 s for its host's processors, against 2 to 10 s in the others.
+The slowest single receipt of `quarry` got worse: 442, 463 and 454 ms, against 361, 362 and 424.

@@ -1,5 +1,7 @@
 # Reports that we have not confirmed
 
+There are none at present.
+
 ## Confirmed, and too small for a page
 
 These came from a newcomer's trial of gateways, summaries and the time to compute.
