@@ -234,4 +234,4 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `only_the_peers_that_complete_a_quorum_have_no_time_to_spare` | Every round trip is 100 ms longer, since a lane with near peers now always spares a little. | The same expected values. The near case changed on purpose, and `a_lane_that_may_rest_lets_even_the_peers…` pins it. |
 | `votes_that_were_refused_in_an_outage_are_counted…`, `an_overload_is_counted_to_capacity_and_ends_when_it_ends` | The first demands every vote again, and the second must pass. | Restored, and stricter. |
 | `a_server_that_gives_no_summary_is_named_as_such` | Its command runs in a folder of its own, since a running log wrote in the one that it compared. | The same assertions. |
-| `a_mesh_that_goes_back_to_its_backups_makes_no_rival_and_can_be_rescued` | It kills the validators once their key folders record the batch, and no longer once they serve it. It failed once, when a kill fell between the two. A record must follow the archive's sync, or a power cut would pass for a lost disk, so that moment exists in `20459948` too. | It now asks all four validators, where it asked one. Its new twin, `so_can_one_in_which_a_key_folder_has_recorded_no_batch…`, plays the failed case every time: that validator stays `starting`, no rival is made, and the rescue keeps every batch. |
+| `a_mesh_that_goes_back_to_its_backups_makes_no_rival_and_can_be_rescued` | It kills the validators once their key folders record the batch, and no longer once they serve it. It failed once, when a kill fell between the two. A record must follow the archive's sync, or a power cut would pass for a lost disk, so that moment exists in `20459948` too. | It now asks all four validators, where it asked one. Its new twin, `so_can_one_in_which_a_key_folder_has_recorded_no_batch…`, plays the failed case every time: that validator stays `starting`, no rival is made, and the rescue keeps every batch. The reviewer read it and agrees: the two are stricter about all that is promised. They no longer demand the word `recovering` of a validator that has no record by which to know, and no promise does either, with all four disks rolled back. |
