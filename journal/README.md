@@ -237,6 +237,7 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 
 | bug | a fix | expected failure |
 |---|---|---|
+| [On a starved machine, a refusal for want of a quorum is late](../tests/outside/RESULTS.md) | not tried | none, since it takes a starved machine |
 | [Receipts take longer in an overload of the processors than they did](one-queue.md) | tried | none, since it is a matter of speed |
 | [A restored validator that has no record of a later batch says `starting`](changed-tests.md) | not tried | pinned by `so_can_one_in_which_a_key_folder_has_recorded_no_batch_since_the_backup` |
 | [A flood of the peer port drops peers' packets](bugs/bounds/flood-of-the-peer-port.md) | not tried | `strangers_packets_leave_room_for_a_peers` |

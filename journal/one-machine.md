@@ -83,3 +83,10 @@ These are three runs of each, of 3 epochs with `--seed 914`, on a 32-core AMD EP
 
 So a vote costs about 0.8 of what it did, where the aim was half. In the new commit's third run the machine waited 41 s for its host's processors, against 2 to 10 s in the others.
 The slowest single receipt of `quarry` got worse: 442, 463 and 454 ms, against 361, 362 and 424.
+
+The first version was timed in the same way, on another such machine, with 2 epochs of `quarry`:
+
+| commit | cores | receipt p50 | receipt p99 | worst lag | last moment's votes counted |
+|---|---|---|---|---|---|
+| `2faa0dbb` | 21.2, 20.7, 21.0 | 221, 232, 223 | 344, 351, 346 | 1,054, 1,142, 1,118 | 94.8%, 93.6%, 96.4% |
+| `3da8b220` | 5.88, 6.17, 6.03 | 241, 242, 242 | 313, 314, 314 | 512, 522, 528 | 99.83%, 99.98%, 99.99% |
