@@ -235,3 +235,5 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `votes_that_were_refused_in_an_outage_are_counted…`, `an_overload_is_counted_to_capacity_and_ends_when_it_ends` | The first demands every vote again, and the second must pass. | Restored, and stricter. |
 | `a_server_that_gives_no_summary_is_named_as_such` | Its command runs in a folder of its own, since a running log wrote in the one that it compared. | The same assertions. |
 | `a_mesh_that_goes_back_to_its_backups_makes_no_rival_and_can_be_rescued` | It kills the validators once their key folders record the batch, and no longer once they serve it. It failed once, when a kill fell between the two. A record must follow the archive's sync, or a power cut would pass for a lost disk, so that moment exists in `20459948` too. | It now asks all four validators, where it asked one. Its new twin, `so_can_one_in_which_a_key_folder_has_recorded_no_batch…`, plays the failed case every time: that validator stays `starting`, no rival is made, and the rescue keeps every batch. The reviewer read it and agrees: the two are stricter about all that is promised. They no longer demand the word `recovering` of a validator that has no record by which to know, and no promise does either, with all four disks rolled back. |
+| `a_patient_request_that_the_quicker_line_turns_out_queues_again…` | Deleted with the function that tried two lines in turn. | Rightly deleted, since a vote now queues once. It has no unit test as a successor. The scenes `room` and `room-light` check that a stated wait is kept. |
+| `as_many_submitters_as_may_connect_can_all_wait_for_their_outcomes` | It became `…_behind_a_proxy`. | Stricter: each request has 4 kB of headers and holds 12 kB, where it had 0.9 and 5. |

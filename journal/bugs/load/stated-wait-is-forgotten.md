@@ -11,4 +11,4 @@ That did little harm until [we began to enforce the default wait](bundles-of-six
 
 **Cost.** It joins the back of that line.
 
-**Test.** `a_patient_request_that_the_quicker_line_turns_out_queues_again_for_the_rest_of_its_wait`, in `crates/api/src/submit.rs`, and the outside scenes `room` and `room-light`.
+**Test.** The outside scenes `room` and `room-light`. Its unit test went with the two lines, which [one queue](../../one-queue.md) replaced.
