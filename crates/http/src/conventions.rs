@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use axum::body::{Bytes, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, VARY};
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, VARY};
 use axum::http::{HeaderMap, HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -127,6 +127,8 @@ impl Conventions {
             }
             head.headers
                 .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+            // An inner router may have stated the plain length. The outermost states the new one.
+            head.headers.remove(CONTENT_LENGTH);
         }
         Response::from_parts(head, compressed.unwrap_or(plain).into())
     }
