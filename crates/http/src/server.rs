@@ -117,7 +117,9 @@ fn http(executor: NewRequests) -> Builder<NewRequests> {
     http.http1()
         .max_buf_size(MAX_HEAD_BYTES as usize)
         .header_read_timeout(None);
+    // Each new `Date` would stay in the connection's table of headers, and so add to its memory.
     http.http2()
+        .auto_date_header(false)
         .max_header_list_size(MAX_HTTP2_HEAD_BYTES)
         .max_pending_accept_reset_streams(MAX_EARLY_CANCELLATIONS)
         .max_concurrent_streams(MAX_STREAMS);
