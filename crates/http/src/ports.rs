@@ -1,10 +1,10 @@
 //! The ports on which a server accepts connections: one for plain HTTP, and perhaps one for TLS.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::task::{Context, Poll, ready};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -76,6 +76,17 @@ pub fn open_port<S>(
     })
 }
 
+/// Whether a call could reach either of two listeners.
+fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
+    let covers = |wide: IpAddr, narrow: IpAddr| {
+        wide == narrow || wide.is_unspecified() && (wide.is_ipv6() || narrow.is_ipv4())
+    };
+    let hosts = [one, other].map(|it| it.ip().to_canonical());
+    one.port() != 0
+        && one.port() == other.port()
+        && (covers(hosts[0], hosts[1]) || covers(hosts[1], hosts[0]))
+}
+
 /// A server's open ports. Their connections share all of its limits.
 pub struct Ports(Vec<Port>);
 
@@ -129,6 +140,12 @@ impl Ports {
         let hangups = signal(SignalKind::hangup())?;
         let mut ports = Self::from(open_port(listen, plain, setting)?);
         if let Some(tls) = tls {
+            // The kernel would let one process share a port with itself.
+            ensure!(
+                !overlap(plain, tls.listen),
+                "`{setting}` and `tls.listen` both take {}: give `{setting}` a port of its own",
+                tls.listen
+            );
             let (renewed, newest) = watch::channel(tls.read()?);
             let listener = open_port(listen, tls.listen, "tls.listen")?;
             // Its connections inherit this. A hello or a first request is then acknowledged by its reply,
@@ -203,6 +220,24 @@ async fn renew(tls: TlsSettings, mut hangups: Signal, renewed: watch::Sender<Cer
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_process_does_not_share_a_port_with_itself() {
+        let free = listen_with_others(([127, 0, 0, 1], 0).into()).unwrap();
+        let plain = free.local_addr().unwrap();
+        let why = |host: [u8; 4]| {
+            let tls = TlsSettings {
+                certificate: "missing.pem".into(),
+                key: "missing.key".into(),
+                listen: (host, plain.port()).into(),
+            };
+            let refusal = Ports::open_shared(plain, "listen", Some(&tls)).err();
+            refusal.unwrap().to_string()
+        };
+        assert!(why([127, 0, 0, 1]).contains("give `listen` a port of its own"));
+        assert!(why([0, 0, 0, 0]).contains("give `listen` a port of its own"));
+        assert!(why([127, 0, 0, 2]).contains("missing"));
+    }
 
     #[test]
     fn only_a_port_that_is_in_use_is_to_be_freed() {
