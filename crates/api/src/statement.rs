@@ -16,7 +16,7 @@ use tidemark_http::{Account, Format, Line, Result, malformed};
 use tidemark_protocol::ShellInput;
 use tidemark_types::api::{Problem, RequestCode, StatementRequest};
 use tidemark_types::outcome::{OutcomeProof, Outcomes, Statement};
-use tidemark_types::{Epoch, RefusalCode};
+use tidemark_types::{Epoch, RefusalCode, SubmitterId};
 use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -63,6 +63,7 @@ async fn statement(
     body: Bytes,
 ) -> Result<Response> {
     let StatementRequest { epoch, submitters } = read_statement_request(format, body)?;
+    let _charge = account.charge(size_of::<SubmitterId>() * submitters.capacity());
     let outcomes = statements.outcomes(epoch).await?;
     if submitters.len() <= SMALL
         && let Some(proof) = outcomes.prove(&submitters, SMALL)
