@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_types::api::DEFAULT_WAIT_MS;
 use tidemark_types::{BusyReason, Refusal};
 
+use crate::LONG_WAIT_MS;
+
 /// How long a submission that came now would queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Queues {
@@ -66,6 +68,16 @@ impl Queues {
             false => return Ok(()),
         };
         Err(reason.retry_after(least_retry_ms.max(patience.unread_ms + self.longest_ms())))
+    }
+
+    /// Whether a refusal was for lack of room, and not for the client's impatience or its socket's backlog.
+    pub fn lack_room_for(self, patience: Patience) -> bool {
+        let patient = Patience {
+            stated_ms: patience.stated_ms.map(|it| it.max(LONG_WAIT_MS)),
+            unread_ms: 0,
+            ..patience
+        };
+        self.admit(patient, 0).is_err()
     }
 }
 

@@ -11,6 +11,7 @@
 //! 5. The [`Answers`] are collected into the request's one [`Reply`].
 //!
 //! A validator without a quorum refuses at once, but keeps the votes on [`Standby`] until their cutoff.
+//! One that may be keeping honest votes out shows a [`Sign`] of that.
 //!
 //! Nothing here reads a clock or waits, so validators, gateways and the simulator all run the same code.
 
@@ -20,6 +21,7 @@ mod queue;
 mod rate_limit;
 mod sightings;
 mod standby;
+mod strain;
 mod window;
 
 pub use self::answers::{Answer, Answers, Reply, Slot, Ticket};
@@ -28,4 +30,5 @@ pub use self::queue::{Budget, Class, Entry, Queue, Ring};
 pub use self::rate_limit::{Credit, Deposit, RateLimit, WASTE_PER_THREAD, is_blameless};
 pub use self::sightings::Sightings;
 pub use self::standby::Standby;
+pub use self::strain::{LONG_WAIT_MS, Sign};
 pub use self::window::{Conditions, Landing, Window};

@@ -156,6 +156,11 @@ impl<T> Queue<T> {
         *self.tally.by_submitter.get(&submitter).unwrap_or(&0)
     }
 
+    /// The bundles of a class, in order.
+    pub fn iter(&self, class: Class) -> impl Iterator<Item = &Entry<T>> {
+        self.lines[class as usize].iter()
+    }
+
     /// Puts a bundle at the end of its class.
     pub fn push(&mut self, entry: Entry<T>) {
         self.tally.add(&entry);

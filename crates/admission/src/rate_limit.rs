@@ -155,6 +155,9 @@ pub struct RateLimit<T> {
     /// For each address, how many requests are held, and their total size.
     addresses: HashMap<IpAddr, (u32, i64)>,
     arrivals: u64,
+    /// How much has been lent in all.
+    lent: i64,
+    has_shut_out: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -173,6 +176,7 @@ struct Held<T> {
     size: i64,
     since: u64,
     due: i64,
+    lent_before: i64,
 }
 
 impl<T> RateLimit<T> {
@@ -187,6 +191,8 @@ impl<T> RateLimit<T> {
             lent_to_each: 0,
             addresses: HashMap::default(),
             arrivals: 0,
+            lent: 0,
+            has_shut_out: false,
         }
     }
 
@@ -224,6 +230,7 @@ impl<T> RateLimit<T> {
             size,
             since: now,
             due: self.lent_to_each + *asked,
+            lent_before: self.lent,
         };
         if size <= CAPACITIES[1] {
             self.by_address.insert((held.due, rank));
@@ -271,10 +278,26 @@ impl<T> RateLimit<T> {
         if bucket.is_none() {
             held.credit.borrowed.fetch_sub(held.size, Relaxed);
         }
+        self.has_shut_out |= !is_paid && self.deserved_better(rank, &held);
         let lender = bucket.map(|it| self.buckets[it].clone());
         let deposit = is_paid.then(|| Deposit::new(&held.credit, lender, held.size));
         let refusal = BusyReason::WastedWork.retry_after(PATIENCE_MS);
         (held.waker, deposit.ok_or(refusal))
+    }
+
+    /// Whether a refused request shows that honest ones are refused too. That is so if none could have
+    /// ranked higher. It is also so if it has wasted nothing, and useful work was what kept the buckets empty:
+    /// whatever they lent beyond their refill had been returned.
+    fn deserved_better(&self, rank: Rank, held: &Held<T>) -> bool {
+        let refill = self.per_second * (self.refilled_at - held.since) as i64 / PARTS;
+        let returned = self.lent - held.lent_before - refill;
+        (rank.overdraft, rank.size, rank.same_address) == (SMALL, SMALL, 0)
+            || held.credit.free.load(Relaxed) >= 0 && 2 * returned >= CAPACITIES.iter().sum()
+    }
+
+    /// Whether a refusal since the last call has been a [sign](crate::Sign::Deposit) of strain.
+    pub fn take_strain(&mut self) -> bool {
+        std::mem::take(&mut self.has_shut_out)
     }
 
     fn refill(&mut self, now: u64) {
@@ -287,9 +310,10 @@ impl<T> RateLimit<T> {
     }
 
     /// Only this takes from a bucket, so the balance cannot fall between the two steps.
-    fn draw(&self, bucket: usize, size: i64) -> bool {
+    fn draw(&mut self, bucket: usize, size: i64) -> bool {
         let is_enough = self.buckets[bucket].load(Relaxed) >= size * PARTS;
         self.buckets[bucket].fetch_sub(i64::from(is_enough) * size * PARTS, Relaxed);
+        self.lent += i64::from(is_enough) * size;
         is_enough
     }
 }

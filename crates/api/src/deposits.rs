@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_admission::{self as admission, Answer, RateLimit};
+use tidemark_admission::{self as admission, Answer, RateLimit, Sign};
 use tidemark_http::{Account, RETRY_MS};
 use tidemark_types::{BusyReason, Refusal};
 use tokio::sync::oneshot;
@@ -46,7 +46,11 @@ impl Deposits {
             None => {
                 let _charge = account.charge(HELD_BYTES + HELD_ITEM_BYTES * size);
                 let stopping = Err(BusyReason::QueueFull.retry_after(RETRY_MS));
-                self.hold(account, size).await.unwrap_or(stopping)?
+                let outcome = self.hold(account, size).await.unwrap_or(stopping);
+                if outcome.is_err() && self.limit.lock().take_strain() {
+                    account.strain().note(Sign::Deposit);
+                }
+                outcome?
             }
         };
         Ok(Deposit(deposit, account.clone()))
@@ -91,6 +95,11 @@ impl Deposits {
 }
 
 impl Deposit {
+    /// The account of the connection that paid it.
+    pub fn account(&self) -> &Account {
+        &self.1
+    }
+
     /// Says how many items the request has, if its size was only estimated from its length.
     pub fn covers(&mut self, items: usize) {
         self.0.covers(items);

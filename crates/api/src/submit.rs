@@ -14,7 +14,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidemark_admission::{Patience, WASTE_PER_THREAD};
+use tidemark_admission::{Patience, Sign, WASTE_PER_THREAD};
 use tidemark_client::unix_ms;
 use tidemark_http::{Account, Format, Json, Query, RETRY_MS, Result, malformed};
 use tidemark_types::api::{
@@ -134,8 +134,13 @@ impl Submitting {
             since_cutoff_ms: now_ms.saturating_sub(genesis.start_ms(genesis.epoch_at(now_ms))),
             to_cutoff_ms: None,
         };
-        (self.validator.queues().admit(patience, RETRY_MS))
-            .map_err(|busy| self.refuse(busy, size_in(headers)))?;
+        let queues = self.validator.queues();
+        if let Err(busy) = queues.admit(patience, RETRY_MS) {
+            if queues.lack_room_for(patience) {
+                account.strain().note(Sign::Full);
+            }
+            return Err(self.refuse(busy, size_in(headers)).into());
+        }
         Ok(Hints {
             crowd: crowd_in(headers).unwrap_or_default(),
             wait_ms: stated_ms.map(|_| patience.left_ms()),
@@ -168,10 +173,11 @@ impl Submitting {
         if sound.is_empty() {
             return Vec::new();
         }
-        (self
-            .validator
-            .submit(sound, sole, hints.crowd, hints.wait_ms, deposit))
-        .await
+        let account = deposit.account().clone();
+        let answers = (self.validator).submit(sound, sole, hints.crowd, hints.wait_ms, deposit);
+        let answers = answers.await;
+        account.note_receipts(answers.iter().flatten());
+        answers
     }
 }
 

@@ -25,10 +25,11 @@ mod voucher;
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use rustix::process::{getpriority_process, setpriority_process};
-use tidemark_http::{Ports, ServerLimits, Site, listen, open_port};
+use tidemark_http::{Ports, Reporter, ServerLimits, Site, Strain, listen, open_port};
+use tidemark_types::Hash;
 use tidemark_types::files::read_key;
 use tokio::runtime::Builder;
 use tracing::{info, warn};
@@ -84,7 +85,14 @@ async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
     let ports = Ports::open_shared(config.listen, "listen", config.tls.as_ref())?;
     info!(address = %config.listen, validator = %config.validator, "serving");
 
-    let mut site = site(validator.clone(), follower.following(), &metrics, config);
+    let following = follower.following();
+    let strain = Arc::<Strain>::default();
+    let secret = Hash(rand::random());
+    let signer = key.as_ref().map(|it| (it, &*following.genesis));
+    let reporter = Reporter::new(secret, signer, strain.clone())
+        .context("cannot open the Unix socket by which a validator on this machine knows us")?;
+    let site = site(validator.clone(), following, &metrics, config).noting(strain);
+    let mut site = pressure::heed(&validator.own, reporter, site);
     if let Some(key) = key {
         site = voucher::show(&validator.own, key, site);
     }
@@ -124,5 +132,5 @@ fn site(
         .merge(outcomes.routes())
         .merge(stream::routes(reads.clone(), following));
     let site = tidemark_http::finish_in_front_of(reads.routes(), routes);
-    pressure::heed(&validator.own, site).naming_the_era_by(move || validator.named_era())
+    site.naming_the_era_by(move || validator.named_era())
 }

@@ -1,5 +1,6 @@
 //! Learns how far behind the validator and its uplink are, so that the gateway can hold back what a
-//! validator would: new handshakes, and replies other than receipts.
+//! validator would: new handshakes, and replies other than receipts. The same requests report the
+//! gateway's own strain.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -7,25 +8,45 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::http::Request;
+use axum::http::{HeaderMap, Request};
 use tidemark_client::Server;
-use tidemark_http::{BACKLOG_HEADER, Site, UPLINK_QUEUE_HEADER, Uplink};
+use tidemark_http::{
+    BACKLOG_HEADER, Reporter, STRAIN_HEADER, STRAIN_POLL, Site, UPLINK_QUEUE_HEADER, Uplink,
+};
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
-use crate::timers::{PRESSURE_PATIENCE, PRESSURE_POLL};
+use crate::timers::PRESSURE_PATIENCE;
+
+/// How many reports in a row may go unbelieved, while the validator looks for us at its public URL.
+const DOUBTED_REPORTS: u32 = 300;
 
 /// Has a site follow the validator's readings from now on. Call it within a runtime.
-pub fn heed(validator: &Server, site: Site) -> Site {
+pub fn heed(validator: &Server, reporter: Reporter, site: Site) -> Site {
+    let site = site.named(reporter.name());
     // What the validator sends shows only as a longer queue.
     let (uplink, backlog_ms) = (Uplink::new(|| 0), Arc::<AtomicU64>::default());
     let (server, reading, mut probe) = (validator.clone(), backlog_ms.clone(), uplink.probe());
     probe.observe(Duration::ZERO);
     tokio::spawn(async move {
+        let mut doubted = 0;
         loop {
-            let [backlog_ms, queue_ms] = read(&server).await.unwrap_or_default();
+            let reply = ask(&server, &reporter).await.unwrap_or_default();
+            match number(&reply, STRAIN_HEADER) {
+                Some(0) if doubted == DOUBTED_REPORTS => {
+                    warn!(
+                        "the validator cannot tell that this gateway is its own, and so would not hear of \
+                         an overload here: list a `gateway_key` among the validator's `gateways`"
+                    );
+                    doubted = 0;
+                }
+                Some(0) => doubted += 1,
+                _ => doubted = 0,
+            }
+            let [backlog_ms, queue_ms] = readings(&reply);
             reading.store(backlog_ms, Relaxed);
             probe.observe(Duration::from_millis(queue_ms));
-            sleep(PRESSURE_POLL).await;
+            sleep(STRAIN_POLL).await;
         }
     });
     let site = site.pacing_handshakes(move || Duration::from_millis(backlog_ms.load(Relaxed)));
@@ -35,13 +56,21 @@ pub fn heed(validator: &Server, site: Site) -> Site {
     }
 }
 
-/// The validator's backlog and the queue at its uplink, in milliseconds, if it says.
-async fn read(validator: &Server) -> Option<[u64; 2]> {
-    let request = Request::get("/livez").body(Bytes::new()).ok()?;
-    let reply = timeout(PRESSURE_PATIENCE, validator.forward(request)).await;
-    let reply = reply.ok()?.ok()?;
-    let ms = |name| reply.headers().get(name)?.to_str().ok()?.parse().ok();
-    Some([ms(BACKLOG_HEADER)?, ms(UPLINK_QUEUE_HEADER)?])
+/// Sends a report, and gives the headers of the reply, if one comes.
+async fn ask(validator: &Server, reporter: &Reporter) -> Option<HeaderMap> {
+    let request = Request::get("/livez").header(STRAIN_HEADER, reporter.report());
+    let asking = validator.forward(request.body(Bytes::new()).ok()?);
+    let reply = timeout(PRESSURE_PATIENCE, asking).await.ok()?.ok()?;
+    Some(reply.into_parts().0.headers)
+}
+
+/// The validator's backlog and the queue at its uplink, in milliseconds.
+fn readings(reply: &HeaderMap) -> [u64; 2] {
+    [BACKLOG_HEADER, UPLINK_QUEUE_HEADER].map(|it| number(reply, it).unwrap_or(0))
+}
+
+fn number(reply: &HeaderMap, name: &str) -> Option<u64> {
+    reply.get(name)?.to_str().ok()?.parse().ok()
 }
 
 /// Whether the validator is called by a loopback address, and so shares our uplink.
@@ -56,6 +85,7 @@ mod tests {
     use std::future::pending;
 
     use tidemark_http::{ServerLimits, listen};
+    use tidemark_types::Hash;
 
     use super::*;
 
@@ -75,10 +105,15 @@ mod tests {
         peer.observe(Duration::from_millis(10));
         peer.observe(Duration::from_millis(90));
         let validator = site().pacing_handshakes(|| Duration::from_millis(700));
-        let gateway = serving(heed(&serving(validator.sharing(uplink)), site()));
+        let reporter = || Reporter::new(Hash(rand::random()), None, Arc::default()).unwrap();
+        let gateway = serving(heed(
+            &serving(validator.sharing(uplink)),
+            reporter(),
+            site(),
+        ));
         let is_heeded = async {
-            while read(&gateway).await != Some([700, 80]) {
-                sleep(PRESSURE_POLL).await;
+            while ask(&gateway, &reporter()).await.map(|it| readings(&it)) != Some([700, 80]) {
+                sleep(STRAIN_POLL).await;
             }
         };
         timeout(Duration::from_secs(60), is_heeded).await.unwrap();

@@ -11,7 +11,5 @@ pub const LONGEST_TURN: Duration = Duration::from_millis(250);
 pub const LONGEST_GATHERING: Duration = Duration::from_secs(1);
 /// How often the validator is asked for a new voucher.
 pub const VOUCHER_POLL: Duration = Duration::from_secs(10);
-/// How often the validator is asked how far behind it is.
-pub const PRESSURE_POLL: Duration = Duration::from_millis(100);
 /// A validator that has not said by then holds nobody back, so that clients soon hear to go elsewhere.
 pub const PRESSURE_PATIENCE: Duration = Duration::from_secs(1);

@@ -4,8 +4,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use tidemark_admission::Credit;
+use tidemark_types::Receipt;
 use tokio::time::Instant;
 
+use crate::Strain;
 use crate::clients::{ConnectionTable, OpenConnection};
 
 /// One connection's standing. Every request carries its connection's account as an extension.
@@ -58,6 +60,20 @@ impl Account {
     /// a submitter's, so it is not closed to make room while it waits for its answer.
     pub fn earned(&self) {
         self.client.earned();
+    }
+
+    /// Notes whose votes it has been given receipts for.
+    pub fn note_receipts<'a>(&self, receipts: impl Iterator<Item = &'a Receipt>) {
+        let mut submitters = receipts.map(|it| it.claim().submitter).peekable();
+        if submitters.peek().is_some() {
+            self.strain().gateways.lock().deserted_since = None;
+            self.client.sharers.add(submitters);
+        }
+    }
+
+    /// Where its server collects the signs of strain.
+    pub fn strain(&self) -> &Strain {
+        &self.client.table().strain
     }
 
     /// Counts so much memory against the connection, until the result is dropped.

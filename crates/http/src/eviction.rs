@@ -45,13 +45,14 @@ pub(crate) struct Candidate {
 
 /// Returns the connections to close so that `wanted` units are freed, and the addresses that are
 /// crowding the server: those that lose one, and any other that by itself uses at least `wanted`.
+/// Last comes whether even a modest address loses a connection that it needs now.
 /// The server has so many `places` in all.
 pub(crate) fn choose(
     mut candidates: Vec<Candidate>,
     mut wanted: usize,
     shortage: Shortage,
     places: usize,
-) -> (Vec<u64>, HashSet<IpAddr>) {
+) -> (Vec<u64>, HashSet<IpAddr>, bool) {
     // Closing one that uses none would free nothing. Thousands may be queued for a handshake.
     candidates.retain(|it| it.frees > 0);
     for (worth, fraction) in KEPT_PLACES {
@@ -86,14 +87,16 @@ pub(crate) fn choose(
 
     let large = levels.iter().filter(|(_, level)| **level >= wanted);
     let mut crowding: HashSet<_> = large.map(|(&address, _)| address).collect();
-    let mut victims = Vec::new();
+    let (mut victims, mut harms_the_modest) = (Vec::new(), false);
     while wanted > 0
-        && let Some((.., place)) = ranks.pop()
+        && let Some((is_dismissed, level, place)) = ranks.pop()
     {
         let victim = &candidates[place];
+        let is_needed = !is_dismissed && !matches!(victim.worth, Worth::Unused | Worth::Idle);
+        harms_the_modest |= is_needed && level == modest;
         wanted = wanted.saturating_sub(victim.frees);
         crowding.insert(victim.address);
         victims.push(victim.id);
     }
-    (victims, crowding)
+    (victims, crowding, harms_the_modest)
 }

@@ -10,15 +10,18 @@
 //! to nothing. See journal/storms.md.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_admission::Sign;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
+use crate::Strain;
 use crate::timers::{HANDSHAKE_GAP, LONG_CALL, SHORT_BACKLOG};
 
 /// How many handshakes begin for each thread, before the requests that are ready meanwhile have run.
@@ -30,6 +33,7 @@ pub(crate) struct Handshakes {
     waiting: Mutex<BTreeMap<Arrival, oneshot::Sender<()>>>,
     arrivals: AtomicU64,
     has_callers: Notify,
+    strain: Arc<Strain>,
 }
 
 /// When a caller came, and a number that tells it from others who came then.
@@ -45,6 +49,13 @@ impl Drop for Place<'_> {
 }
 
 impl Handshakes {
+    pub fn noting(strain: Arc<Strain>) -> Self {
+        Self {
+            strain,
+            ..Self::default()
+        }
+    }
+
     /// Waits for a turn, which [`give_turns`](Self::give_turns) gives. The caller may have been waiting
     /// `since` long before it was accepted.
     pub async fn wait(&self, since: Instant) {
@@ -97,6 +108,7 @@ impl Handshakes {
     fn next(&self, now: Instant) -> Option<oneshot::Sender<()>> {
         let mut waiting = self.waiting.lock();
         let (&(oldest, _), _) = waiting.first_key_value()?;
+        self.strain.note_wait(Sign::Handshake, now - oldest);
         let next = match now - oldest > LONG_CALL {
             true => waiting.pop_last(),
             false => waiting.pop_first(),
@@ -108,7 +120,6 @@ impl Handshakes {
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
-    use std::sync::Arc;
     use std::sync::atomic::AtomicUsize;
 
     use futures_util::FutureExt;

@@ -13,6 +13,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use rustls::server::Acceptor;
 use socket2::SockRef;
+use tidemark_admission::Sign;
 use tidemark_types::BusyReason;
 use tidemark_types::api::{Problem, RequestCode};
 use tokio::io::{AsyncRead, AsyncWrite, join};
@@ -31,7 +32,7 @@ use crate::handshakes::Handshakes;
 use crate::limits::{MAX_STREAMS, ServerLimits};
 use crate::ports::{Newcomer, Ports};
 use crate::slots::{Slot, TLS_BYTES};
-use crate::timers::PARTING;
+use crate::timers::{PARTING, SHORT_BACKLOG};
 use crate::turns::{Backlog, Paced, Turns, has_hung_up, until_hung_up};
 use crate::{Account, Certificate, Error, Site};
 
@@ -62,10 +63,12 @@ pub async fn serve(
 ) {
     let mut ports = ports.into();
     let room = limits.connections.min(room_for_sockets());
-    let clients = ConnectionTable::new(room, limits.held_bytes);
+    let site: Site = site.into();
+    let strain = site.strain.clone().unwrap_or_default();
+    let clients = ConnectionTable::noting(strain.clone(), room, limits.held_bytes);
     let server = Arc::new(ConnectionServer {
-        handshakes: Handshakes::default(),
-        site: site.into(),
+        handshakes: Handshakes::noting(strain.clone()),
+        site,
         withholder: Router::new().fallback(withhold).into(),
         limits,
         turns: Turns::start(&limits),
@@ -74,6 +77,9 @@ pub async fn serve(
 
     let (mut background, giver) = (JoinSet::new(), server.clone());
     background.spawn(async move { giver.handshakes.give_turns(|| giver.site.backlog()).await });
+    if server.site.strain.is_some() {
+        background.spawn(strain.clone().watch_threads());
+    }
 
     let mut connections = JoinSet::new();
     let mut newcomers = 0_u64;
@@ -88,10 +94,12 @@ pub async fn serve(
                 // This is the cheapest refusal. Without it the queue outgrows every client's
                 // patience, and the server reads only those who are about to leave.
                 Ok(newcomer) if newcomer.queued_at.elapsed() > limits.accept_timeout => {
+                    strain.note(Sign::Stale);
                     (server.count_busy)(BusyReason::StaleRequest);
                     consume_budget().await;
                 }
                 Ok(newcomer) => {
+                    strain.note_wait(Sign::Accept, newcomer.queued_at.elapsed());
                     let seat = clients.admit(newcomer.from.ip());
                     connections.spawn(server.clone().converse(newcomer, seat));
                     newcomers += 1;
@@ -215,7 +223,11 @@ impl ConnectionServer {
         tokio::select! {
             biased;
             () = until_hung_up(&newcomer.socket) => return None,
-            _ = timeout_at(stale_at, self.handshakes.wait(newcomer.queued_at)) => is_fresh().then_some(())?,
+            _ = timeout_at(stale_at, self.handshakes.wait(newcomer.queued_at)) => {}
+        }
+        if !is_fresh() {
+            client.table().strain.note(Sign::Stale);
+            return None;
         }
         client.update_slot(Slot::begin_handshake);
         backlog.begin_handshake();
@@ -228,7 +240,12 @@ impl ConnectionServer {
             .unwrap_or_else(|| certificate.settings_for(&hello.client_hello()));
         let rest =
             hello.into_stream_with(config, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
-        let socket = rest.await.ok()?;
+        let (answered_at, socket) = (Instant::now(), rest.await);
+        // Unless our uplink is full, and so loses packets, the rest is as slow as the caller makes it.
+        if self.site.uplink_queue() > SHORT_BACKLOG {
+            (client.table().strain).note_wait(Sign::Handshake, answered_at.elapsed());
+        }
+        let socket = socket.ok()?;
         backlog.delivered();
         Some(Box::new(socket))
     }

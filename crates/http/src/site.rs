@@ -8,13 +8,14 @@ use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::HeaderValue;
 use axum::response::Response;
 use tidemark_types::api::ERA_HEADER;
-use tidemark_types::{PublicKey, SecretKey};
+use tidemark_types::{Hash, PublicKey, SecretKey};
 use tokio::sync::watch;
 use tower_service::Service;
 
 use crate::tls::{KeyProof, Vouching};
 use crate::uplink::Uplink;
-use crate::{BatchReader, conventions};
+use crate::watched::{Hearing, NAME_HEADER, STRAIN_HEADER};
+use crate::{BatchReader, Strain, conventions};
 
 /// In a reply from `/livez`: how many milliseconds the admitted submissions will take to clear.
 pub const BACKLOG_HEADER: &str = "tidemark-backlog-ms";
@@ -39,6 +40,10 @@ pub struct Site {
     /// The key that it proves to the clients which ask for that.
     pub(crate) proof: watch::Receiver<Option<KeyProof>>,
     pub(crate) vouching: Option<Arc<Vouching>>,
+    pub(crate) strain: Option<Arc<Strain>>,
+    pub(crate) hearing: Option<Arc<Hearing>>,
+    /// Its name, if it is a gateway.
+    pub(crate) name: Option<HeaderValue>,
 }
 
 impl From<Router> for Site {
@@ -51,6 +56,9 @@ impl From<Router> for Site {
             uplink: None,
             proof: watch::channel(None).1,
             vouching: None,
+            strain: None,
+            hearing: None,
+            name: None,
         }
     }
 }
@@ -102,6 +110,34 @@ impl Site {
         Self { vouching, ..self }
     }
 
+    /// Collects the server's signs of strain here.
+    #[must_use]
+    pub fn noting(self, strain: Arc<Strain>) -> Self {
+        let strain = Some(strain);
+        Self { strain, ..self }
+    }
+
+    /// Takes in gateways' reports of their strain.
+    #[must_use]
+    pub fn hearing(self, hearing: Arc<Hearing>) -> Self {
+        let hearing = Some(hearing);
+        Self { hearing, ..self }
+    }
+
+    /// Tells callers the name under which this gateway [reports](crate::Reporter).
+    #[must_use]
+    pub fn named(self, name: Hash) -> Self {
+        let name = name.to_string().try_into().ok();
+        Self { name, ..self }
+    }
+
+    /// Takes in the report that a request carries, if any, and says whether it is believed.
+    fn hear(&self, request: &Request) -> Option<HeaderValue> {
+        let report = request.headers().get(STRAIN_HEADER)?;
+        let is_believed = (self.hearing.as_ref()?).hear(report, request.extensions().get()?);
+        Some(u16::from(is_believed).into())
+    }
+
     fn voucher_for(&self, request: &Request) -> Option<HeaderValue> {
         let gateway = request.headers().get(GATEWAY_HEADER)?.to_str().ok()?;
         let voucher = self.vouching.as_ref()?.vouch_for(gateway.parse().ok()?)?;
@@ -113,7 +149,7 @@ impl Site {
         (self.backlog)().max(self.uplink_queue())
     }
 
-    fn uplink_queue(&self) -> Duration {
+    pub(crate) fn uplink_queue(&self) -> Duration {
         self.uplink.as_ref().map_or(Duration::ZERO, |it| it.queue())
     }
 
@@ -129,6 +165,7 @@ impl Site {
         let voucher = is_health_check
             .then(|| self.voucher_for(&request))
             .flatten();
+        let is_believed = is_health_check.then(|| self.hear(&request)).flatten();
         let handling = Box::pin(router.clone().call(request));
         async move {
             let Ok(mut response) = handling.await;
@@ -139,6 +176,9 @@ impl Site {
                 response.headers_mut().insert(VOUCHER_HEADER, voucher);
             }
             if is_health_check {
+                let headers = response.headers_mut();
+                is_believed.map(|it| headers.insert(STRAIN_HEADER, it));
+                self.name.clone().map(|it| headers.insert(NAME_HEADER, it));
                 let [backlog, queue] =
                     [(self.backlog)(), self.uplink_queue()].map(|it| it.as_millis() as u64);
                 response

@@ -23,6 +23,8 @@ pub const SHORT_BACKLOG: Duration = Duration::from_millis(50);
 pub const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
 /// A caller that has queued this long for its handshake may well hang up before its receipt.
 pub const LONG_CALL: Duration = Duration::from_secs(1);
+/// How often a server looks whether its threads keep up, and a gateway compares notes with its validator.
+pub const STRAIN_POLL: Duration = Duration::from_millis(100);
 /// How long a gateway's voucher lasts. A client whose clock is in the wrong time zone still takes it.
 pub const VOUCHER_LIFE: Duration = Duration::from_hours(48);
 /// A queue in front of the uplink that is no longer than this may be only the round trips' jitter.

@@ -9,9 +9,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use tidemark_admission::Sign;
+use tidemark_types::api::DEFAULT_WAIT_MS;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
@@ -137,6 +140,7 @@ impl Turns {
             left: if is_backlogged { 0 } else { self.bytes },
             call: None,
             paused: None,
+            put_off: Duration::ZERO,
         }
     }
 }
@@ -169,8 +173,11 @@ pub(crate) struct Paced {
     left: usize,
     /// How many requests had begun when reading last paused, if it has since this turn was used up.
     paused: Option<usize>,
-    /// While the connection is queued, the signal that its next turn has come.
-    call: Option<oneshot::Receiver<()>>,
+    /// While the connection is queued, the signal that its next turn has come, and when it joined the queue.
+    call: Option<(oneshot::Receiver<()>, Instant)>,
+    /// How long it has queued since its socket was last empty. Unlike the age of its backlog, this does not
+    /// grow while the client itself holds the reading up.
+    put_off: Duration,
 }
 
 impl AsyncRead for Paced {
@@ -189,6 +196,7 @@ impl AsyncRead for Paced {
             left,
             call,
             paused,
+            put_off,
         } = self.get_mut();
         if backlog.is_unread() && has_hung_up(&socket.stream) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
@@ -212,10 +220,17 @@ impl AsyncRead for Paced {
                 let (send, called) = oneshot::channel();
                 line.try_send(send)
                     .map_err(|_| io::Error::other("too many wait to be read"))?;
-                *call = Some(called);
+                *call = Some((called, Instant::now()));
             }
-            if let Some(called) = call {
+            if let Some((called, since)) = call {
                 let _ = ready!(Pin::new(called).poll(context));
+                *put_off += since.elapsed();
+                if client.sharers.are_many() {
+                    client.table().strain.note_wait(Sign::Read, *put_off);
+                    if *put_off > Duration::from_millis(DEFAULT_WAIT_MS) {
+                        client.table().strain.note(Sign::Stale);
+                    }
+                }
             } else if paused.replace(asked) != Some(asked) {
                 // HTTP/2 starts the requests that it has read only once reading pauses, and one at each pause.
                 context.waker().wake_by_ref();
@@ -233,10 +248,9 @@ impl AsyncRead for Paced {
         let read = part.filled().len();
         buffer.advance(read);
         // A short read has emptied the socket, and a connection that keeps up needs no turn.
-        *left = if read < room {
-            *turn_bytes
-        } else {
-            *left - read
+        (*left, *put_off) = match read < room {
+            true => (*turn_bytes, Duration::ZERO),
+            false => (*left - read, *put_off),
         };
         backlog.set(read == room);
         if read > 0 {

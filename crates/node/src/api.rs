@@ -1,13 +1,14 @@
 //! Serves the routes of the `api` crate, on a validator's or an observer's [`Handle`].
 
 mod backend;
+mod gateways;
 mod source;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use tidemark_http::{BatchReader, Ports, ServerLimits, Site};
+use tidemark_http::{BatchReader, Hearing, Ports, ServerLimits, Site};
 use tidemark_types::api::Addresses;
 use tidemark_types::{PublicKey, SecretKey};
 
@@ -23,6 +24,18 @@ pub async fn serve(
     threads: usize,
     stop: impl Future<Output = ()>,
 ) {
+    let strain = validator.report.strain.clone();
+    let hearing = Hearing::new(validator.genesis().clone(), &gateways, strain.clone());
+    if let Some(key) = &key {
+        let founders = addresses.iter().flat_map(|it| it.validators.clone());
+        let (handle, hearing) = (validator.clone(), hearing.clone());
+        tokio::spawn(gateways::find(
+            handle,
+            key.public(),
+            founders.collect(),
+            hearing,
+        ));
+    }
     let router = router(
         BatchReader::new(validator.clone()),
         validator.clone(),
@@ -30,7 +43,9 @@ pub async fn serve(
         key.clone(),
         threads,
     )
-    .vouching(key.as_ref(), &gateways);
+    .vouching(key.as_ref(), &gateways)
+    .noting(strain)
+    .hearing(hearing);
     let count_busy = move |reason| validator.count_busy(reason);
     tidemark_http::serve(ports, router, ServerLimits::default(), count_busy, stop).await;
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidemark_api::Deposit;
 use tidemark_history::{History, Host, Refill};
 use tidemark_http::{BatchSource, Library};
-use tidemark_protocol::{Machine, Seats, Tuning};
+use tidemark_protocol::{Machine, Seats, Sign, Tuning};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
     BusyReason, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode, Submission,
@@ -74,7 +74,12 @@ impl Handle {
         });
         let answers = in_time(&self.inbox, answers)
             .await
-            .unwrap_or_else(|refusal| vec![Err(refusal); count]);
+            .unwrap_or_else(|refusal| {
+                if refusal.busy.is_some() {
+                    self.report.strain.note(Sign::Full);
+                }
+                vec![Err(refusal); count]
+            });
 
         let receipts = answers.iter().flatten().count();
         if receipts > 0 {

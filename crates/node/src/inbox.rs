@@ -64,6 +64,8 @@ pub struct Arrivals {
     pub news: Vec<ShellInput>,
     pub amendments: Vec<Arc<SignedAmendment>>,
     pub calls: Vec<Call>,
+    /// When the first of those came.
+    pub called_at: Option<Instant>,
     pub questions: Vec<Question>,
 }
 
@@ -76,7 +78,7 @@ pub struct Inbox {
 #[derive(Default)]
 struct InboxState {
     turn: Arrivals,
-    calls: VecDeque<Call>,
+    calls: VecDeque<(Instant, Call)>,
     queued: usize,
     /// While the driver is asleep, the time at which it will wake by itself.
     deadline: Option<Instant>,
@@ -169,7 +171,7 @@ impl Inbox {
         let mut state = self.state.lock();
         if !state.closed && state.queued + call.weight() <= MAX_QUEUED {
             state.queued += call.weight();
-            state.calls.push_back(call);
+            state.calls.push_back((Instant::now(), call));
             // The submissions would only wait for the next parcel, so there is no need to wake a
             // driver that will soon wake anyway.
             if !state.wakes_within(CALL_DELAY) {
@@ -224,8 +226,9 @@ impl Inbox {
         let mut turn = std::mem::take(&mut state.turn);
         let rest = state.queued.saturating_sub(MAX_IN_TURN);
         while state.queued > rest
-            && let Some(call) = state.calls.pop_front()
+            && let Some((at, call)) = state.calls.pop_front()
         {
+            turn.called_at.get_or_insert(at);
             state.queued -= call.weight();
             turn.calls.push(call);
         }

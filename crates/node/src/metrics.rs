@@ -60,6 +60,8 @@ tidemark_http::declare_metrics! {
     waiting_submissions: Gauge,
     /// How long a new submission would queue.
     queue_seconds: Seconds,
+    /// Seconds in which this validator may have been keeping honest votes out, by the sign that showed it.
+    strained_seconds: ByLabel<Counter>,
     /// Submissions whose signatures were checked here, for clients or in peers' parcels.
     checked_submissions: Counter,
     /// Bytes sent to clients, with TLS and an estimate for packets' headers.

@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tidemark_admission::Sign;
 use tidemark_types::{Epoch, ValidatorId};
 
 /// Something worth a log line or a count.
@@ -19,6 +20,8 @@ pub enum Event {
     ClockCorrected(i64),
     /// The validator reached a stage of an epoch.
     Stage(Epoch, Stage),
+    /// This sign of strain showed, for the first time in this second.
+    Strained(Sign),
     /// A rare path was taken.
     Mark(Mark),
 }

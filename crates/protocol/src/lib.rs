@@ -90,7 +90,7 @@ pub use horizon::{Horizon, Origin};
 pub use job::{Done, Job};
 pub use machine::{
     Disk, Envelope, Erasure, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Queues,
-    Reply, Request, Serve, Step, Ticket, Unsynced, Writes,
+    Reply, Request, Serve, Sign, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
     Channel, Cover, Cursor, Echo, Heartbeat, Holding, Message, Notice, Packet, Ping, Pull, Push,

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-pub use tidemark_admission::{Queues, Reply, Ticket};
+pub use tidemark_admission::{Queues, Reply, Sign, Ticket};
 use tidemark_types::outcome::Outcomes;
 use tidemark_types::{
     Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, Receipt, Refusal, SignedAmendment,
@@ -100,6 +100,8 @@ pub enum Input {
     Connected(ValidatorId),
     /// Our heartbeats are [stuck](crate::Pulse::stalled_eras) behind our own disk.
     DiskStalled,
+    /// See [`ShellInput::Strained`](crate::ShellInput::Strained).
+    Strained(Sign, u64),
     /// A client wants receipts. Every request gets exactly one [`Reply`].
     Submit(Request),
     /// The process wants this peer's final batches, from this epoch on. It takes the answer out of

@@ -73,6 +73,9 @@ impl Desk {
                 _ if is_full => Err(BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))),
                 _ => queues.admit(patience, least_retry_ms),
             };
+            if admitted.is_err() && (is_full || queues.lack_room_for(patience)) {
+                self.note_no_room(cx, cutoff_ms.saturating_sub(cx.unix_ms));
+            }
             if admitted.is_ok() && bundle.epoch() == closing_next {
                 self.rush.1 += bundle.len();
                 if self.rush.1 > self.waiting() / RUSH_PARTS {

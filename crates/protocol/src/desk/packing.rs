@@ -145,7 +145,7 @@ impl Desk {
                         queue.put_back(entry);
                         break;
                     }
-                    Err(refusal) => self.turn_out(cx, &entry.item, refusal),
+                    Err(refusal) => self.turn_out(cx, &entry, refusal),
                 }
             }
         }
@@ -180,14 +180,16 @@ impl Desk {
                 if is_closed && (beat.places > 0 || class == Class::Promised) {
                     self.checked.push(entry.item);
                 } else if !self.serve_without_packing(cx, space, beat, &mut entry.item) {
-                    self.turn_out(cx, &entry.item, refusal);
+                    self.turn_out(cx, &entry, refusal);
                 }
             }
         }
     }
 
     /// Refuses a bundle that has queued. If its client sends it again, that is no replay.
-    fn turn_out(&mut self, cx: &mut Context, waiter: &Waiter, refusal: Refusal) {
+    fn turn_out(&mut self, cx: &mut Context, entry: &Entry<Waiter>, refusal: Refusal) {
+        self.note_turned_out(cx, entry, refusal);
+        let waiter = &entry.item;
         if !waiter.is_repeat {
             self.sightings.forget(&waiter.bundle[0].claim);
         }

@@ -29,6 +29,8 @@ pub enum ShellInput {
     /// A server's answer to [`Query::IsFinal`](crate::Query::IsFinal): this epoch has no batch, and ends in
     /// so many milliseconds by its clock. If it has one, the answer is news from no server in particular.
     NotFinal(Asked, Epoch, u64),
+    /// The API or a gateway showed a sign of strain at this steady time.
+    Strained(crate::Sign, u64),
     /// A read waits until the process [may deny](crate::Freshness::may_deny) its next batch.
     ReadWaiting,
     /// A server's compact batches from this epoch on. There are none if it lacks that one, or failed.
@@ -166,6 +168,7 @@ impl<M: Machine> Seats<M> {
                 self.follower.on_denial(now, asked, epoch, due_in_ms)
             }
             ShellInput::WholeLog(news) => self.follower.on_whole_log(&news),
+            ShellInput::Strained(sign, at) => self.give_all(now, || Input::Strained(sign, at)),
             ShellInput::ReadWaiting => self.follower.on_read_waiting(now),
             ShellInput::Batches(from, first, run) => {
                 self.follower.on_batches(Source::Server(from), first, run)

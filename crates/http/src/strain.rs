@@ -1,0 +1,93 @@
+//! Collects the [signs](Sign) that a server may be keeping honest votes out, which the protocol cannot see.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_admission::{LONG_WAIT_MS, Sign};
+use tidemark_types::SubmitterId;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use crate::timers::STRAIN_POLL;
+use crate::watched::Watched;
+
+/// A connection that has had receipts for this many submitters is *shared*. One with fewer has no honest
+/// reason to send more than is read at once, so its backlog is its own excess.
+const SHARERS: usize = 16;
+
+/// One server's strain. Any thread can ask for it, even while the server's own get no time.
+#[derive(Default)]
+pub struct Strain {
+    last: Mutex<[Option<(Instant, Sign)>; 2]>,
+    /// When the server's threads last got round to a task that waits like any other.
+    served_at: Mutex<Option<Instant>>,
+    pub(crate) gateways: Mutex<Watched>,
+}
+
+impl Strain {
+    /// The last sign that kept someone waiting and the last that turned someone away, each with its time.
+    pub fn last(&self) -> [Option<(Instant, Sign)>; 2] {
+        // No news from starved threads, or from a gateway, is no proof of calm.
+        let silences = [
+            (Sign::Threads, *self.served_at.lock()),
+            (Sign::GatewayWait, self.gateways.lock().silent_since()),
+        ];
+        for (sign, since) in silences {
+            self.note_wait(sign, since.map_or(Duration::ZERO, |it| it.elapsed()));
+        }
+        *self.last.lock()
+    }
+
+    /// Notes a sign that shows now.
+    pub fn note(&self, sign: Sign) {
+        self.note_at(sign, Instant::now());
+    }
+
+    /// The same, if this wait is long enough to be one.
+    pub fn note_wait(&self, sign: Sign, wait: Duration) {
+        if wait >= Duration::from_millis(LONG_WAIT_MS) {
+            self.note(sign);
+        }
+    }
+
+    pub(crate) fn note_at(&self, sign: Sign, at: Instant) {
+        let last = &mut self.last.lock()[usize::from(sign.turns_away())];
+        *last = (*last).max(Some((at, sign)));
+    }
+
+    /// Runs for ever, as a task on the server's threads.
+    pub(crate) async fn watch_threads(self: Arc<Self>) {
+        loop {
+            *self.served_at.lock() = Some(Instant::now());
+            sleep(STRAIN_POLL).await;
+            // A task that another thread wakes goes to the common queue, where an overload's tasks
+            // wait longest.
+            _ = spawn_blocking(|| ()).await;
+        }
+    }
+}
+
+/// The first few submitters that have had receipts on one connection.
+#[derive(Default)]
+pub(crate) struct Sharers(Mutex<Vec<SubmitterId>>);
+
+impl Sharers {
+    pub fn add(&self, submitters: impl Iterator<Item = SubmitterId>) {
+        let mut known = self.0.lock();
+        for submitter in submitters {
+            if known.len() == SHARERS {
+                break;
+            } else if !known.contains(&submitter) {
+                known.push(submitter);
+            }
+        }
+    }
+
+    pub fn are_many(&self) -> bool {
+        self.0.lock().len() == SHARERS
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,41 @@
+//! Finds the gateways that have no key and run on other machines. Whatever answers at the validator's own
+//! public URL faces its clients, so its [reports of strain](Hearing) are believed.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::http::{Request, Response};
+use tidemark_client::{Server, try_elsewhere};
+use tidemark_history::urls::url_of;
+use tidemark_http::Hearing;
+use tidemark_types::PublicKey;
+use tokio::time::{sleep, timeout};
+
+use crate::Handle;
+use crate::timers::{HANDSHAKE, LOG_RETRY};
+
+/// Runs for ever. Anyone can send a report that we doubt, so our calls are spaced out.
+pub async fn find(handle: Handle, key: PublicKey, founders: Vec<String>, hearing: Arc<Hearing>) {
+    loop {
+        hearing.until_doubted().await;
+        if let Some(reply) = call_ourselves(&handle, key, &founders).await {
+            hearing.found(reply.headers());
+        }
+        sleep(LOG_RETRY).await;
+    }
+}
+
+/// Each call makes a new connection, to the name's next address, and so may reach another of the gateways that share the URL.
+async fn call_ourselves(
+    handle: &Handle,
+    key: PublicKey,
+    founders: &[String],
+) -> Option<Response<Bytes>> {
+    let genesis = handle.history.genesis();
+    let council = genesis.newest().membership.council();
+    let member = council.validators.iter().find(|it| it.key == key)?;
+    let server = Server::at(url_of(&genesis, council, member, founders)?).ok()?;
+    try_elsewhere(&server.url().parse().ok()?);
+    let request = Request::get("/livez").body(Bytes::new()).ok()?;
+    timeout(HANDSHAKE, server.forward(request)).await.ok()?.ok()
+}

@@ -1,0 +1,119 @@
+//! Keeps the last times at which this validator showed each [`Sign`] of strain, and finds those signs that
+//! only the desk can see. The shell reports the rest.
+//!
+//! The desk goes by what happens to [ordinary](is_ordinary) votes, and by how long its own work takes. It
+//! never goes by a wait for another lane, which a liar could draw out.
+
+use std::collections::BTreeMap;
+
+use tidemark_admission::{Class, Entry, LONG_WAIT_MS, Sign};
+use tidemark_types::{BusyReason, Height, Refusal};
+
+use super::{Desk, Waiter};
+use crate::context::Context;
+use crate::event::Event;
+use crate::peers::Peers;
+
+#[derive(Default)]
+pub(super) struct Strain {
+    /// For each sign, the last steady time at which it showed.
+    signs: BTreeMap<Sign, u64>,
+    /// When the oldest ordinary vote came that the last beat left in the queue.
+    queued_since: Option<u64>,
+}
+
+/// Whether this is one of its submitter's first few votes for the epoch in progress, and is no replay.
+fn is_ordinary(cx: &Context, entry: &Entry<Waiter>) -> bool {
+    !entry.is_extra
+        && !entry.item.is_repeat
+        && entry.item.bundle.epoch() == cx.genesis.epoch_at(cx.unix_ms)
+}
+
+fn is_long(cx: &Context, since: u64) -> bool {
+    since + LONG_WAIT_MS <= cx.now
+}
+
+#[allow(dead_code, reason = "the verdicts will read these")]
+impl Desk {
+    /// The last steady time at which this validator or a gateway of its turned someone away for lack of room.
+    pub fn turned_away_at(&self) -> Option<u64> {
+        self.last_sign(true)
+    }
+
+    /// The last steady time at which someone had been waiting long for either.
+    pub fn kept_waiting_at(&self) -> Option<u64> {
+        self.last_sign(false)
+    }
+
+    fn last_sign(&self, turns_away: bool) -> Option<u64> {
+        let signs = self.strain.signs.iter();
+        (signs.filter_map(|(sign, at)| (sign.turns_away() == turns_away).then_some(*at))).max()
+    }
+
+    /// Notes a sign that showed at this steady time. It is reported once for each second in which it shows.
+    pub fn note_strain(&mut self, cx: &mut Context, sign: Sign, at: u64) {
+        let last = self.strain.signs.get(&sign).copied();
+        if last.is_none_or(|it| it / 1000 < at / 1000) {
+            cx.report(Event::Strained(sign));
+        }
+        self.strain.signs.insert(sign, at.max(last.unwrap_or(0)));
+    }
+
+    /// Looks for long waits. Whatever an overdue check or parcel holds, each new vote must wait behind it.
+    pub(super) fn watch_waits(&mut self, cx: &mut Context, peers: &Peers) {
+        let ours = (cx.genesis.epoch_at(cx.unix_ms), cx.me);
+        let parcel = (self.parties.range((ours.0, ours.1, Height(0))..).next())
+            .filter(|((epoch, lane, _), _)| (*epoch, *lane) == ours);
+        let waits = [
+            (Sign::Threads, self.checking.values().next().map(|it| it.0)),
+            (
+                Sign::Queue,
+                self.strain.queued_since.filter(|_| !self.queues.is_empty()),
+            ),
+            // The round trip is no wait, or a mesh with slow links would always be strained.
+            (
+                Sign::Receipt,
+                parcel.map(|(_, it)| it.since + peers.distance_ms()),
+            ),
+        ];
+        for (sign, since) in waits {
+            if since.is_some_and(|it| is_long(cx, it)) {
+                self.note_strain(cx, sign, cx.now);
+            }
+        }
+    }
+
+    /// Looks at what a beat has left in the queue.
+    pub(super) fn watch_queue(&mut self, cx: &Context) {
+        let queue = self.queues.get(&cx.genesis.epoch_at(cx.unix_ms));
+        let first = |class| queue?.iter(class).find(|it| is_ordinary(cx, it));
+        let firsts = [Class::Unstated, Class::Stated].map(first);
+        self.strain.queued_since = firsts.into_iter().flatten().map(|it| it.item.since).min();
+    }
+
+    /// Notes that a vote which was not impatient has been refused on arrival. It may be a forgery, and so
+    /// may all that it would have queued behind, unless ordinary votes are queueing too. The rush of an
+    /// epoch's last moments never has room for all, and is no sign.
+    pub(super) fn note_no_room(&mut self, cx: &mut Context, to_cutoff_ms: u64) {
+        let is_early = (2 * cx.tuning.slack_ms..=cx.epoch_ms()).contains(&to_cutoff_ms);
+        if is_early && self.strain.queued_since.is_some() {
+            self.note_strain(cx, Sign::Full, cx.now);
+        }
+    }
+
+    /// Notes that a bundle which has queued is refused.
+    pub(super) fn note_turned_out(
+        &mut self,
+        cx: &mut Context,
+        entry: &Entry<Waiter>,
+        why: Refusal,
+    ) {
+        let lacked_room = match why.busy {
+            Some(BusyReason::WaitedTooLong) => is_long(cx, entry.item.since),
+            reason => reason.is_some(),
+        };
+        if lacked_room && is_ordinary(cx, entry) {
+            self.note_strain(cx, Sign::Full, cx.now);
+        }
+    }
+}
