@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use serde::Serialize;
 use tidemark_types::{Epoch, SubmitterId};
 
-use super::Spread;
 use super::history::ClaimHistory;
+use super::{ResultFigures, Spread, turnout};
 use crate::record::RunRecord;
 
 /// If more than 1% of submitters send this far behind schedule, the figures measure the load
@@ -24,7 +24,7 @@ pub struct EpochClients {
     pub sent: u64,
     /// How many got a receipt.
     pub receipted: u64,
-    /// How many are listed in the batch of the epoch that they name.
+    /// How many are listed in the batch of the epoch that they name, and not as late.
     pub on_time: u64,
     /// The p99 of the waits for their first receipts.
     pub receipt_p99_ms: Option<f64>,
@@ -34,6 +34,9 @@ pub struct EpochClients {
     pub lateness_p99_ms: Option<f64>,
     /// Whether that is too late for this epoch's figures to be trusted.
     pub load_too_late: bool,
+    /// How this epoch's results compare with the votes that were sent for it.
+    #[serde(flatten)]
+    pub results: ResultFigures,
 }
 
 /// The rows of all measured epochs, while they are being counted.
@@ -44,7 +47,7 @@ pub(super) struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    /// A table that has the load's lateness, and no submissions yet.
+    /// A table that has the load's lateness and the results, and no submissions yet.
     pub(super) fn of_sends(record: &'a RunRecord) -> Self {
         let epochs = (record.measured.start.0..record.measured.end.0).map(Epoch);
         let mut worst_us: Vec<HashMap<SubmitterId, u32>> =
@@ -56,6 +59,7 @@ impl<'a> Table<'a> {
             let worst_us = worst_us[place].entry(sent.claim.submitter).or_default();
             *worst_us = sent.lateness_us.max(*worst_us);
         }
+        let results = turnout::by_epoch(record);
         let row = |(epoch, worst_us): (Epoch, HashMap<_, _>)| {
             let lateness_p99_ms = p99_ms(worst_us.into_values());
             let load_too_late = lateness_p99_ms > Some(TOO_LATE_MS);
@@ -64,6 +68,7 @@ impl<'a> Table<'a> {
                     epoch,
                     lateness_p99_ms,
                     load_too_late,
+                    results: results.get(&epoch).copied().unwrap_or_default(),
                     ..Default::default()
                 },
                 Vec::new(),
@@ -85,7 +90,7 @@ impl<'a> Table<'a> {
         let (row, waits_us) = &mut self.rows[place];
         row.sent += 1;
         row.receipted += u64::from(history.deadline.is_some());
-        row.on_time += u64::from(history.listed == Some(history.claim.epoch));
+        row.on_time += u64::from(history.is_on_time);
         waits_us.extend(history.wait_us);
     }
 
@@ -114,10 +119,14 @@ fn p99_ms(micros: impl IntoIterator<Item = u32>) -> Option<f64> {
 /// Writes the table if any epoch had trouble that the totals may hide, and warns of a late load.
 pub(super) fn write_trouble(f: &mut fmt::Formatter<'_>, rows: &[EpochClients]) -> fmt::Result {
     let late = rows.iter().filter(|row| row.load_too_late).count();
-    if late > 0 || rows.iter().any(|row| 100 * row.receipted < 99 * row.sent) {
+    let is_troubled = |row: &EpochClients| {
+        100 * row.receipted < 99 * row.sent
+            || row.results.results_wrong + row.results.results_withheld > 0
+    };
+    if late > 0 || rows.iter().any(is_troubled) {
         writeln!(
             f,
-            "  epoch       sent  receipted    on time  receipt p99  load late by"
+            "  epoch       sent  receipted    on time  receipt p99  load late by  wrong  withheld"
         )?;
         let text = |ms: Option<f64>| ms.map_or("-".to_owned(), |ms| format!("{ms:.0} ms"));
         for row @ EpochClients {
@@ -129,9 +138,11 @@ pub(super) fn write_trouble(f: &mut fmt::Formatter<'_>, rows: &[EpochClients]) -
         } in rows
         {
             let (wait, lateness) = (text(row.receipt_p99_ms), text(row.lateness_p99_ms));
+            let (wrong, withheld) = (row.results.results_wrong, row.results.results_withheld);
             writeln!(
                 f,
-                "{epoch:>7}{sent:>11}{receipted:>11}{on_time:>11}{wait:>13}{lateness:>14}"
+                "{epoch:>7}{sent:>11}{receipted:>11}{on_time:>11}{wait:>13}{lateness:>14}\
+                 {wrong:>7}{withheld:>10}"
             )?;
         }
     }

@@ -10,7 +10,7 @@ use tidemark_types::Epoch;
 use super::by_epoch::{self, EpochClients};
 use super::history::{self, ClaimHistory};
 use super::phase::{self, Phase};
-use super::{Spread, Timeline, outage};
+use super::{ResultFigures, Spread, Timeline, outage};
 use crate::record::{OutcomeWait, RunRecord, SendOutcome, Sent};
 
 /// A submission sent this long before its cutoff, or longer, is expected to be on time.
@@ -39,8 +39,11 @@ pub struct Figures {
     /// How all clients fared, taken together.
     pub all_clients: ClientFigures,
     /// The lowest share, of any epoch, of all clients' submissions that were sent 3 s or more before
-    /// the cutoff and are listed in its batch.
+    /// the cutoff and are on time in its batch.
     pub worst_on_time_share: Option<f64>,
+    /// How the results compare with the votes that were sent.
+    #[serde(flatten)]
+    pub results: ResultFigures,
     /// How many times a validator was asked for each request, on average.
     pub asks_per_request: Option<f64>,
     /// How many connections to validators a lone client held as the last epoch ended, on average.
@@ -74,7 +77,7 @@ pub struct ClientFigures {
     pub receipt_ms: Option<Spread>,
     /// The share of their submissions that got a receipt. The waits leave out the rest.
     pub receipted_share: Option<f64>,
-    /// Of those sent 500 ms or more before their cutoff, the share in their own epoch's batch.
+    /// Of those sent 500 ms or more before their cutoff, the share that is on time.
     pub on_time_share: Option<f64>,
     /// The same for those sent in the last 500 ms.
     pub last_moment_share: Option<f64>,
@@ -133,6 +136,7 @@ impl Figures {
                 .values()
                 .filter_map(Fraction::value)
                 .reduce(f64::min),
+            results: clients_by_epoch.iter().map(|it| it.results).sum(),
             asks_per_request: Fraction {
                 some: record.asks.asks,
                 all: record.asks.requests,
@@ -195,7 +199,7 @@ impl Counts {
             1..LAST_MOMENT_MS => &mut self.last_moment,
             _ => &mut self.on_time,
         };
-        let is_on_time = history.listed == Some(epoch);
+        let is_on_time = history.is_on_time;
         shares[group].add(is_on_time);
         if left_ms >= AMPLE_MS {
             self.with_ample_time
@@ -286,6 +290,17 @@ impl fmt::Display for Figures {
             )?;
         }
         line("on time, worst epoch", percent(self.worst_on_time_share))?;
+        let ResultFigures {
+            results_due: due,
+            results_withheld: withheld,
+            results_wrong: wrong,
+            results_wrong_in_ties: ties,
+        } = self.results;
+        line("results withheld", Some(format!("{withheld} of {due}")))?;
+        line(
+            "results wrong",
+            Some(format!("{wrong}, of which {ties} in exact ties")),
+        )?;
         line(
             "asks",
             self.asks_per_request

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 
 use foldhash::fast::FixedState;
-use tidemark_types::{Claim, Epoch};
+use tidemark_types::{Claim, Entry, Epoch, Listing};
 
 use crate::record::{RunRecord, SendOutcome, Sent};
 
@@ -25,6 +25,8 @@ pub(super) struct ClaimHistory<'a> {
     pub listed: Option<Epoch>,
     /// Another that does.
     pub listed_again: Option<Epoch>,
+    /// Whether its own epoch's batch lists it, and not as late.
+    pub is_on_time: bool,
 }
 
 impl<'a> ClaimHistory<'a> {
@@ -38,6 +40,7 @@ impl<'a> ClaimHistory<'a> {
             deadline: None,
             listed: None,
             listed_again: None,
+            is_on_time: false,
         }
     }
 
@@ -59,7 +62,8 @@ impl<'a> ClaimHistory<'a> {
         }
     }
 
-    fn add_listing(&mut self, batch: Epoch) {
+    fn add_listing(&mut self, batch: Epoch, listing: Listing) {
+        self.is_on_time |= batch == self.claim.epoch && listing != Listing::Late;
         match self.listed {
             None => self.listed = Some(batch),
             Some(_) => self.listed_again = Some(batch),
@@ -80,14 +84,14 @@ pub(super) fn receipt(sent: &Sent) -> Option<(u64, Epoch)> {
 /// Visits each claim that was sent or listed, in an order that depends only on the record.
 pub(super) fn for_each<'a>(record: &'a RunRecord, mut visit: impl FnMut(&ClaimHistory<'a>)) {
     // One named epoch at a time, so that the table stays small however long the run was.
-    type Mentions<'a> = (Vec<&'a Sent>, Vec<(Epoch, &'a Claim)>);
+    type Mentions<'a> = (Vec<&'a Sent>, Vec<(Epoch, &'a Entry)>);
     let mut epochs = BTreeMap::<Epoch, Mentions>::new();
     for sent in &record.sends {
         epochs.entry(sent.claim.epoch).or_default().0.push(sent);
     }
     for batch in &record.batches {
         for entry in batch.entries.iter().flatten() {
-            let listing = (batch.header.epoch, &entry.claim);
+            let listing = (batch.header.epoch, entry);
             epochs.entry(entry.claim.epoch).or_default().1.push(listing);
         }
     }
@@ -101,11 +105,11 @@ pub(super) fn for_each<'a>(record: &'a RunRecord, mut visit: impl FnMut(&ClaimHi
                 .or_insert_with(|| ClaimHistory::new(claim))
                 .add_send(sent);
         }
-        for (batch, claim) in listings {
+        for (batch, Entry { claim, listing }) in listings {
             histories
                 .entry(claim)
                 .or_insert_with(|| ClaimHistory::new(claim))
-                .add_listing(batch);
+                .add_listing(batch, *listing);
         }
         histories.values().for_each(&mut visit);
     }

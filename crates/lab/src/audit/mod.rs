@@ -25,6 +25,7 @@ mod tally;
 mod tests;
 mod timeline;
 mod timeliness;
+mod turnout;
 mod violation;
 
 pub use args::Args;
@@ -33,6 +34,7 @@ pub use figures::{ClientFigures, EpochLag, Figures};
 pub use phase::Phase;
 pub use spread::Spread;
 use timeline::Timeline;
+pub use turnout::ResultFigures;
 use violation::Findings;
 pub use violation::{Kind, Violation};
 

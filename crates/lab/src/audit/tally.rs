@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Entry, Epoch, Hash, Listing, ProjectId, ProjectResult};
+use tidemark_types::{Claim, Entry, Epoch, Hash, Listing, ProjectId, ProjectResult};
 
 use super::history::Named;
 use super::timeliness::is_void;
@@ -25,7 +25,10 @@ pub(super) fn check(record: &RunRecord, findings: &mut Findings) {
         on_time.sort_by_key(|entry| (entry.claim.project, entry.claim.submitter));
         let counted: Vec<_> = on_time
             .chunk_by(|a, b| a.claim.project == b.claim.project)
-            .map(|entries| count(entries, findings))
+            .map(|entries| {
+                check_conflict_marks(entries, findings);
+                majority(&Vec::from_iter(entries.iter().map(|it| &it.claim)))
+            })
             .collect();
         compare(epoch, &batch.results, &counted, findings);
     }
@@ -42,17 +45,10 @@ fn check_late_marks(epoch: Epoch, entries: &[Entry], findings: &mut Findings) {
     }
 }
 
-/// One project's result, from its on-time entries in order of submitter.
-fn count(entries: &[&Entry], findings: &mut Findings) -> ProjectResult {
-    let mut submitters = 0;
-    let mut backers = BTreeMap::<Hash, u32>::new();
+/// Checks the marks of one project's on-time entries, which are in order of submitter.
+fn check_conflict_marks(entries: &[&Entry], findings: &mut Findings) {
     for own in entries.chunk_by(|a, b| a.claim.submitter == b.claim.submitter) {
-        submitters += 1;
-        let hash = own[0].claim.hash;
-        let conflict = own.iter().any(|entry| entry.claim.hash != hash);
-        if !conflict {
-            *backers.entry(hash).or_default() += 1;
-        }
+        let conflict = own.iter().any(|it| it.claim.hash != own[0].claim.hash);
         for entry in own
             .iter()
             .filter(|entry| (entry.listing == Listing::Conflict) != conflict)
@@ -64,9 +60,21 @@ fn count(entries: &[&Entry], findings: &mut Findings) -> ProjectResult {
             );
         }
     }
+}
+
+/// The strict majority of one project's votes, which are in order of submitter and may repeat.
+pub(super) fn majority(votes: &[&Claim]) -> ProjectResult {
+    let mut submitters = 0;
+    let mut backers = BTreeMap::<Hash, u32>::new();
+    for own in votes.chunk_by(|a, b| a.submitter == b.submitter) {
+        submitters += 1;
+        if own.iter().all(|it| it.hash == own[0].hash) {
+            *backers.entry(own[0].hash).or_default() += 1;
+        }
+    }
     let best = backers.into_iter().max_by_key(|&(_, backers)| backers);
     ProjectResult {
-        project: entries[0].claim.project,
+        project: votes[0].project,
         hash: best
             .filter(|&(_, backers)| 2 * backers > submitters)
             .map(|(hash, _)| hash),

@@ -4,6 +4,7 @@
 mod figures;
 mod outages;
 mod timeliness;
+mod turnout;
 mod violations;
 
 use std::sync::Arc;
