@@ -1,6 +1,5 @@
 //! The command line of `tidemark audit`.
 
-use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,7 +8,7 @@ use anyhow::Result;
 use serde::Serialize;
 use tidemark_client::Client;
 
-use super::{Figures, Violation};
+use super::{Figures, Violation, listing};
 use crate::authority::read_directory;
 use crate::record::{self, RunRecord};
 
@@ -31,7 +30,7 @@ pub struct Args {
     // Off by default, because the audit then cannot notice an invented submitter. Turn it on to
     // audit a mesh that other clients use too, without false alarms. The gain was not measured. No
     // journal entry covers it.
-    /// Allow the batches to list submitters that `tidemark load` did not send for.
+    /// Allow the batches to list registered submitters that `tidemark load` did not send for.
     #[arg(long)]
     other_traffic: bool,
     // Off by default, because people read text more easily. Turn it on when a program reads the
@@ -58,17 +57,8 @@ impl Args {
         }
         let mut record = RunRecord::open(&self.record)?;
         if self.other_traffic {
-            let played: BTreeSet<_> = record
-                .sends
-                .iter()
-                .map(|sent| sent.claim.submitter)
-                .collect();
-            let entries = record
-                .batches
-                .iter()
-                .flat_map(|it| it.entries.iter().flatten());
-            let listed = BTreeSet::from_iter(entries.map(|it| it.claim.submitter));
-            (record.conditions.other_submitters).extend(listed.difference(&played));
+            let others = listing::registered_bystanders(&record);
+            record.conditions.other_submitters.extend(others);
         }
 
         let report = AuditReport {

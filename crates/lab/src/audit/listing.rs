@@ -67,3 +67,22 @@ impl Rules {
         }
     }
 }
+
+/// The listed submitters that the load did not play, and that were registered whenever they are listed.
+///
+/// The record may not show its first epoch's registry. That epoch is then judged by the next one's.
+pub(super) fn registered_bystanders(record: &RunRecord) -> BTreeSet<SubmitterId> {
+    let played = BTreeSet::from_iter(record.sends.iter().map(|it| it.claim.submitter));
+    let (mut registered, mut strangers) = (BTreeSet::new(), BTreeSet::new());
+    for batch in &record.batches {
+        let registry = record.registries.range(batch.header.epoch..).next();
+        let registry = registry.map_or(record.genesis.registry(), |it| it.1);
+        for submitter in batch.entries.iter().flatten().map(|it| it.claim.submitter) {
+            match registry.key(submitter) {
+                Some(_) => registered.insert(submitter),
+                None => strangers.insert(submitter),
+            };
+        }
+    }
+    &(&registered - &strangers) - &played
+}

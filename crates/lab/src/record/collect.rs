@@ -13,7 +13,7 @@ use tidemark_types::api::RequestCode;
 use tidemark_types::{Epoch, FinalBatch, RefusalCode, SignedHeader, ValidatorId};
 use tokio::time::{Instant, sleep};
 
-use super::{EpochReport, Manifest, Sighting, files};
+use super::{EpochReport, Manifest, Sighting, files, registries};
 
 /// How long an anchor log that has just been restarted, or lost its disk, gets to catch up.
 const REFILL: Duration = Duration::from_secs(30);
@@ -69,13 +69,17 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
         .map(|validator| client.validator(validator))
         .collect();
 
-    let mut batches = Vec::new();
+    let (mut headers, mut batches) = (Vec::new(), Vec::new());
     for epoch in epochs {
         let anchored = client.anchor().header(epoch).await?;
         let anchored = anchored.with_context(|| format!("the anchor log skips epoch {epoch}"))?;
+        headers.push(anchored.batch.header.clone());
         batches.push(fetch_whole(client, &mut sources, anchored.batch).await?);
     }
-    files::save_collected(folder, &client.eras(), &batches, &reports)
+    sources.push_front(anchor.clone());
+    let eras = client.eras();
+    let amendments = registries::download(&eras, &headers, sources.make_contiguous()).await?;
+    files::save_collected(folder, &eras, &amendments, &batches, &reports)
 }
 
 /// The first epoch that the anchor log lacks, once it has had time to reach `expected`.

@@ -1,5 +1,6 @@
 //! What a record holds.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_types::api::BatchReply;
 use tidemark_types::{
     BatchHeader, Claim, Entry, Epoch, FinalBatch, Genesis, Hash, ProjectResult, RefusalCode,
-    SubmitterId, ValidatorId, ValidatorSet,
+    Registry, SubmitterId, ValidatorId, ValidatorSet,
 };
 
 use crate::workload::PlannedFault;
@@ -36,6 +37,8 @@ pub struct RunRecord {
     pub recoveries: Vec<RecoveryReport>,
     /// What the anchor log held at the end, in order.
     pub batches: Vec<RecordedBatch>,
+    /// The registry that was in force in each epoch, where the recorded batches show which it was.
+    pub registries: BTreeMap<Epoch, Arc<Registry>>,
     /// What was done to the mesh.
     pub conditions: RunConditions,
     /// When the reader stopped waiting for batches.

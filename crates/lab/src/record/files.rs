@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `load-I.json` | shard I of the load, at its end | a [`Manifest`] |
 //! | `sends-I.zst` | the same, as it goes | each [`Sent`], encoded end to end and compressed |
-//! | `genesis.json`, `handovers.json`, `batches.bin`, `reports.json` | [`collect`](super::collect()) | what the mesh held afterwards |
+//! | `genesis.json`, `handovers.json`, `amendments.json`, `batches.bin`, `reports.json` | [`collect`](super::collect()) | what the mesh held afterwards |
 //! | `conditions.json` | whoever played the faults, if anyone | the [`RunConditions`] |
 
 use std::fs::{self, File};
@@ -18,16 +18,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidemark_types::{Epoch, FinalBatch, Genesis, Hash, files};
+use tidemark_types::{AmendmentLog, Epoch, FinalBatch, Genesis, Hash, files};
 
 use super::{
     Asks, EpochReport, HeldConnections, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions,
-    RunRecord, Sent, Sighting,
+    RunRecord, Sent, Sighting, registries,
 };
 use crate::workload::Manners;
 
 const GENESIS: &str = "genesis.json";
 const HANDOVERS: &str = "handovers.json";
+const AMENDMENTS: &str = "amendments.json";
 const BATCHES: &str = "batches.bin";
 const REPORTS: &str = "reports.json";
 const CONDITIONS: &str = "conditions.json";
@@ -109,6 +110,7 @@ impl SendLog {
 pub(super) fn save_collected(
     folder: &Path,
     genesis: &Genesis,
+    amendments: &AmendmentLog,
     batches: &[Vec<u8>],
     reports: &[EpochReport],
 ) -> Result<()> {
@@ -117,6 +119,7 @@ pub(super) fn save_collected(
         &folder.join(HANDOVERS),
         &genesis.handovers_after(0).collect::<Vec<_>>(),
     )?;
+    write_json(&folder.join(AMENDMENTS), &Vec::from_iter(amendments.iter()))?;
     write_json(&folder.join(REPORTS), &reports)?;
     Ok(fs::write(
         folder.join(BATCHES),
@@ -178,7 +181,7 @@ impl RunRecord {
         reports.extend(read_json::<Vec<EpochReport>>(&find(folders, REPORTS)?)?);
 
         let batches: Vec<Vec<u8>> = tidemark_types::decode(&fs::read(find(folders, BATCHES)?)?)?;
-        let batches = (batches.par_iter())
+        let batches: Vec<_> = (batches.par_iter())
             .map(|bytes| {
                 Ok(RecordedBatch::from(&FinalBatch::from_untrusted(
                     &genesis, bytes,
@@ -186,6 +189,14 @@ impl RunRecord {
             })
             .collect::<Result<_>>()
             .context("the collected batches are damaged")?;
+        let mut amendments = AmendmentLog::default();
+        if let Ok(path) = find(folders, AMENDMENTS) {
+            for signed in read_json::<Vec<_>>(&path)? {
+                amendments.insert(signed);
+            }
+        }
+        let headers = batches.iter().map(|it| &it.header);
+        let registries = registries::by_epoch(&genesis, headers, &amendments);
         let conditions = find(folders, CONDITIONS)
             .ok()
             .map(|path| read_json(&path))
@@ -201,6 +212,7 @@ impl RunRecord {
             reports,
             recoveries,
             batches,
+            registries,
             conditions: conditions.unwrap_or_default(),
             ended_ms,
         })

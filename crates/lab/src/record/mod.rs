@@ -6,6 +6,7 @@
 mod collect;
 mod contents;
 mod files;
+mod registries;
 
 pub use collect::collect;
 pub use contents::{

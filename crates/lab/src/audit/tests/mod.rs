@@ -130,6 +130,9 @@ fn honest() -> RunRecord {
         reports: Vec::new(),
         recoveries: Vec::new(),
         batches: Vec::new(),
+        registries: (0..EPOCHS)
+            .map(|it| (Epoch(it), genesis.registry().clone()))
+            .collect(),
         conditions: RunConditions::default(),
         ended_ms: at(EPOCHS + 3, 0),
     };

@@ -174,6 +174,27 @@ fn an_invented_entry_is_caught_unless_others_hold_its_key() {
 }
 
 #[test]
+fn other_traffic_is_excused_only_if_its_submitter_is_in_that_epochs_registry() {
+    let newcomer = claim(3, 0, 8, BLUE);
+    let found_of = |claim, amended_from: u64| {
+        found(|record| {
+            let mut charter = record.genesis.charter().clone();
+            charter.submitters = registry(1, 9);
+            let amended = Genesis::new(charter).unwrap().registry().clone();
+            let later = (amended_from..EPOCHS).map(|it| (Epoch(it), amended.clone()));
+            record.registries.extend(later);
+            list_late(record, 4, claim);
+            let others = crate::audit::listing::registered_bystanders(record);
+            record.conditions.other_submitters.extend(others);
+        })
+    };
+    assert_eq!(found_of(extra(), EPOCHS), []);
+    assert_eq!(found_of(newcomer, 4), []);
+    assert_eq!(found_of(newcomer, 5), [Kind::NeverSent]);
+    assert_eq!(found_of(claim(3, 1, 2, BLUE), 4), [Kind::NeverSent]);
+}
+
+#[test]
 fn a_conflict_mark_that_is_missing_or_undeserved_is_caught() {
     let marked =
         |place: usize, listing| found(|record| entries(record, 3)[place].listing = listing);
