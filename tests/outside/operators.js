@@ -33,7 +33,7 @@ class Operators {
   }
 
   /** Runs a command until it succeeds, and gives what it printed. Each failure is noted. */
-  async insist(args, server) {
+  async insist(args, server, mend) {
     for (;; await sleep(1000)) {
       try {
         const { stdout, stderr } = await this.mesh.tidemark(args, server);
@@ -41,15 +41,16 @@ class Operators {
       } catch (error) {
         this.mesh.note('command failed', { command: args.slice(0, 2).join(' '), server, text: error.stderr });
         this.mesh.say(`${args.slice(0, 2).join(' ')} ${server ?? ''} failed: ${error.stderr?.trim()}`);
+        mend?.(error.stderr);
       }
     }
   }
 
   /** Hands in an amendment. We note what we meant by it, and then from which epoch the command says that it holds. */
-  async #apply(kind, number, meant, args, signed) {
+  async #apply(kind, number, meant, args, signed, mend) {
     this.mesh.note('ordered', { kind, number, meant, signed });
     this.mesh.say(`handing in ${kind} amendment ${number}`);
-    const text = await this.insist(args);
+    const text = await this.insist(args, undefined, mend);
     const named = text.match(/epoch (\d+)/); // A command that was repeated may find its work done, and name none.
     this.mesh.note('applied', { kind, number, text, from: named && Number(named[1]) });
     this.mesh.say(text.trim());
@@ -76,11 +77,15 @@ class Operators {
     }, await sign(file));
   }
 
-  /** Gives a submitter of ours that has no projects this key, or revokes it if the key is null. */
+  /**
+   * Gives a submitter of ours that has no projects this key, or revokes it if the key is null. A revocation goes by the
+   * number, which an old registry would seem to have obeyed already, until the command says which line to write instead.
+   */
   setKey(number, submitter, key) {
     const file = this.mesh.file(`orders-${number}.txt`);
     fs.writeFileSync(file, key ? `replace ${submitter} ${PUBLIC}${key}` : `revoke ${submitter}`);
-    return this.#apply('registry', number, { projects: [], submitters: [{ submitter, key, projects: [] }] }, ['registry', 'apply', file, '--key', this.mesh.file('registrar.key')]);
+    const mend = (error) => /write `(revoke \S+)`/.exec(error)?.slice(1).forEach((line) => fs.writeFileSync(file, line));
+    return this.#apply('registry', number, { projects: [], submitters: [{ submitter, key, projects: [] }] }, ['registry', 'apply', file, '--key', this.mesh.file('registrar.key')], undefined, mend);
   }
 
   async holdCeremony(number, members) {

@@ -27,6 +27,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [The registry's commands failed at once if no server called its last batch the latest](registry-unreadable-in-an-outage.md) | a review |
 | [A key that a file of orders had replaced could be registered again](replaced-key-registers-again.md) | a tester on real processes |
 | [A rerun of `registry apply` made an amendment that nobody had ordered](rerun-sends-an-empty-amendment.md) | the outside check |
+| [A revocation that was run again destroyed the key that had replaced it](revocation-destroys-its-replacement.md) | a tester on real processes |
 | [A key that one file brought in and revoked could be added later](revoked-key-can-be-added.md) | a tester on real processes |
 | [`registry apply` said that a key was revoked while it was alive](revoked-key-is-alive.md) | a review |
 | [Two amendments at once blocked every change of committee for a day](rival-amendments.md) | a tester on real processes |

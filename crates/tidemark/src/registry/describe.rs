@@ -16,7 +16,9 @@ The file has one order on each line, and # starts a comment:
 Spaces, tabs, commas or semicolons separate the fields, one kind in a line, and none may be empty.
 A KEY is what `tidemark keygen` prints: tidemark-public- and 64 hex digits.
 A PROJECT is a name or a number. A SUBMITTER is a number, or a key that it has or once had.
-A file that has been carried out does nothing the second time, so it is safe to run it again.";
+A file that has been carried out does nothing the second time, so it is safe to run it again.
+Nor does it ever take away a key that was given since: `revoke` takes only the key that it names,
+and takes a number only for a submitter that has had no other key.";
 
 /// How many of the submitters that change are named in a summary.
 const MOST_NAMED: usize = 10;
