@@ -39,6 +39,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A web page that followed a dozen projects could read nothing more](followers-block-a-pages-reads.md) | a tester on real processes, in Chromium |
 | [A Python child hung if it was forked while a host's name was being looked up](fork-during-a-lookup-hangs-the-child.md) | a tester on real processes |
 | [A child that was forked while a fleet opened kept its store locked](fork-while-opening-locks-store.md) | a tester on real processes |
+| [A fleet aborted when the committee's size changed](handover-crashes-a-fleet.md) | a tester on real processes |
 | [A vote that the registry refuses was held until its epoch](held-vote-fails-late.md) | a newcomer's trial |
 | [An anchor log that hung made votes late](hung-log-makes-votes-late.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](hung-validators-delay-commands.md) | a review |
