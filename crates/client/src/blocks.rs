@@ -23,7 +23,8 @@ impl Client {
                 "more than a day from now: check its unit, and this machine's clock",
             ));
         }
-        let ms = ms_since_1970(block_time);
+        // A time that has been a float may fall short of its millisecond, by far less than this.
+        let ms = ms_since_1970(block_time + Duration::from_nanos(500));
         self.genesis().epoch_of_block(ms).ok_or(match ms {
             // No chain is older than 2001, but a block's number, read as seconds, is.
             ..1_000_000_000_000 => Error::BlockTime(

@@ -33,6 +33,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client that started from an observer's URL never read from it](first-observer-is-never-asked.md) | a tester on real processes |
 | [A fleet gave saved votes up at their cutoff](fleet-gives-up-at-the-cutoff.md) | a tester on real processes |
 | [A fleet called a receipted vote failed, because an outage hid its fate](fleet-wait-fails-in-an-outage.md) | a newcomer's trial |
+| [Python gave an epoch's first block to the epoch before](float-moves-a-block.md) | a tester on real processes |
 | [`batch --follow` skipped batches if it was started during an outage](follow-begun-in-an-outage-skips-batches.md) | a tester on real processes |
 | [`batch --follow` ended if every server was down for a moment](follow-ends-in-an-outage.md) | a tester on real processes |
 | [`batch --follow` skipped batches if the anchor log was down too](follow-skips-if-the-log-is-down-too.md) | a tester on real processes |

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use tidemark_client::{Error, SignError};
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, Hash, ProjectId, SubmitterId};
+use tidemark_types::{Epoch, Genesis, Hash, ProjectId, SubmitterId};
 
 use crate::mesh::{Mesh, NOW, Network, Reply, submitter_key};
 
@@ -45,6 +45,26 @@ async fn a_blocks_time_gives_its_epoch_and_a_time_in_the_wrong_unit_is_refused()
     assert_eq!(epoch_at(start_ms).unwrap(), NOW);
     for wrong in [start_ms / 1000, start_ms * 1000] {
         assert!(matches!(epoch_at(wrong), Err(Error::BlockTime(_))));
+    }
+}
+
+#[tokio::test]
+async fn a_time_that_has_been_a_float_stays_in_its_millisecond() {
+    let mut network = Network::new(4, 0);
+    let mut charter = network.genesis.charter().clone();
+    (charter.start_ms, charter.epoch_ms) = (1_700_000_000_123, 2400);
+    network.genesis = Genesis::new(charter).unwrap().into();
+    let client = Mesh::start(network, &[], |_, _| Reply::Hang).client;
+    let epoch_at = |ms: u64| {
+        let seconds = Duration::from_secs_f64(ms as f64 / 1000.0);
+        client.epoch_at(SystemTime::UNIX_EPOCH + seconds).unwrap()
+    };
+    for epoch in (1..1000).map(Epoch) {
+        let start_ms = client.genesis().start_ms(epoch);
+        assert_eq!(
+            [start_ms - 1, start_ms].map(epoch_at),
+            [epoch.minus(1), epoch]
+        );
     }
 }
 
