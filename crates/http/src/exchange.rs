@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::SystemTime;
 
 use axum::body::{Body, Bytes};
 use axum::response::IntoResponse;
 use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
-use hyper::header::{CACHE_CONTROL, EXPECT, HeaderValue};
+use hyper::header::{CACHE_CONTROL, DATE, EXPECT, HeaderValue};
 use hyper::{Method, Request, Response, Version};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{BusyReason, RefusalCode};
@@ -94,6 +95,7 @@ impl Exchange {
             }
         };
         instruct_proxies(&mut response);
+        response.headers_mut().insert(DATE, date());
         if is_http1 {
             // Unless it is told this, Node's `fetch` hangs up after 4 s, and so calls again in every epoch.
             let idle = format!("timeout={}", limits.idle_timeout.as_secs());
@@ -182,6 +184,15 @@ impl Exchange {
             more = frame.into_data().unwrap_or_default();
         }
     }
+}
+
+/// Our time of day, by which clients hold their votes. HTTP/2 would keep each new value in the connection's
+/// table of headers, and so add to its memory, unless it is marked as sensitive.
+fn date() -> HeaderValue {
+    let mut date = HeaderValue::try_from(httpdate::fmt_http_date(SystemTime::now()))
+        .expect("it is plain text");
+    date.set_sensitive(true);
+    date
 }
 
 /// Tells caches to keep no reply, and proxies to pass a stream on as it comes.
