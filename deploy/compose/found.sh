@@ -23,7 +23,7 @@ done
 everyone deal
 everyone accept
 everyone close
-everyone finish --submitters ../registry.txt --projects 10 --start "$(date -u +%FT%TZ)"
+everyone finish --submitters ../registry.txt --projects 10 --compute-time 0s --start "$(date -u +%FT%TZ)"
 
 for name in $validators; do
     cat >"$name/validator.toml" <<END

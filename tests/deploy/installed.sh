@@ -45,7 +45,7 @@ done
 tidemark keygen my.key >registry.txt
 proposal=$(tidemark ceremony propose /etc/tidemark/ash.enrolment ./*/*.enrolment --dir founding \
     --anchor http://127.0.0.1:7402 --submitters registry.txt --projects 1 --epoch-ms 2000 \
-    --start "$(date --utc +%FT%TZ)" | grep -Po '^Proposal \K\w+')
+    --compute-time 0s --start "$(date --utc +%FT%TZ)" | grep -Po '^Proposal \K\w+')
 tidemark ceremony mailbox founding &
 curl --noproxy '*' -so /dev/null --retry 90 --retry-delay 1 --retry-all-errors http://127.0.0.1:7404
 join="tidemark ceremony join http://127.0.0.1:7404 --proposal $proposal && tidemark init"

@@ -37,7 +37,10 @@ def until(moment):
 class Mesh:
     """`keys` submitters are in the genesis, with their secrets in the folder `keys`."""
 
-    def __init__(self, size=4, epoch_s=12, keys=4, projects=8, port=PORT, settings=(), age=0):
+    def __init__(
+        self, size=4, epoch_s=12, keys=4, projects=8, port=PORT, settings=(), age=0, compute_s=0
+    ):
+        self.compute_s = compute_s
         self.size, self.epoch_s, self.port, self.settings = size, epoch_s, port, settings
         self.count, self.projects, self.age = keys, projects, age
         self.dir = Path(tempfile.mkdtemp(prefix="tidemark-"))
@@ -138,7 +141,9 @@ class Mesh:
                 "--start",
                 start,
                 "--epoch-ms",
-                int(self.epoch_s * 1000),
+                round(self.epoch_s * 1000),
+                "--compute-time",
+                f"{round(self.compute_s * 1000)}ms",
                 at=f"v{i}",
             )
         genesis = (self.dir / "v0/genesis.json").read_text()

@@ -177,6 +177,8 @@ class Rig:
             start,
             "--epoch-ms",
             self.epoch_ms,
+            "--compute-time",
+            "0s",
             "--wait",
             wait,
             *flags,

@@ -48,6 +48,24 @@ fn founders_are_told_if_they_give_no_time_and_may_not_give_hours() {
     }
 }
 
+#[test]
+fn no_network_is_founded_without_stating_its_time() {
+    let network = Network::introduced();
+    let propose = network.finish.replace(
+        "finish",
+        "propose ash.enrolment --anchor http://127.0.0.1:1",
+    );
+    for line in [&network.finish, &propose] {
+        let mut command = network.operators[0].command(line);
+        let output = command
+            .env_remove("TIDEMARK_COMPUTE_TIME")
+            .output()
+            .unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(error.contains("not provided:\n  --compute-time"), "{error}");
+    }
+}
+
 /// The time is longer than a client's patience, so a vote that was sent at once would be given up.
 #[test]
 fn a_quick_fleet_and_a_slow_command_back_one_result_for_a_block_at_an_epochs_end() {

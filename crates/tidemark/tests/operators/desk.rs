@@ -72,7 +72,8 @@ impl Desk {
         command
             .args(line.split_whitespace())
             .current_dir(&self.folder)
-            .env_clear();
+            .env_clear()
+            .env("TIDEMARK_COMPUTE_TIME", "0s");
         command
     }
 

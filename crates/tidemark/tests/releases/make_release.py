@@ -104,7 +104,8 @@ class Network:
             self.run(
                 name,
                 "ceremony finish --dir ../founding --submitters ../user/submitters.txt "
-                f"--projects 8 --registrar {registrar} --epoch-ms {EPOCH_S}000 --start {start}",
+                f"--projects 8 --registrar {registrar} --epoch-ms {EPOCH_S}000 --start {start} "
+                "--compute-time 0s",
             )
         genesis, urls = (self.root / "ash/genesis.json").read_text(), {v: url(v) for v in FOUNDERS}
         mesh = {"genesis": "genesis.json", "validators": urls, "anchor": url("anchor")}
