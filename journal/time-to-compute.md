@@ -18,10 +18,10 @@ Validators do nothing new, since they never see a block's time.
 
 Validators could have taken early votes themselves. They would then have held minutes of votes that no quorum has acknowledged, with no receipt to give for them.
 
-Held votes must not all leave in the epoch's first instant. Each Rust or Python process draws one moment in the epoch's first third, so that a fleet's requests are still merged.
+[Holding votes](holding-votes.md) has the rule. Held votes must not all leave in the epoch's first instant. Each Rust or Python process draws one moment in the epoch's first third, so that a fleet's requests are still merged.
 TypeScript draws one for each vote.
 
-The default is still no time, since released clients cannot join a network that has one. The guide gives 45 s, and `tidemark genesis` and a proposal's terms say so when there is none.
+There is no default: [a founding must state the time](bugs/clients/default-founding-makes-every-vote-late.md). The guide gives 45 s, and `tidemark genesis` and a proposal's terms say so when there is none.
 
 ## Changing it is not built
 

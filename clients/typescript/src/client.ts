@@ -2,12 +2,14 @@ import { type AgreedOptions, type LastAgreed, lastAgreed } from "./agreed.js";
 import { ensure, ensureInput, TidemarkError } from "./errors.js";
 import { type FollowOptions, follow } from "./follow.js";
 import { field } from "./formats.js";
+import { Holding } from "./holding.js";
 import { Problem } from "./http.js";
 import { checkEpoch, checkFirstEpoch, parseHash } from "./input.js";
 import { newestEpoch } from "./latest.js";
 import { type Believe, checkOptions, Mesh, type MeshOptions, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import { Network, parseClaim } from "./network.js";
 import { statedFates } from "./outcomes.js";
+import { shelfFor } from "./record.js";
 import { type ListedProject, Registry } from "./registry.js";
 import { checkReal, isSettled, newestSettledBy, settle } from "./settled.js";
 import { fetchNetwork } from "./start.js";
@@ -19,13 +21,16 @@ export class Client {
   readonly network: Network;
   readonly #mesh: Mesh;
   readonly #registry: Registry;
-  readonly #signed = new Signed();
+  readonly #signed: Signed;
+  readonly #holding: Holding;
 
   /** `genesis` is the content of `genesis.json`, or of its summary: its text, its bytes or its parsed value. */
   constructor(options: MeshOptions & { genesis: string | object }) {
     this.network = options?.genesis instanceof Network ? options.genesis : new Network(options?.genesis);
     this.#mesh = new Mesh(this.network, options);
     this.#registry = new Registry(this.#mesh);
+    this.#signed = new Signed(shelfFor(this.network.hash));
+    this.#holding = new Holding(this.#mesh);
   }
 
   /**
@@ -37,7 +42,9 @@ export class Client {
   ): Promise<Client> {
     const kind = options && "summaryHash" in options ? "summary" : "genesis";
     const hash = parseHash(field(options, `${kind}Hash`) as string, `\`${kind}Hash\``);
-    return new Client({ ...options, genesis: await fetchNetwork(kind, hash, checkOptions(options), options) });
+    const client = new Client({ ...options, genesis: await fetchNetwork(kind, hash, checkOptions(options), options) });
+    client.#registry.isSummaryTrue = true;
+    return client;
   }
 
   /** The number of the project with this name or number. To read a past `epoch`, give it: that works in an outage too. */
@@ -160,7 +167,7 @@ export class Client {
 
   /** Takes the content of a file from `tidemark keygen`, or a 32-byte seed. */
   submitter(key: string | Uint8Array): Submitter {
-    return submitterOf(key, this.#mesh, this.#registry, this.#signed);
+    return submitterOf(key, this.#mesh, this.#registry, this.#signed, this.#holding);
   }
 
   /** If the latest batch is not settled yet, this gives the last that is. */

@@ -8,6 +8,7 @@ export type ErrorCode =
   | "unavailable"
   | "refused"
   | "second_hash"
+  | "unrecorded"
   | "unknown_project"
   | "unknown_submitter";
 

@@ -1,6 +1,7 @@
 // Where the servers are, and the news of handovers and rescues that they bring.
 
 import { Crowd, FRESH_MS, isRecent, patienceMs, type Rest } from "./crowd.js";
+import { Dates } from "./dates.js";
 import { type Era, type Eras, faults, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensure, ensureInput, explained, type Reason } from "./errors.js";
 import { field } from "./formats.js";
@@ -69,6 +70,7 @@ export function checkOptions(options: MeshOptions): string[] {
 export class Mesh {
   readonly network: Network;
   readonly crowd: Crowd;
+  readonly dates = new Dates();
   readonly patienceMs: number;
   readonly maxReplyBytes: number;
   /** Whether it was given validators. If not, it stays with the servers that it was given. */
@@ -262,6 +264,7 @@ export class Mesh {
   /** Sends a request, and learns the eras that the server needs us to know. */
   async open(exchange: Exchange, url: string, route: string, signal: AbortSignal, body?: unknown): Promise<void> {
     const { ok, status, headers } = await exchange.send(url, route, body);
+    this.dates.note(url, headers.get("date"));
     const isAhead = () => Number(headers.get("tidemark-era")) > this.network.eras.newest.number;
     if (isAhead() && !isRecent(...(this.#disbelieved.get(url) ?? []))) {
       await this.#learnFrom(url, signal);

@@ -23,6 +23,8 @@ export type ListedProject = Project & { voters: number };
 /** `epoch` is the one for which the number must hold, if that is not the present one. */
 type Lookup = ReadOptions & { epoch?: number };
 
+const numberIn = (project: number | string) => (/^\d+$/.test(String(project)) ? Number(project) : undefined);
+
 export class Registry {
   readonly #mesh: Mesh;
   /** Amendments by their hashes. */
@@ -34,21 +36,28 @@ export class Registry {
   readonly #agreed = new WeakMap<Eras, Map<string, number>>();
   readonly #canvasses = new Sharing<number | undefined>();
   #whole?: Charter;
+  readonly #confirmations = new Sharing<boolean>();
+  /** Whether the summary that the client began with is the network's, once that is known. */
+  isSummaryTrue?: boolean;
 
   constructor(mesh: Mesh) {
     this.#mesh = mesh;
   }
 
-  async project(project: number | string, options: Lookup): Promise<number> {
-    const [{ genesis }, text] = [this.#mesh.network, String(project)];
-    const number = /^\d+$/.test(text) ? Number(text) : undefined;
+  /** The number of a project that is known from the genesis. */
+  foundingProject(project: number | string, genesis = this.#whole ?? this.#mesh.network.genesis): number | undefined {
+    const number = numberIn(project);
     const isName = typeof project === "string" && /^[a-z\d][\w.:-]{0,127}$/i.test(project);
     ensureInput(isName || number !== undefined, "A project is a whole number, or a name of letters, digits and ._:-");
     if (number !== undefined && number < genesis.projects) return number;
-    const isIt = (it: Project) => it.name === text || it.project === number;
+    return genesis.described.find((it) => it.name === project)?.project;
+  }
+
+  async project(project: number | string, options: Lookup): Promise<number> {
+    const isIt = (it: Project) => it.name === project || it.project === numberIn(project);
     const find = (change: Change) => change.projects.find(isIt)?.project;
-    const founding = (it: Charter) => it.described.find(isIt)?.project;
-    return founding(this.#whole ?? genesis) ?? this.#lookUp(founding, find, "project", text, options);
+    const founding = (genesis?: Charter) => this.foundingProject(project, genesis);
+    return founding() ?? this.#lookUp(founding, find, "project", String(project), options);
   }
 
   /** The number of the submitter that has this key, or once had it. */
@@ -78,6 +87,29 @@ export class Registry {
       ...it,
       voters: { open: voters.length, restricted: assigned[it.project] ?? 0, retired: 0 }[it.access],
     }));
+  }
+
+  /** Anyone can give a summary another timing, which moves votes to other epochs, and work its hash out again. */
+  async confirmSummary(options: ReadOptions): Promise<void> {
+    if (this.#mesh.network.isWhole) return;
+    this.isSummaryTrue ??= await this.#shared(this.#confirmations, "", options, (it) => this.#judgeSummary(it));
+    ensureInput(this.isSummaryTrue, "The summary is not that of the genesis which it names: get a new copy.");
+  }
+
+  /** Any f + 1 validators can confirm it. Only the genesis can refute it. */
+  async #judgeSummary(options: ReadOptions): Promise<boolean> {
+    const [mesh, { provedBy, hash }, agreeing] = [this.#mesh, this.#mesh.network, new Set<string>()];
+    const ask = async (url: string, signal: AbortSignal) => {
+      ensure(F.field(await mesh.get(url, "summary", signal), "summary_hash") === provedBy, "It has another summary.");
+      if (mesh.areEnough(agreeing.add(url))) return true;
+      await pause(QUICK_LOOK_MS, signal);
+      throw new Problem("unconfirmed", "Too few validators have this summary.");
+    };
+    const read = { ...options, wait: false, urls: () => mesh.validators(), width: faults(mesh.era) + 1 };
+    if (await mesh.read("the summary", ask, { ...read, patienceMs: 2 * QUICK_LOOK_MS }).catch(() => false)) return true;
+    const genesis = await this.#genesis(options);
+    const fields = { ...genesis, genesis: hash, submitters: genesis.submitters.length };
+    return F.summaryHash(F.summary.encode(fields)) === provedBy;
   }
 
   async #genesis({ signal }: ReadOptions): Promise<Charter> {
@@ -131,9 +163,12 @@ export class Registry {
     { epoch = this.#mesh.network.epochAt(), ...options }: Lookup,
   ): Promise<number> {
     const [mesh, startMs] = [this.#mesh, Date.now()];
-    // A rescue can undo an amendment and give its numbers to others, but not before the header's last open epoch.
+    // A rescue can undo the amendment that a header applies, and give its numbers to others from its last open epoch on.
+    const amends = ({ schedule: { open } }: BatchHeader) =>
+      open.at(-1)?.editions.registry.hash !== open.at(-2)?.editions.registry.hash;
     const holds = (it: BatchHeader) =>
-      epoch < it.epoch + mesh.network.genesis.limits.window && mesh.network.eras.replacedFrom(it) === undefined;
+      epoch <= it.epoch + mesh.network.genesis.limits.window - +amends(it) &&
+      mesh.network.eras.replacedFrom(it) === undefined;
     const headerThat = (what: string, check: (it: BatchHeader) => void, orEpoch?: number) =>
       this.#shared(this.#headers, what, options, (options) => mesh.headerThat(check, options, orEpoch));
     if (!this.#header || !holds(this.#header)) {

@@ -5,9 +5,11 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { ensureInput, TidemarkError } from "./errors.js";
 import { Failover } from "./failover.js";
 import * as F from "./formats.js";
+import type { Holding } from "./holding.js";
 import { parseHash, parseSecretKey } from "./input.js";
 import type { Mesh } from "./mesh.js";
 import type { Network } from "./network.js";
+import { type Shelf, tidy, Votes } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Race } from "./search.js";
 import type { Claim, Receipted, Submission } from "./types.js";
@@ -16,6 +18,9 @@ import type { Claim, Receipted, Submission } from "./types.js";
 const SPARE_EPOCHS = 16;
 /** How many forgotten epochs are told apart from those in which nothing was signed. */
 const MOST_FORGOTTEN = 1 << 16;
+
+/** With time to compute, how far ahead of the clock a block may be, even if that is more than an epoch. */
+const MOST_AHEAD_MS = 15_000;
 
 export interface Vote {
   /** The project's name or number. */
@@ -44,24 +49,56 @@ export function sign(network: Network, claim: Claim, seed: Uint8Array): Submissi
 
 /** The first hash that was signed for each vote. A vote belongs to a submitter's number, so a key and its replacement share it. */
 export class Signed {
-  readonly #epochs = new Map<number, Map<string, string>>();
+  readonly #epochs = new Map<number, Votes>();
   /** Epochs between these are not refused, or a clock that was ahead for a while would bar all that it had skipped. */
   readonly #forgotten = new Set<number>();
   /** When there are too many of those, the oldest give way to this. Every epoch before it is refused. */
   #floor = 0;
+  /** For each vote that is still to be recorded, the end of the last call that has given it a hash. */
+  readonly #turns = new Map<string, Promise<unknown>>();
+  readonly #shelf?: Shelf;
+
+  constructor(shelf?: Shelf) {
+    this.#shelf = shelf;
+  }
+
+  /** Of two calls for one vote, the earlier is recorded first, however long each is held or takes to look its numbers up. */
+  inTurn(vote: string, due: Promise<Claim>, record: (claim: Claim) => void, signal?: AbortSignal): Promise<Claim> {
+    const earlier = this.#turns.get(vote);
+    const recorded = due.then(async (claim) => {
+      const turn = new Race<unknown>(signal);
+      void Promise.resolve(earlier).then(turn.win);
+      await turn.outcome;
+      record(claim);
+      return claim;
+    });
+    const ours = Promise.allSettled([earlier, recorded]).then(() => {
+      if (this.#turns.get(vote) === ours) this.#turns.delete(vote);
+    });
+    this.#turns.set(vote, ours);
+    return recorded;
+  }
 
   record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, network: Network): void {
-    const [votes, vote] = [this.#epochs.get(epoch) ?? new Map<string, string>(), `${submitter}/${project}`];
-    const first = votes.get(vote) ?? hash;
+    const [votes, vote] = [this.#epochs.get(epoch) ?? new Votes(), `${submitter} ${project}`];
     ensureInput(
       allowSecond || (epoch >= this.#floor && !this.#forgotten.has(epoch)),
       `Epoch ${epoch} is too old: what was signed for it is forgotten.`,
     );
+    try {
+      if (this.#shelf) votes.share(this.#shelf, epoch, vote, hash);
+      if (this.#shelf && !this.#epochs.has(epoch)) tidy(this.#shelf, Math.min(epoch, network.epochAt()));
+    } catch (error) {
+      const message = `Cannot record the vote in ${this.#shelf?.place}, so another run could cancel it: ${(error as Error).message}`;
+      if (!allowSecond) throw new TidemarkError("unrecorded", message);
+    }
+    const first = votes.first.get(vote) ?? hash;
     if (first !== hash && !allowSecond) {
       const message = `This submitter has signed ${first} for project ${project} in epoch ${epoch}, and a second hash would cancel both.`;
       throw new TidemarkError("second_hash", message);
     }
-    this.#epochs.set(epoch, votes.set(vote, first));
+    votes.first.set(vote, first);
+    this.#epochs.set(epoch, votes);
     const [oldest, lateWindow] = [Math.min(...this.#epochs.keys()), network.genesis.limits.late_window];
     if (this.#epochs.size > lateWindow + SPARE_EPOCHS && oldest + lateWindow < network.epochAt()) {
       this.#epochs.delete(oldest);
@@ -75,33 +112,47 @@ export class Signed {
   }
 }
 
-export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Registry, signed: Signed): Submitter {
+export function submitterOf(
+  key: string | Uint8Array,
+  mesh: Mesh,
+  registry: Registry,
+  signed: Signed,
+  holding: Holding,
+): Submitter {
   const [{ network }, seed, failover] = [mesh, parseSecretKey(key), new Failover(mesh)];
   const publicKey = bytesToHex(ed25519.getPublicKey(seed));
   ensureInput(mesh.hasValidators, "To submit, give the client the URLs of the `validators`.");
 
   async function submit({ project, hash, time, allowSecondHash, signal }: Vote): Promise<Receipted> {
-    const [epoch, content] = [epochOf(network, time), parseHash(hash)];
-    // Validators refuse an epoch that has not begun. With time to compute most votes wait, and must not all leave at once.
-    const earlyMs = network.cutoffMs(epoch - 1) - Date.now();
-    if (earlyMs > 0) {
-      const start = new Race<void>(signal);
-      const { limits, epoch_ms } = network.genesis;
-      start.after(earlyMs + (limits.compute_ms ? (Math.random() * epoch_ms) / 3 : 0), start.win);
-      await start.outcome;
-    }
-    const lookup = { signal, epoch: Math.max(epoch, network.epochAt()) };
-    const claim = {
-      hash: content,
-      epoch,
-      project: await registry.project(project, lookup),
-      submitter: await registry.submitter(publicKey, lookup),
+    const [epoch, content] = [epochOf(network, time, holding.nowMs()), parseHash(hash)];
+    const vote = `${publicKey} ${registry.foundingProject(project) ?? project} ${epoch}`;
+    let turn: Promise<void> | undefined;
+    const prepare = async () => {
+      // The registry may change during the hold.
+      await holding.hold(epoch, signal);
+      const lookup = { signal, epoch: Math.max(epoch, network.epochAt()) };
+      const claim = {
+        hash: content,
+        epoch,
+        project: await registry.project(project, lookup),
+        submitter: await registry.submitter(publicKey, lookup),
+      };
+      await registry.confirmSummary({ signal });
+      // Its place is taken now, so that no receipt of the same burst is verified ahead of it.
+      turn = mesh.turn();
+      return claim;
     };
-    await mesh.turn();
+    const claim = await signed.inTurn(
+      vote,
+      prepare(),
+      (it) => signed.record(it, allowSecondHash === true, network),
+      signal,
+    );
+    await turn;
     signal?.throwIfAborted();
-    signed.record(claim, allowSecondHash === true, network);
+    const submission = sign(network, claim, seed);
     mesh.crowd.hasVoted = true;
-    const receipted = await failover.send(sign(network, claim, seed), signal);
+    const receipted = await holding.insist(epoch, () => failover.send(submission, signal), signal);
     mesh.crowd.noteReceipt(receipted);
     return receipted;
   }
@@ -109,12 +160,13 @@ export function submitterOf(key: string | Uint8Array, mesh: Mesh, registry: Regi
   return { publicKey, submit };
 }
 
-function epochOf(network: Network, time: Date): number {
+function epochOf(network: Network, time: Date, nowMs: number): number {
   const advice = "give the block's time, as in new Date(seconds * 1000)";
   ensureInput(time instanceof Date && !Number.isNaN(+time), `\`time\` must be a Date: ${advice}.`);
   const epoch = network.epochOfBlock(time);
   ensureInput(epoch >= 0, `${time.toISOString()} is before the network's start: ${advice}.`);
-  const isNear = epoch <= network.epochOfBlock(new Date()) + 1;
+  const isStampedAhead = network.genesis.limits.compute_ms && +network.blocksOf(epoch).from <= nowMs + MOST_AHEAD_MS;
+  const isNear = isStampedAhead || epoch <= network.epochOfBlock(new Date(nowMs)) + 1;
   ensureInput(isNear, `${time.toISOString()} is more than an epoch ahead of this machine's clock.`);
   return epoch;
 }

@@ -74,7 +74,10 @@ export class History {
     const terms = (ahead: number): T.Terms => {
       const { number, hash } =
         handover && ahead === 3 ? { number: newest.number + 1, hash: OTHER } : this.network.eras.at(epoch + ahead);
-      return { epoch: epoch + ahead, barred: [], editions: { committee: { number, hash }, registry: this.#registry } };
+      // A batch applies an amendment only to the epoch that it opens.
+      const opened = this.batches.at(-1)?.batch.header.schedule.open.find((it) => it.epoch === epoch + ahead);
+      const registry = opened?.editions.registry ?? this.#registry;
+      return { epoch: epoch + ahead, barred: [], editions: { committee: { number, hash }, registry } };
     };
     const open = [0, 1, 2].map((it) => terms(it + (reopens ? reopens - epoch : 1)));
     const header = {

@@ -1,17 +1,12 @@
-//! Chooses the epoch for a block, and holds a vote that is ready before that epoch has begun.
+//! Chooses the epoch for a block.
 
-use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use tidemark_types::{Epoch, Submission};
+use tidemark_types::{Epoch, RefusalCode};
 
 use crate::clock::ms_since_1970;
 use crate::timers::MOST_AHEAD;
-use crate::{Client, Error, unix_ms};
-
-/// How far into an epoch this process sends the votes that it has held, as a share of the epoch. Processes
-/// differ, so that they do not all send at once. Within one they agree, so that its requests are merged.
-static SENDS_AT: LazyLock<f64> = LazyLock::new(|| rand::random_range(0.02..0.35));
+use crate::{Client, Error, Failure};
 
 impl Client {
     /// The epoch of a block with this time: the one in which the network's time to compute runs out.
@@ -36,33 +31,45 @@ impl Client {
         })
     }
 
-    /// The epoch of a block that is made now, by this machine's clock.
-    pub(crate) fn newest_blocks_epoch(&self) -> Epoch {
-        (self.genesis().epoch_of_block(unix_ms())).unwrap_or_default()
-    }
-
     /// By how many epochs, at most, a block's epoch is ahead of the one in which it is made.
     pub(crate) fn epochs_to_compute(&self) -> u32 {
         let genesis = self.genesis();
         (genesis.limits().compute_ms).div_ceil(genesis.charter().epoch_ms)
     }
 
-    /// How long it is until an epoch begins, if it is the time to compute that makes its votes early. Any
-    /// other early vote is a mistake, of which the validators tell.
-    pub(crate) fn time_to_hold(&self, epoch: Epoch) -> Option<Duration> {
-        let genesis = self.genesis();
-        let early_ms = genesis.start_ms(epoch).saturating_sub(unix_ms());
-        let is_due_later =
-            genesis.limits().compute_ms > 0 && epoch <= self.newest_blocks_epoch().next();
-        (early_ms > 0 && is_due_later).then(|| Duration::from_millis(early_ms))
+    /// The epoch of a block that is made now.
+    pub(crate) fn newest_blocks_epoch(&self) -> Epoch {
+        (self.genesis().epoch_of_block(self.latest_ms())).unwrap_or_default()
     }
 
-    /// Waits until the earliest epoch of some submissions is under way, if they are [to be held](Self::time_to_hold).
-    pub(crate) async fn hold(&self, submissions: &[Submission]) {
-        let first = submissions.iter().map(|it| it.claim.epoch).min();
-        if let Some(early) = first.and_then(|it| self.time_to_hold(it)) {
-            let epoch = Duration::from_millis(self.genesis().charter().epoch_ms.into());
-            tokio::time::sleep(early + epoch.mul_f64(*SENDS_AT)).await;
+    /// How long it is until an epoch's first block can be made.
+    pub(crate) fn time_to_blocks_of(&self, epoch: Epoch) -> Duration {
+        let first_ms = self.genesis().blocks_of(epoch).start;
+        Duration::from_millis(first_ms.saturating_sub(self.latest_ms()))
+    }
+
+    /// Fails if an epoch's blocks are further ahead than our patience. Call it before signing, since a hash
+    /// with a mistaken time would bar the true one of that epoch. Our clock may be behind, so the
+    /// validators must show it too.
+    pub async fn check_not_too_early(&self, epoch: Epoch) -> Result<(), Failure> {
+        let is_near = || self.time_to_blocks_of(epoch) <= self.options.patience;
+        if is_near() {
+            return Ok(());
         }
+        let (genesis, newest) = (self.genesis(), Box::pin(self.recent_epoch()).await);
+        if is_near() {
+            return Ok(());
+        }
+        let newest = newest.map_err(|_| Failure::Unanswered)?;
+        let knows_time = self.told_ms().is_some() && genesis.cutoff_ms(newest) <= self.latest_ms();
+        // While agreements are slow, any open epoch may be the one in progress.
+        let last_open = newest.plus(genesis.limits().window.max(2));
+        if !knows_time && epoch <= last_open.plus(self.epochs_to_compute()) {
+            return Ok(());
+        }
+        let early_ms = self.time_to_blocks_of(epoch).as_millis() as u64;
+        Err(Failure::Refused(
+            RefusalCode::TooEarly.retry_after(early_ms),
+        ))
     }
 }

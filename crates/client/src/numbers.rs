@@ -92,7 +92,7 @@ impl Client {
     pub(crate) fn known_number(&self, subject: Subject) -> Option<u32> {
         subject.number_in(self.genesis().registry()).or_else(|| {
             let number = self.numbers_since_rescue().get(subject);
-            number.filter(|_| !self.is_out_of_touch())
+            number.filter(|_| !self.is_out_of_touch() && self.has_true_timing())
         })
     }
 
@@ -114,6 +114,12 @@ impl Client {
         &self,
         subjects: &[Subject<'_>],
     ) -> Result<(Vec<Option<u32>>, bool), Error> {
+        let numbers = self.find_all(subjects).await?;
+        self.confirm_summary().await?;
+        Ok(numbers)
+    }
+
+    async fn find_all(&self, subjects: &[Subject<'_>]) -> Result<(Vec<Option<u32>>, bool), Error> {
         // A key's number is used even if no news comes, since a signature with the wrong one is only refused.
         _ = timeout(CONFIRMATION, self.confirm_remembered(subjects)).await;
         let known = Vec::from_iter(subjects.iter().map(|&it| match self.known_number(it) {

@@ -1,7 +1,5 @@
 //! [`Submitter`], the usual way to use the client: it signs and submits with one key.
 
-use std::time::Duration;
-
 use parking_lot::RwLock;
 use tidemark_types::{
     Access, Claim, Epoch, Fate, Hash, Membership, Project, ProjectId, PublicKey, Receipt,
@@ -9,7 +7,7 @@ use tidemark_types::{
 };
 use tokio::time::timeout;
 
-use crate::{Client, EraRoster, Error, Failure, First, Keyring, Server, SignError, unix_ms};
+use crate::{Client, EraRoster, Error, Failure, First, Keyring, Server, SignError};
 
 /// One snapshotter. All the submitters of one [`Client`] share what they learn of the validators.
 pub struct Submitter {
@@ -24,30 +22,6 @@ impl Client {
     /// Looks up the submitter with this key. The library chooses whom it asks first.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
-    }
-
-    /// Fails if a vote for this epoch would be refused as too early for as long as our patience lasts.
-    /// Call it before signing, since a hash with a mistaken time would bar the true one of that epoch.
-    /// Our clock may be behind, so the newest batch must show it too.
-    pub async fn check_not_too_early(&self, epoch: Epoch) -> Result<(), Failure> {
-        let early_ms = (self.genesis().blocks_of(epoch).start).saturating_sub(unix_ms());
-        if Duration::from_millis(early_ms) <= self.options.patience {
-            return Ok(());
-        }
-        match Box::pin(self.recent_epoch()).await {
-            // While agreements are slow, any open epoch may be the one in progress.
-            Ok(newest)
-                if epoch
-                    <= newest
-                        .plus(self.genesis().limits().window.max(2) + self.epochs_to_compute()) =>
-            {
-                Ok(())
-            }
-            Ok(_) => Err(Failure::Refused(
-                RefusalCode::TooEarly.retry_after(early_ms),
-            )),
-            Err(_) => Err(Failure::Unanswered),
-        }
     }
 
     /// Like [`submitter`](Self::submitter), without the lookup, for a caller that knows the

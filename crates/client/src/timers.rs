@@ -88,6 +88,10 @@ pub(crate) const ERA_DISBELIEF: Duration = Duration::from_secs(20);
 pub(crate) const MEBIBYTE_TIME: Duration = Duration::from_secs(10);
 /// How far ahead of our clock a block's time may be. More is a mistake of units, and no clock's error.
 pub(crate) const MOST_AHEAD: Duration = Duration::from_hours(24);
+/// For how long a server's reply tells its time of day. It may since have been corrected.
+pub(crate) const TOLD_TIME: Duration = Duration::from_mins(10);
+/// How long the look-ups for a vote that is due may take. It can be listed as late for longer than that.
+pub(crate) const LOOK_UP: Duration = Duration::from_secs(30);
 /// How long one connection may be read before other tasks get to run.
 pub(crate) const READING_TURN: Duration = Duration::from_millis(2);
 

@@ -51,6 +51,7 @@ fn exception(error: &Error) -> PyErr {
         | Error::Url(_)
         | Error::AmbiguousUrl(_)
         | Error::OtherNetwork(_)
+        | Error::ForgedSummary
         | Error::BlockTime(_)
         | Error::Range(_)
         | Error::Invalid(_)
@@ -81,7 +82,7 @@ pub fn unsigned(error: SignError) -> PyErr {
     refused(Problem::new(code, error.to_string()))
 }
 
-/// The exception for a fleet's vote that has no receipt.
+/// The exception for a vote that has no receipt.
 pub fn failed_vote(error: VoteError) -> PyErr {
     match error {
         VoteError::NotOurKey => invalid(error),

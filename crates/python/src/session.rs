@@ -4,24 +4,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use pyo3::PyResult;
-use tidemark_client::{Client, Submitter, Suspects};
+use tidemark_client::{Ballot, Client, Named, Submitter, Suspects, VoteError};
 use tidemark_types::{
-    Epoch, Hash, MAX_BUNDLE, ProjectId, PublicKey, Receipt, SecretKey, Submission, SubmitterId,
-    ValidatorId, ValidatorSet,
+    Epoch, Hash, ProjectId, PublicKey, Receipt, SecretKey, Submission, SubmitterId, ValidatorId,
+    ValidatorSet,
 };
-use tokio::task::coop::consume_budget;
-use tokio::time::Instant;
 
-use crate::error::{invalid, no_receipt, raised, unsigned};
+use crate::error::{failed_vote, invalid, no_receipt, raised, unsigned};
 use crate::values::Project;
 
-/// How long the look-up of a key may take, or those of all the names in one call.
+/// How long the look-up of a key may take.
 const LOOK_UP: Duration = Duration::from_secs(30);
-/// How many names are looked up at once. Each takes a request to every validator.
-const NAMES_AT_ONCE: usize = 8;
 
 pub struct Session {
     pub client: Client,
@@ -46,25 +41,12 @@ impl Terms {
         project: ProjectId,
         hash: Hash,
     ) -> PyResult<Submission> {
-        self.sign_all(submitter, &[(project, hash)]).remove(0)
-    }
-
-    fn sign_all(
-        self,
-        submitter: &Submitter,
-        hashes: &[(ProjectId, Hash)],
-    ) -> Vec<PyResult<Submission>> {
-        let Self(epoch, allows_second_hash) = self;
-        if allows_second_hash {
-            return Vec::from_iter(
-                submitter
-                    .sign_others(Epoch(epoch), hashes)
-                    .into_iter()
-                    .map(Ok),
-            );
+        match self {
+            Self(epoch, true) => Ok(submitter.sign_another(project, Epoch(epoch), hash)),
+            Self(epoch, false) => submitter
+                .sign(project, Epoch(epoch), hash)
+                .map_err(unsigned),
         }
-        let signed = submitter.sign_all(Epoch(epoch), hashes).into_iter();
-        signed.map(|it| it.map_err(unsigned)).collect()
     }
 }
 
@@ -173,41 +155,34 @@ impl Session {
         key: &SecretKey,
         projects: Vec<Project>,
         hashes: Vec<Hash>,
-        terms: Terms,
+        Terms(epoch, allows_second_hash): Terms,
     ) -> PyResult<Vec<PyResult<Receipt>>> {
-        let submitter = self.submitter(key).await?;
-        if let Err(why) = self.client.check_not_too_early(Epoch(terms.0)).await {
-            return Ok(projects.iter().map(|_| Err(no_receipt(why))).collect());
-        }
-        let give_up_at = Instant::now() + LOOK_UP;
-        let numbers =
-            stream::iter(projects).map(|it| self.project(it, give_up_at - Instant::now()));
-        let numbers: Vec<_> = numbers.buffered(NAMES_AT_ONCE).collect().await;
-
-        let found = numbers.iter().zip(hashes);
-        let found = Vec::from_iter(found.filter_map(|(it, hash)| Some((*it.as_ref().ok()?, hash))));
-        let mut signed = Vec::new();
-        for bundle in found.chunks(MAX_BUNDLE) {
-            signed.extend(terms.sign_all(&submitter, bundle));
-            // The client's other calls go on while thousands are signed.
-            consume_budget().await;
-        }
+        let named = projects.into_iter().map(|it| match it {
+            Project::Number(number) => Named::Number(number),
+            Project::Name(name) => Named::Name(name),
+        });
+        let hashes = &Vec::from_iter(named.zip(hashes));
+        let ballot = Ballot {
+            key,
+            epoch: Epoch(epoch),
+            hashes,
+            allows_second_hash,
+        };
+        let (id, signed) = match Box::pin(self.client.sign_when_due(&ballot)).await {
+            Err(VoteError::NoReceipt(why)) => {
+                return Ok(hashes.iter().map(|_| Err(no_receipt(why))).collect());
+            }
+            signed => signed.map_err(failed_vote)?,
+        };
         let submissions = Vec::from_iter(signed.iter().flatten().copied());
-        let answers = submitter.submit(&submissions).await.into_iter();
-        let answers = answers.map(|it| it.map_err(no_receipt)).collect();
-        Ok(in_place_of_successes(
-            numbers,
-            in_place_of_successes(signed, answers),
-        ))
+        let mut answers = self.keep(id, key).submit(&submissions).await.into_iter();
+        let answer = |signed: Result<_, VoteError>| {
+            signed.map_err(failed_vote)?;
+            answers
+                .next()
+                .expect("each has an answer")
+                .map_err(no_receipt)
+        };
+        Ok(signed.into_iter().map(answer).collect())
     }
-}
-
-/// The failures of one step, with the results of the next step in the places of its successes.
-fn in_place_of_successes<A, B>(
-    first: Vec<PyResult<A>>,
-    next: Vec<PyResult<B>>,
-) -> Vec<PyResult<B>> {
-    let mut next = next.into_iter();
-    let mut take = |_| next.next().expect("each success has a result");
-    first.into_iter().map(|it| it.and_then(&mut take)).collect()
 }

@@ -19,6 +19,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A fleet believed a damaged store](damaged-store-is-believed.md) | a tester on real processes |
 | [A client whose connections died in silence lost an epoch's votes](dead-connections-cost-an-epoch.md) | a tester on real processes |
 | [Lines that were long dead made a fleet's timely votes late](dead-lines-make-votes-late.md) | a tester on real processes |
+| [By default, every vote on an Ethereum block was late](default-founding-makes-every-vote-late.md) | a tester on real processes |
 | [A vote with a mistaken time barred the true vote of that epoch](early-vote-bars-its-epoch.md) | a tester on real processes |
 | [A summary whose timing was edited moves a vote to another epoch](edited-summary-moves-a-vote.md) | a newcomer's trial |
 | [A decimal comma and an empty cell moved a vote to another key](empty-cell-moves-a-vote.md) | a tester on real processes |
@@ -42,6 +43,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A child that was forked while a fleet opened kept its store locked](fork-while-opening-locks-store.md) | a tester on real processes |
 | [A fleet aborted when the committee's size changed](handover-crashes-a-fleet.md) | a tester on real processes |
 | [A vote that the registry refuses was held until its epoch](held-vote-fails-late.md) | a newcomer's trial |
+| [Votes that waited for their epoch were lost in five ways](held-votes-are-lost.md) | a tester on real processes |
 | [An anchor log that hung made votes late](hung-log-makes-votes-late.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](hung-validators-delay-commands.md) | a review |
 | [A large fleet lost an epoch's votes when a firewall forgot its connections](large-fleet-dead-connections.md) | a review |
@@ -118,12 +120,15 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
 | [Hundreds of TypeScript votes at once were late](ts-burst-is-late.md) | [a benchmark](../../building-on-it.md) |
 | [A TypeScript burst failed every vote that began at a hung validator](ts-burst-never-fails-over.md) | a tester on real processes |
+| [Of two held hashes, TypeScript signed either at random](ts-draws-lots-after-a-reorg.md) | a tester on real processes |
 | [A liar's reply could still cost a TypeScript client 450 MB, or seconds](ts-flat-lie.md) | a review |
 | [TypeScript's `followProject` ended in an outage at a handover](ts-follow-by-name-ends-in-an-outage.md) | a tester on real processes |
 | [TypeScript's `follow` hung at a batch that it could never get](ts-follow-hangs-on-large-batch.md) | a tester on real processes |
 | [TypeScript's `follow(2)` began at the present](ts-follow-ignores-a-bare-epoch.md) | a tester on real processes |
+| [A restarted TypeScript client cancelled its own vote](ts-forgets-what-it-signed.md) | a tester on real processes |
 | [One reply could freeze a TypeScript client for over a minute](ts-frozen-by-one-reply.md) | a tester on real processes |
 | [A TypeScript submitter on a slow link could never vote](ts-hedging-floods-slow-link.md) | a tester on real processes |
+| [While agreements lagged, TypeScript sent nothing for the last open epoch](ts-misses-the-last-open-epoch.md) | a review |
 | [TypeScript's `lastAgreed` confirmed an old hash once `maxLagMs` was raised](ts-stale-hash-confirmed.md) | a tester on real processes |
 | [The TypeScript client stayed with a liar that made every vote late](ts-stays-with-a-liar.md) | a review |
 | [The TypeScript client trusted its clock too far](ts-trusts-its-clock.md) | a review, after the same bugs in Rust |

@@ -37,8 +37,7 @@ If that cannot be written, nothing is signed.
 
 **Cost.** A small write for each call, and a sync for each command. A user with no writable home must name a folder in `XDG_DATA_HOME`.
 
-**Limit.** Other machines, other users
-and TypeScript do not share the record. [A fleet does](fleet-and-submit-cancel-a-vote.md).
+**Limit.** Other machines and other users do not share the record. [TypeScript does](ts-forgets-what-it-signed.md). [A fleet does](fleet-and-submit-cancel-a-vote.md).
 
 **An attempt to break it** got no second hash out of `submit --keys`: not by a project's name beside its number, by a copy of the key's file, after a restart, or with `--keep` at 0 or 1.
 Times in milliseconds, with an offset or with no zone were refused.

@@ -63,7 +63,7 @@ pub struct Voted {
     pub receipt: Result<Receipt, VoteError>,
 }
 
-/// Why a fleet has no receipt for a vote.
+/// Why a vote has no receipt.
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
 pub enum VoteError {
@@ -395,8 +395,13 @@ impl Shared {
         } else if !Project::is_name(name) && name.parse::<ProjectId>().is_err() {
             Some(Arc::new(Error::UnknownProject(name.clone())).into())
         } else {
-            (*epoch > self.client.newest_blocks_epoch().next()).then_some(VoteError::Early(*epoch))
+            self.is_far_ahead(*epoch)
+                .then_some(VoteError::Early(*epoch))
         }
+    }
+
+    fn is_far_ahead(&self, epoch: Epoch) -> bool {
+        epoch > self.client.newest_blocks_epoch().next() && !self.client.may_hold(epoch)
     }
 
     /// Reports a vote whose look-up has run out of time in trouble that may pass. One that was resumed stays in

@@ -170,7 +170,10 @@ impl Shared {
                 },
                 rescue,
             ) = (first.claim, first.rescue);
-            if rescue != self.client.last_rescue() {
+            // A rescue that came during a long hold may have given a name's number to another project.
+            let is_stale = self.client.hold(epoch).await
+                && !votes.iter().all(|it| self.is_name_known(&it.given));
+            if is_stale || rescue != self.client.last_rescue() {
                 self.renumber(votes);
                 break;
             }
@@ -234,19 +237,15 @@ impl Shared {
 
     /// A vote is too far ahead only if our clock and the validators agree on that.
     fn is_worth_another_try(&self, epoch: Epoch, why: Failure) -> bool {
-        let is_far_ahead = epoch > self.client.newest_blocks_epoch().next()
+        let is_far_ahead = self.is_far_ahead(epoch)
             && matches!(why, Failure::Refused(it) if it.code == RefusalCode::TooEarly);
-        may_pass(why) && !is_far_ahead
+        why.may_pass() && !is_far_ahead
     }
 }
 
 /// Whether a batch may list a vote although its only try failed so. A try that began in time and ends too
 /// late was held up, perhaps after a validator had taken the vote.
 fn leaves_doubt(why: Failure, began_in_time: bool) -> bool {
-    may_pass(why)
+    why.may_pass()
         || began_in_time && matches!(why, Failure::Refused(it) if it.code == RefusalCode::TooLate)
-}
-
-pub(super) fn may_pass(failure: Failure) -> bool {
-    !matches!(failure, Failure::Refused(it) if it.retry_after_ms.is_none())
 }

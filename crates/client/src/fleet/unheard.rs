@@ -10,7 +10,7 @@ use tidemark_types::{Claim, Fate, PublicKey, Receipt, RefusalCode};
 use tokio::sync::mpsc::{Receiver, UnboundedSender};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::sending::{Answer, Numbered, may_pass};
+use super::sending::{Answer, Numbered};
 use super::store::{OutboxRow, Row};
 use super::{Shared, VoteError};
 use crate::timers::{LONGEST_PAUSE, QUICK_LOOK};
@@ -58,7 +58,7 @@ impl Shared {
         for (vote, failure) in votes {
             let (claim, rescue) = (vote.claim, vote.rescue);
             let finding = match failure {
-                VoteError::NoReceipt(why @ Failure::Refused(it)) if !may_pass(why) => {
+                VoteError::NoReceipt(why @ Failure::Refused(it)) if !why.may_pass() => {
                     Some(self.finding_after(it.code, claim).await)
                 }
                 // In an outage, a long wait for each fate would make the reports fall ever further behind.

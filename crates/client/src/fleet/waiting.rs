@@ -55,6 +55,13 @@ impl Shared {
         (numbered, unnumbered)
     }
 
+    /// Whether a vote's project has a number that can be used without asking anyone.
+    pub(super) fn is_name_known(&self, given: &Given) -> bool {
+        let [_, project] = given.subjects();
+        given.vote.project.parse::<ProjectId>().is_ok()
+            || self.client.known_number(project).is_some()
+    }
+
     /// Hands saved votes to [`keep_looking_up`](Self::keep_looking_up).
     pub(super) fn look_up_later(&self, votes: impl IntoIterator<Item = (Row, Given)>) {
         for (row, given) in votes {
@@ -64,7 +71,8 @@ impl Shared {
     }
 
     /// Looks up all the votes that wait, again and again until each is on its way, is
-    /// shown to be a mistake, or can be listed no more.
+    /// shown to be a mistake, or can be listed no more. One that an amendment could still let in is set
+    /// aside until its epoch's registry is fixed.
     pub(super) async fn keep_looking_up(
         self: Arc<Self>,
         mut arriving: UnboundedReceiver<(Row, Given)>,
@@ -73,6 +81,9 @@ impl Shared {
         while !waiting.is_empty() || arriving.recv_many(&mut waiting, usize::MAX).await > 0 {
             waiting.extend(std::iter::from_fn(|| arriving.try_recv().ok()));
             let rescue = self.client.last_rescue();
+            let mut unfixed =
+                BTreeMap::from_iter(waiting.iter().map(|it| (it.1.epoch, Vec::new())));
+            unfixed.retain(|&epoch, _| !self.client.is_registry_fixed(epoch));
             let subjects = Vec::from_iter(waiting.iter().flat_map(|it| it.1.subjects()));
             let read = Box::pin(self.client.look_up_all(&subjects))
                 .await
@@ -90,6 +101,11 @@ impl Shared {
                 let key = key.or(former.filter(|_| self.client.last_rescue().is_none()));
                 let claim = match (given.claim(key, || project), &read) {
                     (Some(claim), _) => Ok(claim),
+                    (None, Err(why)) if matches!(**why, Error::ForgedSummary) => Err(why.clone()),
+                    (None, Ok((_, true))) if let Some(later) = unfixed.get_mut(&given.epoch) => {
+                        later.push((row, given));
+                        continue;
+                    }
                     (None, Ok((_, true))) => Err(Arc::new(match key {
                         Some(_) => Error::UnknownProject(given.vote.project.clone()),
                         None => Error::Unregistered(given.vote.key),
@@ -121,6 +137,13 @@ impl Shared {
                 && let Ok(allowed) = self.save(Vec::new(), numbered).await
             {
                 sending.spawn(self.clone().deliver(allowed));
+            }
+            for (epoch, votes) in unfixed.into_iter().filter(|it| !it.1.is_empty()) {
+                let shared = self.clone();
+                sending.spawn(async move {
+                    shared.client.hold(shared.client.fixing_epoch(epoch)).await;
+                    shared.look_up_later(votes);
+                });
             }
             for vote in done {
                 self.unnumbered.lock().remove(&vote);

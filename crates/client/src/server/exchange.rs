@@ -5,16 +5,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, USER_AGENT};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderValue, USER_AGENT};
 use hyper::{Method, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tidemark_types::RefusalCode;
 use tidemark_types::api::{BINARY, ERA_HEADER, Problem};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use super::pace::Pace;
 use super::unfinished::Share;
 use super::{MAX_REPLY_BYTES, Server, if_final, parse};
+use crate::clock::ms_since_1970;
 use crate::connection::{AGENT, Body, Connection, InCrowd, in_plain_words};
 use crate::timers::TIMEOUT;
 use crate::{Error, printable};
@@ -209,6 +210,9 @@ impl Server {
         let response = response.map_err(|error| self.failed(&*error))?;
         // A reply that was made earlier may come later.
         (self.0.named_era).fetch_max(era_named_by(&response).unwrap_or(0), Relaxed);
+        if let Some(date_ms) = date_of(&response) {
+            *self.0.last_date.lock() = Some((date_ms, Instant::now()));
+        }
         Ok(response)
     }
 
@@ -292,6 +296,11 @@ impl Server {
             reason: reason.to_string(),
         }
     }
+}
+
+fn date_of(response: &Response<Body>) -> Option<u64> {
+    let date = response.headers().get(DATE)?.to_str().ok()?;
+    httpdate::parse_http_date(date).ok().map(ms_since_1970)
 }
 
 fn era_named_by(response: &Response<Body>) -> Option<u64> {

@@ -35,6 +35,7 @@ pub use self::stream::BatchStream;
 use crate::Error;
 use crate::eras::KnownEras;
 use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
+use crate::timers::TOLD_TIME;
 
 /// The most lists and objects in a reply. Each can take seven times its length in memory, and a real
 /// reply has about one for each project at most.
@@ -56,6 +57,8 @@ struct ServerInner {
     ahead: ahead::Ahead,
     unconfirmed: bool,
     named_era: AtomicU64,
+    /// The `Date` of its last reply in Unix milliseconds, and when that came.
+    last_date: parking_lot::Mutex<Option<(u64, Instant)>>,
     /// The eras that the owning client knows. `None` for a server that is used without a client.
     known: Option<Arc<KnownEras>>,
     /// A lock that is held while this server's handovers are fetched, so that a thousand replies
@@ -124,6 +127,7 @@ impl Server {
             ahead: Default::default(),
             unconfirmed: false,
             named_era: AtomicU64::new(0),
+            last_date: Default::default(),
             known,
             learning,
         })))
@@ -161,6 +165,13 @@ impl Server {
             uri.port_u16().unwrap_or(usual),
             uri.path().into(),
         )
+    }
+
+    /// Its time of day, if it has lately replied. A reply gives whole seconds, so this is a little behind.
+    pub(crate) fn time_ms(&self) -> Option<u64> {
+        let (date_ms, at) = (*self.0.last_date.lock())?;
+        let age = Some(at.elapsed()).filter(|&it| it < TOLD_TIME)?;
+        Some(date_ms + age.as_millis() as u64)
     }
 
     pub(crate) fn open_connections(&self) -> usize {

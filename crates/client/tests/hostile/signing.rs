@@ -79,9 +79,7 @@ async fn is_too_early(epoch: Epoch, newest: Epoch) -> bool {
     mesh.client.check_not_too_early(epoch).await.is_err()
 }
 
-// Open bug: journal/bugs/clients/early-vote-bars-its-epoch.md
 #[tokio::test]
-#[should_panic(expected = "it would be signed")]
 async fn a_vote_two_epochs_ahead_of_a_true_clock_is_too_early() {
     let is_refused = is_too_early(NOW.plus(2), NOW.minus(1)).await;
     assert!(is_refused, "it would be signed");

@@ -58,6 +58,34 @@ async fn clients(mesh: &Mesh, urls: Addresses) -> [Client; 2] {
     [connected.unwrap(), opened.unwrap()]
 }
 
+#[tokio::test]
+async fn only_the_genesis_refutes_a_summary_and_f_validators_cannot_confirm_a_forged_one() {
+    fn forged(network: &Genesis) -> Summary {
+        let mut summary = Summary::clone(&network.summary());
+        summary.start_ms -= 1;
+        summary.summary_hash = summary.hash();
+        summary
+    }
+    let (mesh, urls) = mesh(|network, asked| {
+        (asked.route == "summary" && asked.server < 8)
+            .then(|| Reply::json(&forged(&network.genesis)))
+    });
+    let [_, honest] = clients(&mesh, urls.clone()).await;
+    honest.submitter(submitter_key()).await.unwrap();
+    assert!(asked_for(&mesh, &["genesis"]).is_empty());
+
+    let directory = Directory {
+        genesis: "unused".into(),
+        validators: urls.validators,
+        anchor: urls.anchor,
+        newcomers: Default::default(),
+    };
+    let genesis = Genesis::from_summary(forged(mesh.client.genesis())).unwrap();
+    let misled = Client::new(genesis.into(), &directory, Options::default()).unwrap();
+    let refusal = misled.submitter(submitter_key()).await.err();
+    assert!(matches!(refusal, Some(Error::ForgedSummary)), "{refusal:?}");
+}
+
 fn asked_for(mesh: &Mesh, routes: &[&str]) -> Vec<usize> {
     let is_it = |asked: &Asked| routes.iter().any(|it| asked.route.starts_with(it));
     let asked = mesh.log().into_iter().filter(is_it);
