@@ -97,6 +97,11 @@ impl Deposit {
         }
     }
 
+    /// Whether its connection had too little credit to pay it.
+    pub fn is_borrowed(&self) -> bool {
+        self.lender.is_some()
+    }
+
     /// Says how many items the request has, if its size was only estimated from its length.
     pub fn covers(&mut self, items: usize) {
         self.items = items.max(1) as i64;

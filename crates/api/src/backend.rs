@@ -7,7 +7,7 @@ use futures_util::future::BoxFuture;
 use tidemark_history::History;
 use tidemark_http::BatchSource;
 use tidemark_protocol::{Queues, ShellInput};
-use tidemark_types::api::{RedeemRequest, State, Status};
+use tidemark_types::api::{Problem, RedeemRequest, State, Status};
 use tidemark_types::{
     Epoch, Evidence, Genesis, Receipt, Refusal, RefusalCode, SignedAmendment, Submission,
     ValidatorSet,
@@ -19,6 +19,12 @@ use crate::deposits::Deposit;
 pub trait Intake: Send + Sync {
     /// The network's genesis.
     fn genesis(&self) -> &Genesis;
+
+    /// Why every request must be refused whole just now, if it must. Clients then try the other
+    /// addresses of this server's name.
+    fn outage(&self) -> Option<Problem> {
+        None
+    }
 
     /// How long a submission that came now would queue.
     fn queues(&self) -> Queues;

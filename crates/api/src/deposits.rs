@@ -100,6 +100,11 @@ impl Deposit {
         &self.1
     }
 
+    /// Whether its connection had too little credit to pay it.
+    pub fn is_borrowed(&self) -> bool {
+        self.0.is_borrowed()
+    }
+
     /// Says how many items the request has, if its size was only estimated from its length.
     pub fn covers(&mut self, items: usize) {
         self.0.covers(items);

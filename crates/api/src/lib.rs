@@ -44,7 +44,7 @@ pub use self::outcomes::read_outcomes_request;
 pub use self::read::unreadable;
 use self::shelf::BatchLender;
 use self::state::Api;
-pub use self::statement::read_statement_request;
+pub use self::statement::{MOST_AHEAD, read_statement_request};
 pub use self::submit::submit_routes;
 pub use self::uploads::Uploads;
 

@@ -29,7 +29,7 @@ use crate::timers::{OUTCOME_WAIT, STALE_STATUS, statement_wait};
 /// A proof of up to so many submitters and rows is made at once. A larger one takes its turn.
 const SMALL: usize = 32;
 /// Requests wait for no batch that is further ahead than this, which bounds the waiting tasks.
-const MOST_AHEAD: u32 = 32;
+pub const MOST_AHEAD: u32 = 32;
 
 type Answer = std::result::Result<Outcomes, Problem>;
 

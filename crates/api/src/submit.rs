@@ -124,6 +124,9 @@ impl Submitting {
     /// Reads a request's hints, unless the queue is too long for it. Refusing it here spares
     /// the parsing, and the thread that votes.
     fn receive(&self, headers: &HeaderMap, account: &Account) -> Result<Hints> {
+        if let Some(problem) = self.validator.outage() {
+            return Err(self.refuse(problem, size_in(headers)).into());
+        }
         let unread = account.stale_since().map(|since| since.elapsed());
         let unread_ms = unread.unwrap_or_default().as_millis() as u64;
         let stated_ms = wait_in(headers);
@@ -187,7 +190,7 @@ impl Submitting {
 /// With the content type `application/x-borsh`, the request and the reply are binary.
 #[utoipa::path(post, path = "/v1/submissions", request_body = SubmitRequest, responses(
     (status = 200, description = "An outcome for each, even if all are refusals.", body = SubmitReply),
-    (status = "default", description = "The request as a whole is `malformed` or `too_large`, or the validator is `busy`.", body = Problem),
+    (status = "default", description = "The request as a whole is `malformed` or `too_large`, the validator is `busy`, or a gateway has lost its validator (`recovering`).", body = Problem),
 ))]
 async fn submit_many(
     State(api): State<Arc<Submitting>>,

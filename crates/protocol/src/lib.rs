@@ -78,10 +78,11 @@ mod survey;
 mod timers;
 mod urgency;
 mod validator;
-mod verdicts;
+pub mod verdicts;
 pub mod wire;
 
 pub use debts::Debts;
+pub use desk::ahead_in_crowd;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use doze::Doze;
 pub use event::{Event, Fault, Mark, Phase, Stage};

@@ -1,29 +1,29 @@
-//! Checks the signatures of clients' bundles. This runs on a worker.
+//! Checks the signatures of clients' bundles. This runs on a validator's workers, and at its gateways.
 
 use tidemark_types::{Bundle, Checks, Domain, Genesis, PublicKey, Sieve};
 
 /// What the check of one bundle found.
-pub(crate) enum Verdict {
+pub enum Verdict {
+    /// The submitter signed it.
     Genuine,
-    /// The submitter did not sign this bundle. It did sign the submissions at these indexes alone:
-    /// a forgery that copies a lone submission's signature makes the two look like a bundle.
+    /// The submitter did not sign this bundle.
     Forged {
+        /// It did sign the submissions at these indexes alone: a forgery that copies a lone
+        /// submission's signature makes the two look like a bundle.
         but_for: Vec<usize>,
     },
 }
 
 /// A verdict for each bundle of a job, and the sieve for the next job.
-pub(crate) struct Verdicts {
+pub struct Verdicts {
+    /// In the order of the bundles.
     pub each: Vec<Verdict>,
+    /// What the check has learnt of how common forgeries are.
     pub sieve: Sieve,
 }
 
 /// Judges each bundle by the key that should have signed it.
-pub(crate) fn judge(
-    genesis: &Genesis,
-    bundles: &[(Bundle, PublicKey)],
-    mut sieve: Sieve,
-) -> Verdicts {
+pub fn judge(genesis: &Genesis, bundles: &[(Bundle, PublicKey)], mut sieve: Sieve) -> Verdicts {
     let mut whole = Checks::new(genesis);
     for (bundle, key) in bundles {
         bundle.push_to(key, &mut whole);
