@@ -3,14 +3,15 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::body::Bytes;
 use axum::http::Request;
 use axum::http::header::ACCEPT;
+use futures_util::FutureExt;
 use tidemark_client::{Error, Server};
 use tidemark_types::api::{BINARY, Status};
 use tidemark_types::{
-    AmendmentKind, AmendmentLog, Edition, Epoch, Genesis, Membership, Schedule, decode,
+    AmendmentKind, AmendmentLog, Edition, Epoch, Genesis, Membership, Schedule, ValidatorId, decode,
 };
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -27,6 +28,8 @@ pub struct View {
     pub membership: Arc<Membership>,
     /// `None` while the validator is not telling us of new batches.
     pub tip: Option<Tip>,
+    /// The validator's index in its committee, if it is known to have one.
+    pub seat: Option<ValidatorId>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +72,7 @@ pub struct Follower {
 enum Misdirected {
     OtherNetwork,
     AnchorLog,
+    Observer,
 }
 
 impl std::fmt::Display for Misdirected {
@@ -80,22 +84,36 @@ impl std::fmt::Display for Misdirected {
             Self::AnchorLog => {
                 "the setting `validator` leads to the anchor log: give the URL of a validator's API"
             }
+            Self::Observer => {
+                "the setting `validator` leads to an observer, which takes no votes: give the URL of a validator's API"
+            }
         })
+    }
+}
+
+/// Keeps a failure that repeats out of the log, but not one that has changed.
+#[derive(Default)]
+struct LastWarning(String);
+
+impl LastWarning {
+    fn warn(&mut self, text: String) {
+        if self.0 != text {
+            warn!("{text}");
+            self.0 = text;
+        }
     }
 }
 
 impl Follower {
     /// Fetches the genesis, for which it waits as long as the validator is down.
     pub async fn start(validator: Arc<Validator>, metrics: Arc<Metrics>) -> Result<Self> {
-        let mut has_warned = false;
+        let mut told = LastWarning::default();
         let bytes = loop {
             match fetch_genesis(&validator.own).await {
                 Ok(bytes) => break bytes,
                 Err(error) if error.is::<Misdirected>() => return Err(error),
-                Err(error) if !has_warned => warn!("waiting for the validator: {error:#}"),
-                Err(_) => {}
+                Err(error) => told.warn(format!("waiting for the validator: {error:#}")),
             }
-            has_warned = true;
             sleep(RECONNECT).await;
         };
         let charter = decode(&bytes).map_err(|_| {
@@ -106,6 +124,7 @@ impl Follower {
         let view = View {
             membership: Arc::new(Membership::clone(&genesis)),
             tip: None,
+            seat: None,
         };
         Ok(Self {
             validator,
@@ -124,26 +143,25 @@ impl Follower {
 
     /// Follows through any outage, and ends only if it never can again.
     pub async fn run(self) -> anyhow::Error {
-        let mut is_first_try = true;
+        let mut told = LastWarning::default();
         loop {
-            let Err(error) = self.follow().await;
+            let following = (self.validator.contact).unless_lost(self.follow().map(Ok));
+            let Err(error) = (following.await).unwrap_or_else(|_| Err(anyhow!("it is silent")));
             if error.is::<Misdirected>() {
                 return error;
             }
-            let was_following = self.view.send_if_modified(|it| it.tip.take().is_some());
-            if std::mem::take(&mut is_first_try) || was_following {
-                warn!("cannot follow the validator for now: {error:#}");
+            if self.view.send_if_modified(|it| it.tip.take().is_some()) {
+                told = LastWarning::default();
                 self.metrics.gateway_following.set(0);
             }
+            told.warn(format!("cannot follow the validator for now: {error:#}"));
             sleep(RECONNECT).await;
         }
     }
 
     async fn follow(&self) -> Result<Infallible> {
         let server = &self.validator.own;
-        if status(server).await?.genesis != self.genesis.hash() {
-            return Err(anyhow!(Misdirected::OtherNetwork));
-        }
+        let mut era = self.learn_the_seat().await?;
         let (next, schedule) = match server.latest_header().await? {
             Some(latest) => (latest.epoch.next(), latest.batch.header.schedule),
             None => (Epoch(0), Schedule::at_genesis(&self.genesis)),
@@ -155,7 +173,24 @@ impl Follower {
         loop {
             let header = batches.next().await?.batch.header;
             self.advance(header.epoch.next(), &header.schedule).await?;
+            if era < self.validator.contact.named_era() {
+                era = self.learn_the_seat().await?;
+            }
         }
+    }
+
+    /// Asks for the validator's place in its committee, and returns that committee's era.
+    async fn learn_the_seat(&self) -> Result<u64> {
+        let status = status(&self.validator.own).await?;
+        if status.genesis != self.genesis.hash() {
+            return Err(anyhow!(Misdirected::OtherNetwork));
+        }
+        // Nobody waits for this news.
+        self.view.send_if_modified(|it| {
+            it.seat = status.validator;
+            false
+        });
+        Ok(status.era)
     }
 
     async fn advance(&self, next: Epoch, schedule: &Schedule) -> Result<()> {
@@ -171,7 +206,8 @@ impl Follower {
         }
         let last_open = newest.epoch;
         let tip = Some(Tip { next, last_open });
-        self.view.send_replace(View { membership, tip });
+        self.view
+            .send_modify(|it| (it.membership, it.tip) = (membership, tip));
         self.metrics.gateway_next_epoch.set(next.0 as i64);
         (self.metrics.gateway_registry_edition).set(edition.number as i64);
         Ok(())
@@ -201,6 +237,7 @@ async fn status(server: &Server) -> Result<Status> {
         Err(Error::Unreadable) if server.anchor_status().await.is_ok() => {
             Err(anyhow!(Misdirected::AnchorLog))
         }
+        Ok(status) if status.key.is_none() => Err(anyhow!(Misdirected::Observer)),
         status => Ok(status?),
     }
 }
@@ -212,7 +249,14 @@ async fn fetch_genesis(server: &Server) -> Result<Bytes> {
         return Err(error);
     }
     let request = Request::get("/v1/genesis").header(ACCEPT, BINARY);
-    let reply = server.forward(request.body(Bytes::new())?).await?;
-    anyhow::ensure!(reply.status().is_success(), "it says {}", reply.status());
+    // We must hold all of it, however many submitters it has.
+    let reply = server.forward_within(request.body(Bytes::new())?, usize::MAX);
+    let reply = reply.await?;
+    ensure!(
+        reply.status().is_success(),
+        "{}/v1/genesis says {}: if that lasts, check the setting `validator`",
+        server.url(),
+        reply.status()
+    );
     Ok(reply.into_body())
 }

@@ -7,21 +7,26 @@
 //!
 //! To the validator, all of a gateway's clients have one address and share a few connections. So the
 //! gateway must keep the greedy from spending what belongs to all. `votes` does that for submissions,
-//! and `upstream` for reads.
+//! and `upstream` for reads. Whatever waits here is charged to the client that asked, and ends if `contact`
+//! finds that the validator is lost.
 
+mod carrier;
 mod config;
+mod contact;
 mod following;
 mod metrics;
 mod outcomes;
 mod pressure;
 mod reads;
 mod screening;
+mod settlement;
 mod statements;
 mod stream;
 mod timers;
 mod upstream;
 mod votes;
 mod voucher;
+mod waits;
 
 use std::sync::Arc;
 
@@ -39,8 +44,10 @@ use self::following::{Follower, Following};
 use self::metrics::Metrics;
 use self::outcomes::Outcomes;
 use self::reads::Reads;
+use self::statements::Statements;
 use self::upstream::Validator;
 use self::votes::Votes;
+use self::waits::Waits;
 
 /// How far a gateway gives way to a validator on its machine, when the processors are full. That is as far
 /// as the validator's own API does, whose work it takes over. See journal/storms.md.
@@ -91,8 +98,9 @@ async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
     let signer = key.as_ref().map(|it| (it, &*following.genesis));
     let reporter = Reporter::new(secret, signer, strain.clone())
         .context("cannot open the Unix socket by which a validator on this machine knows us")?;
-    let site = site(validator.clone(), following, &metrics, config).noting(strain);
-    let mut site = pressure::heed(&validator.own, reporter, site);
+    let site = site(validator.clone(), following, strain, &metrics, config);
+    let (server, contact) = (&validator.timely_votes.server, validator.contact.clone());
+    let mut site = pressure::heed(server, contact, reporter, site);
     if let Some(key) = key {
         site = voucher::show(&validator.own, key, site);
     }
@@ -117,20 +125,26 @@ async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
 fn site(
     validator: Arc<Validator>,
     following: Following,
+    strain: Arc<Strain>,
     metrics: &Arc<Metrics>,
     config: &Config,
 ) -> Site {
-    let votes = Votes::new(validator.clone(), following.clone(), metrics.clone());
-    let reads = Arc::new(Reads::new(validator.clone(), metrics.clone()));
-    let outcomes = Outcomes::new(validator.clone(), following.clone(), metrics.clone());
+    let votes = Votes::new(
+        validator.clone(),
+        following.clone(),
+        strain.clone(),
+        metrics.clone(),
+    );
+    let reads = Reads::new(validator.clone(), following.clone(), metrics);
+    let waits = Waits::new(validator.clone(), metrics);
+    let outcomes = Outcomes::new(validator.clone(), following.clone(), reads.clone(), metrics);
+    let statements = Statements::new(validator.clone(), waits.clone(), reads.clone(), metrics);
     let routes = tidemark_api::submit_routes(Arc::new(votes), config.threads.get())
-        .merge(statements::routes(
-            validator.clone(),
-            following.genesis.clone(),
-            metrics,
-        ))
+        .merge(tidemark_http::genesis_routes(following.genesis.clone()))
+        .merge(statements.routes())
         .merge(outcomes.routes())
+        .merge(settlement::routes(reads.clone(), waits))
         .merge(stream::routes(reads.clone(), following));
     let site = tidemark_http::finish_in_front_of(reads.routes(), routes);
-    site.naming_the_era_by(move || validator.named_era())
+    (site.noting(strain)).naming_the_era_by(move || validator.contact.named_era())
 }

@@ -18,7 +18,7 @@ tidemark_http::declare_metrics! {
     gateway_next_epoch: Gauge,
     /// The number of the last amendment of the registry that the gateway has applied.
     gateway_registry_edition: Gauge,
-    /// Submissions that were new, doubtful or forged, and replays that got a stored receipt.
+    /// Submissions that were new, doubtful or forged.
     gateway_submissions: ByLabel<Counter>,
     /// Receipts given.
     gateway_receipts: Counter,

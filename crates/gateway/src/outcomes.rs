@@ -21,13 +21,16 @@ use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::contact::{successful, unreachable};
 use crate::following::Following;
 use crate::metrics::{Metrics, Traffic};
-use crate::upstream::{Validator, successful, unreachable};
+use crate::reads::Reads;
+use crate::upstream::{QUEUED_BYTES, Validator};
 
 pub struct Outcomes {
     validator: Arc<Validator>,
     following: Following,
+    reads: Arc<Reads>,
     queues: Gatherer<Kind, Proving>,
     traffic: Traffic,
 }
@@ -41,10 +44,16 @@ struct Kind {
 }
 
 impl Outcomes {
-    pub fn new(validator: Arc<Validator>, following: Following, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        validator: Arc<Validator>,
+        following: Following,
+        reads: Arc<Reads>,
+        metrics: &Metrics,
+    ) -> Self {
         Self {
             validator,
             following,
+            reads,
             queues: Gatherer::default(),
             traffic: metrics.traffic("outcomes"),
         }
@@ -72,11 +81,16 @@ async fn outcomes(
     let Some(epoch) = claims.first().map(|it| it.epoch) else {
         return Ok(format.reply(&OutcomesReply::default()));
     };
-    if let Some(awaited) = wait_for
-        && (timeout(OUTCOME_WAIT, gateway.following.until_final(awaited)).await).is_err()
-    {
-        wait_for = None;
+    let _list = account.charge(size_of::<Claim>() * claims.capacity());
+    // No request may wait at the validator, where it would hold one of the readers' turns.
+    if let Some(awaited) = wait_for {
+        match timeout(OUTCOME_WAIT, gateway.following.until_final(awaited)).await {
+            Ok(true) => {}
+            Ok(false) => Box::pin(gateway.reads.require_final(&account, awaited)).await?,
+            Err(_) => wait_for = None,
+        }
     }
+    let _queued = account.charge(QUEUED_BYTES);
     let kind = Kind {
         epoch,
         wait_for,
@@ -112,10 +126,9 @@ impl Carrier for Proving {
 
     fn send(&self, parts: Vec<Self::Part>) -> BoxFuture<'static, Option<Vec<Self::Answer>>> {
         let (gateway, kind) = (self.gateway.clone(), self.kind);
-        gateway.traffic.to_validator.inc();
         let (claims, accounts): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
         Box::pin(async move {
-            let (all, settlement) = match ask(&gateway, kind, claims.concat(), &accounts).await {
+            let (all, settlement) = match ask(&gateway, kind, &claims, &accounts).await {
                 Ok(proofs) => proofs,
                 Err(error) => return Some(vec![Err(error.0); claims.len()]),
             };
@@ -136,16 +149,19 @@ impl Carrier for Proving {
 async fn ask(
     gateway: &Outcomes,
     kind: Kind,
-    claims: Vec<Claim>,
+    claims: &[Vec<Claim>],
     accounts: &[Account],
 ) -> Result<Proofs> {
-    let mut request = Request::post("/v1/outcomes").header(CONTENT_TYPE, BINARY);
-    if kind.wants_settlement {
-        request = request.header(PREFER_SETTLED.0, PREFER_SETTLED.1);
-    }
-    let wait_for = kind.wait_for;
-    let request = request.body(encode(&OutcomesRequest { claims, wait_for }).into());
-    let request = request.expect("its parts are constants");
+    let request = || {
+        gateway.traffic.to_validator.inc();
+        let mut request = Request::post("/v1/outcomes").header(CONTENT_TYPE, BINARY);
+        if kind.wants_settlement {
+            request = request.header(PREFER_SETTLED.0, PREFER_SETTLED.1);
+        }
+        let (claims, wait_for) = (claims.concat(), kind.wait_for);
+        let request = request.body(encode(&OutcomesRequest { claims, wait_for }).into());
+        request.expect("its parts are constants")
+    };
     let reply = gateway.validator.outcomes.ask(accounts, request).await?;
     let body = successful(&reply)?;
     let settled = decode(body).map(|(reply, settlement)| (reply, Some(settlement)));

@@ -1,6 +1,6 @@
 //! Learns how far behind the validator and its uplink are, so that the gateway can hold back what a
-//! validator would: new handshakes, and replies other than receipts. The same requests report the
-//! gateway's own strain.
+//! validator would: new handshakes, and replies other than receipts. The same polls report the
+//! gateway's own strain, and show whether the validator [answers at all](crate::contact).
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -9,44 +9,55 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::http::{HeaderMap, Request};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tidemark_client::Server;
 use tidemark_http::{
     BACKLOG_HEADER, Reporter, STRAIN_HEADER, STRAIN_POLL, Site, UPLINK_QUEUE_HEADER, Uplink,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval};
 use tracing::warn;
 
-use crate::timers::PRESSURE_PATIENCE;
+use crate::contact::Contact;
 
+/// How many polls may be unanswered. They go on beside one connection that has died unnoticed.
+const MOST_POLLS: usize = 128;
 /// How many reports in a row may go unbelieved, while the validator looks for us at its public URL.
 const DOUBTED_REPORTS: u32 = 300;
 
 /// Has a site follow the validator's readings from now on. Call it within a runtime.
-pub fn heed(validator: &Server, reporter: Reporter, site: Site) -> Site {
+///
+/// The polls should go on the connections for timely votes. It is their silence that matters, and a
+/// validator does not close them to make room for strangers.
+pub fn heed(validator: &Server, contact: Arc<Contact>, reporter: Reporter, site: Site) -> Site {
     let site = site.named(reporter.name());
     // What the validator sends shows only as a longer queue.
     let (uplink, backlog_ms) = (Uplink::new(|| 0), Arc::<AtomicU64>::default());
     let (server, reading, mut probe) = (validator.clone(), backlog_ms.clone(), uplink.probe());
     probe.observe(Duration::ZERO);
     tokio::spawn(async move {
+        let (mut polls, mut steps) = (FuturesUnordered::new(), interval(STRAIN_POLL));
         let mut doubted = 0;
+        steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let reply = ask(&server, &reporter).await.unwrap_or_default();
-            match number(&reply, STRAIN_HEADER) {
-                Some(0) if doubted == DOUBTED_REPORTS => {
-                    warn!(
-                        "the validator cannot tell that this gateway is its own, and so would not hear of \
-                         an overload here: list a `gateway_key` among the validator's `gateways`"
-                    );
-                    doubted = 0;
+            let latest = tokio::select! {
+                _ = steps.tick() => {
+                    contact.count_a_poll();
+                    if polls.len() < MOST_POLLS {
+                        polls.push(ask(&server, &contact, &reporter));
+                    }
+                    // A lost validator holds nobody back, so that clients soon hear to go elsewhere.
+                    contact.is_lost().then_some([0; 2])
                 }
-                Some(0) => doubted += 1,
-                _ => doubted = 0,
+                Some(reply) = polls.next() => reply.map(|reply| {
+                    note_belief(&reply, &mut doubted);
+                    readings(&reply)
+                }),
+            };
+            if let Some([backlog_ms, queue_ms]) = latest {
+                reading.store(backlog_ms, Relaxed);
+                probe.observe(Duration::from_millis(queue_ms));
             }
-            let [backlog_ms, queue_ms] = readings(&reply);
-            reading.store(backlog_ms, Relaxed);
-            probe.observe(Duration::from_millis(queue_ms));
-            sleep(STRAIN_POLL).await;
         }
     });
     let site = site.pacing_handshakes(move || Duration::from_millis(backlog_ms.load(Relaxed)));
@@ -57,11 +68,25 @@ pub fn heed(validator: &Server, reporter: Reporter, site: Site) -> Site {
 }
 
 /// Sends a report, and gives the headers of the reply, if one comes.
-async fn ask(validator: &Server, reporter: &Reporter) -> Option<HeaderMap> {
+async fn ask(validator: &Server, contact: &Contact, reporter: &Reporter) -> Option<HeaderMap> {
     let request = Request::get("/livez").header(STRAIN_HEADER, reporter.report());
-    let asking = validator.forward(request.body(Bytes::new()).ok()?);
-    let reply = timeout(PRESSURE_PATIENCE, asking).await.ok()?.ok()?;
-    Some(reply.into_parts().0.headers)
+    let reply = contact.send(validator, request.body(Bytes::new()).ok()?);
+    Some(reply.await.ok()?.into_parts().0.headers)
+}
+
+/// Counts the reports in a row that the validator has `doubted`, and warns when they are many.
+fn note_belief(reply: &HeaderMap, doubted: &mut u32) {
+    match number(reply, STRAIN_HEADER) {
+        Some(0) if *doubted == DOUBTED_REPORTS => {
+            warn!(
+                "the validator cannot tell that this gateway is its own, and so would not hear of \
+                 an overload here: list a `gateway_key` among the validator's `gateways`"
+            );
+            *doubted = 0;
+        }
+        Some(0) => *doubted += 1,
+        _ => *doubted = 0,
+    }
 }
 
 /// The validator's backlog and the queue at its uplink, in milliseconds.
@@ -86,6 +111,7 @@ mod tests {
 
     use tidemark_http::{ServerLimits, listen};
     use tidemark_types::Hash;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
@@ -105,14 +131,12 @@ mod tests {
         peer.observe(Duration::from_millis(10));
         peer.observe(Duration::from_millis(90));
         let validator = site().pacing_handshakes(|| Duration::from_millis(700));
+        let validator = serving(validator.sharing(uplink));
         let reporter = || Reporter::new(Hash(rand::random()), None, Arc::default()).unwrap();
-        let gateway = serving(heed(
-            &serving(validator.sharing(uplink)),
-            reporter(),
-            site(),
-        ));
+        let gateway = serving(heed(&validator, Arc::default(), reporter(), site()));
+        let read = async || ask(&gateway, &Contact::default(), &reporter()).await;
         let is_heeded = async {
-            while ask(&gateway, &reporter()).await.map(|it| readings(&it)) != Some([700, 80]) {
+            while read().await.map(|it| readings(&it)) != Some([700, 80]) {
                 sleep(STRAIN_POLL).await;
             }
         };

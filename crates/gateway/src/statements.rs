@@ -1,5 +1,5 @@
-//! The route `/v1/statement`. The validator proves hundreds of waiting clients' outcomes at once, and each
-//! client's own proof is cut out of that one.
+//! The route `/v1/statement`. Clients [wait](crate::waits) here until the validator has the statement. It
+//! then proves hundreds of their outcomes at once, and each client's own proof is cut out of that one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,38 +11,64 @@ use axum::http::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures_util::future::{BoxFuture, join};
-use tidemark_client::{Carrier, Gatherer, unix_ms};
+use tidemark_api::timers::OUTCOME_WAIT;
+use tidemark_client::{Carrier, Gatherer};
 use tidemark_http::{Account, Format, Result};
 use tidemark_types::api::{BINARY, Problem, StatementRequest};
 use tidemark_types::outcome::{Excerpt, OutcomeProof};
-use tidemark_types::{Epoch, Genesis, RefusalCode, SubmitterId, decode, encode};
+use tidemark_types::{Epoch, RefusalCode, SubmitterId, decode, encode};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::contact::{successful, unreachable};
 use crate::metrics::{Metrics, Traffic};
-use crate::timers::LONGEST_GATHERING;
-use crate::upstream::{Validator, successful, unreachable};
+use crate::reads::Reads;
+use crate::timers::STATEMENTS_GATHER;
+use crate::upstream::{QUEUED_BYTES, Validator};
+use crate::waits::{Awaited, Waits};
 
-struct Statements {
+pub struct Statements {
     validator: Arc<Validator>,
-    genesis: Arc<Genesis>,
+    waits: Arc<Waits>,
+    reads: Arc<Reads>,
     queues: Gatherer<Epoch, Proving>,
     traffic: Traffic,
 }
 
-pub fn routes(
-    validator: Arc<Validator>,
-    genesis: Arc<Genesis>,
-    metrics: &Metrics,
-) -> OpenApiRouter {
-    let statements = Statements {
-        validator,
-        genesis,
-        queues: Gatherer::default(),
-        traffic: metrics.traffic("statements"),
-    };
-    let routes = OpenApiRouter::new().routes(routes!(statement));
-    routes.with_state(Arc::new(statements))
+impl Statements {
+    pub fn new(
+        validator: Arc<Validator>,
+        waits: Arc<Waits>,
+        reads: Arc<Reads>,
+        metrics: &Metrics,
+    ) -> Self {
+        Self {
+            validator,
+            waits,
+            reads,
+            queues: Gatherer::default(),
+            traffic: metrics.traffic("statements"),
+        }
+    }
+
+    pub fn routes(self) -> OpenApiRouter {
+        let routes = OpenApiRouter::new().routes(routes!(statement));
+        routes.with_state(Arc::new(self))
+    }
+
+    /// Waits until the validator can prove outcomes of this epoch, or fails as the validator would.
+    async fn until_stated(&self, account: &Account, epoch: Epoch) -> Result<()> {
+        let awaited = Awaited::Statement(epoch);
+        match self.waits.until(account, awaited, OUTCOME_WAIT).await? {
+            Some(reply) => match successful(&reply) {
+                // The submitter that the wait happens to name may have very many votes.
+                Err(error) if !error.0.is(RefusalCode::TooLarge) => Err(error),
+                _ => Ok(()),
+            },
+            // Only the validator may say that a batch is not final.
+            None => Box::pin(self.reads.require(account, epoch)).await,
+        }
+    }
 }
 
 #[utoipa::path(post, path = "/v1/statement", request_body = StatementRequest)]
@@ -55,6 +81,9 @@ async fn statement(
     let StatementRequest { epoch, submitters } =
         tidemark_api::read_statement_request(format, body)?;
     gateway.traffic.from_clients.inc();
+    let _list = account.charge(size_of::<SubmitterId>() * submitters.capacity());
+    gateway.until_stated(&account, epoch).await?;
+    let _queued = account.charge(QUEUED_BYTES);
     let proof = gateway
         .queues
         .send(epoch, (submitters, account), || Proving {
@@ -89,10 +118,8 @@ impl Carrier for Proving {
         Box::pin(async move { Some(proving.answer(&parts).await) })
     }
 
-    /// There can be no answer before the cutoff, so until then we are in no hurry.
     fn delay(&self) -> Option<Duration> {
-        let left_ms = (self.gateway.genesis.cutoff_ms(self.epoch)).checked_sub(unix_ms())?;
-        Some(Duration::from_millis(left_ms).min(LONGEST_GATHERING))
+        Some(STATEMENTS_GATHER)
     }
 }
 
@@ -118,16 +145,17 @@ impl Proving {
 
     async fn ask(&self, parts: &[Part]) -> Result<Excerpt> {
         let Self { gateway, epoch } = self;
-        gateway.traffic.to_validator.inc();
-        let asked = StatementRequest {
-            epoch: *epoch,
-            submitters: parts.iter().flat_map(|it| &it.0).copied().collect(),
+        let request = || {
+            gateway.traffic.to_validator.inc();
+            let asked = StatementRequest {
+                epoch: *epoch,
+                submitters: parts.iter().flat_map(|it| &it.0).copied().collect(),
+            };
+            let request = Request::post("/v1/statement").header(CONTENT_TYPE, BINARY);
+            (request.body(encode(&asked).into())).expect("its parts are constants")
         };
-        let request = Request::post("/v1/statement").header(CONTENT_TYPE, BINARY);
-        let request = request.body(encode(&asked).into());
-        let request = request.expect("its parts are constants");
-        let accounts = parts.iter().map(|it| &it.1);
-        let reply = gateway.validator.statements.ask(accounts, request).await?;
+        let accounts = Vec::from_iter(parts.iter().map(|it| it.1.clone()));
+        let reply = gateway.validator.statements.ask(&accounts, request).await?;
         let proof = decode(successful(&reply)?).and_then(OutcomeProof::unfold);
         proof.map_err(|_| unreachable().into())
     }

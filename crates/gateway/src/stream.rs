@@ -1,18 +1,15 @@
 //! The route `/v1/stream`. Each line is a [read](crate::reads) of one batch, which all the readers that
 //! have got so far share. So thousands of streams cost the validator a few requests an epoch.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use tidemark_http::{
-    Account, Audience, BatchQuery, HEARTBEAT, Place, Query, Result, StreamQuery, take_place,
+    Account, Audience, BatchQuery, HEARTBEAT, LineSource, Lines, Query, Result, StreamQuery,
+    stream_of, take_place,
 };
 use tidemark_types::api::{BatchReply, RequestCode};
 use tidemark_types::{Epoch, Project, ProjectId, RefusalCode};
@@ -20,9 +17,9 @@ use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::contact::unreachable;
 use crate::following::Following;
 use crate::reads::Reads;
-use crate::upstream::unreachable;
 
 struct Streams {
     reads: Arc<Reads>,
@@ -42,11 +39,14 @@ pub fn routes(reads: Arc<Reads>, following: Following) -> OpenApiRouter {
 
 impl Streams {
     async fn read<T: DeserializeOwned>(&self, account: &Account, target: &str) -> Result<T> {
-        let json = self.reads.get(account, target).await?;
-        serde_json::from_slice(&json).map_err(|_| unreachable().into())
+        let json = self.reads.get(account, self.reads.question(target)?);
+        serde_json::from_slice(&json.await?).map_err(|_| unreachable().into())
     }
 
     async fn project_number(&self, account: &Account, project: &str) -> Result<ProjectId> {
+        if let Some(founding) = self.following.genesis.registry().find_project(project) {
+            return Ok(founding.project);
+        }
         if !Project::is_name(project) && project.parse::<ProjectId>().is_err() {
             return Err(RefusalCode::UnknownProject.into());
         }
@@ -70,73 +70,52 @@ async fn follow(
     Query(detail): Query<BatchQuery>,
 ) -> Result<impl IntoResponse> {
     let next = streams.following.view().tip.map(|it| it.next);
-    let is_behind = from
-        .zip(next)
-        .is_some_and(|(from, next)| from < next.minus(1));
+    let is_behind = from.is_some_and(|from| next.is_none_or(|next| from < next.minus(1)));
     let place = take_place(&streams.audience, &account, is_behind)?;
     let part = match (project, detail.results()) {
         (Some(it), _) => format!("/results/{}", streams.project_number(&account, &it).await?),
         (None, false) => "?results=false".into(),
         (None, true) => String::new(),
     };
-    let epoch = match from {
+    let first = match from {
         Some(from) => from,
         None => streams.next_epoch(&account).await?,
     };
-    let mut cursor = Cursor {
+    // If the first batch cannot be had, the reader is told why.
+    if next.is_none_or(|next| first < next) {
+        streams.reads.require_final(&account, first).await?;
+    }
+    let source = FromValidator {
         streams,
         account,
-        place,
         part,
-        epoch,
-        last: to.unwrap_or(Epoch(u64::MAX)),
     };
-    // If the first batch cannot be had, the reader is told why.
-    let first = match epoch <= cursor.last && next.is_none_or(|next| epoch < next) {
-        true => Some(cursor.fetch().await?),
-        false => None,
-    };
-    let rest = stream::unfold(cursor, async |mut it| Some((it.next_line().await?, it)));
-    let lines = stream::iter(first).chain(rest).map(Ok::<_, Infallible>);
-    Ok((
-        [(CONTENT_TYPE, "application/x-ndjson")],
-        Body::from_stream(lines),
-    ))
+    Ok(stream_of(source, place, first, to))
 }
 
-struct Cursor {
+struct FromValidator {
     streams: Arc<Streams>,
     account: Account,
-    place: Place,
     /// What follows a batch's path, to give the part of it that the reader wants.
     part: String,
-    /// The first epoch not yet sent.
-    epoch: Epoch,
-    last: Epoch,
 }
 
-impl Cursor {
-    /// The next line, which may be empty, unless the stream has ended.
-    async fn next_line(&mut self) -> Option<Bytes> {
-        const EMPTY: Bytes = Bytes::from_static(b"\n");
-        if self.epoch > self.last || !self.place.renew() {
-            return None;
-        }
-        let arrival = self.streams.following.until_final(self.epoch);
+impl LineSource for FromValidator {
+    async fn lines(&self, first: Epoch, _last: Epoch) -> Result<Option<Lines>> {
+        let Streams {
+            reads, following, ..
+        } = &*self.streams;
         // Without news from the validator we still try, and the stream ends where its batches do.
-        if timeout(HEARTBEAT, arrival).await.is_err() {
-            return Some(EMPTY);
+        if (timeout(HEARTBEAT, following.until_final(first)).await).is_err() {
+            return Ok(None);
         }
-        match self.fetch().await {
-            Err(error) => error.0.is(RefusalCode::Busy).then_some(EMPTY),
-            Ok(line) => Some(line),
-        }
-    }
-
-    async fn fetch(&mut self) -> Result<Bytes> {
-        let target = format!("/v1/batches/{}{}", self.epoch, self.part);
-        let line = self.streams.reads.get(&self.account, &target).await?;
-        self.epoch = self.epoch.next();
-        Ok(line)
+        let question = reads.question(&format!("/v1/batches/{first}{}", self.part))?;
+        let question = question.for_a_stream();
+        let bytes = reads.get(&self.account, question.clone()).await?;
+        Ok(Some(Lines {
+            recipe: reads.recipe(&self.account, question, &bytes),
+            bytes,
+            next: first.next(),
+        }))
     }
 }

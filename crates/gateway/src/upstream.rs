@@ -1,124 +1,207 @@
 //! The connections to the validator, and the turns that readers take on them.
 //!
-//! A validator keeps an account for each connection, and closes those that hold too much of its memory.
-//! So each kind of traffic has connections of its own, and a flood of one kind spoils no other.
+//! A validator keeps an account for each connection, and lets its connections take turns. So each kind of
+//! traffic has connections of its own, and a flood of one kind spoils no other.
 
 use std::num::NonZeroUsize;
-use std::pin::pin;
+use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::http::{Request, Response};
-use futures_util::future::select_ok;
 use tidemark_client::Server;
-use tidemark_http::{Account, Line, RETRY_MS, Result};
-use tidemark_types::RefusalCode;
-use tidemark_types::api::{Problem, Url};
-use tokio::time::timeout;
-use tracing::debug;
+use tidemark_http::{Account, Line, Result, Turn};
+use tidemark_types::api::Url;
+use tokio::sync::Semaphore;
 
-use crate::timers::LONGEST_TURN;
+use crate::contact::{Contact, unreachable};
+
+/// The memory that a client's request takes while it is gathered with others and waits for its turn: its
+/// queue, its task, and its places in a [`Line`].
+pub const QUEUED_BYTES: usize = 6 << 10;
 
 /// How many reads of one kind the validator is given at once. The rest wait here, where it is known
 /// whose they are.
 const TURNS: u32 = 32;
-/// These have room for all the long waits that can begin in 30 s.
-const WAITING_CONNECTIONS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+/// The same for [waits](crate::waits). There is one for each epoch that the validator will wait for,
+/// so they leave half of these for the requests that it answers at once.
+const WAITING_TURNS: u32 = 2 * tidemark_api::MOST_AHEAD + 8;
+/// How many requests with votes may be unanswered for each connection. That is three quarters of what
+/// one can take, since they are not spread quite evenly.
+const VOTE_PLACES: usize = 768;
 
 pub struct Validator {
-    /// For submissions that are known to be worth the validator's work, and so earn credit there.
-    pub new_votes: Server,
-    /// For all other submissions.
-    pub doubtful_votes: Server,
+    pub contact: Arc<Contact>,
+    /// For new votes that can still count. They all earn credit at the validator.
+    pub timely_votes: VoteLink,
+    /// For late votes, which a batch may list already, and for whatever a client's own credit pays for.
+    pub other_votes: VoteLink,
+    /// For what may be junk, from clients that have earned no credit.
+    pub unpaid_votes: VoteLink,
     pub statements: ReadQueue,
     pub outcomes: ReadQueue,
-    /// For reads that ask the validator to wait.
     pub waits: ReadQueue,
+    /// For the line that streams are waiting for, and nothing that a client can spell.
+    pub newest: ReadQueue,
+    /// For older batches, and whatever else may take the validator long.
+    pub archive: ReadQueue,
+    /// For all other reads.
     pub reads: ReadQueue,
-    /// For what no amount of reading may keep out, such as amendments and checks of health.
+    /// For what no amount of reading may keep out, such as amendments.
     pub errands: ReadQueue,
+    /// For `/readyz` and the status page.
+    pub pages: ReadQueue,
     /// For the gateway's own questions.
     pub own: Server,
 }
 
 impl Validator {
+    /// No connection is opened until it is needed.
     pub fn at(url: &Url) -> anyhow::Result<Self> {
-        let queue = |connections| {
-            Server::over(url, connections).map(|server| ReadQueue {
-                server,
-                line: Line::new(TURNS),
+        let contact = Arc::<Contact>::default();
+        let queue = |turns| {
+            anyhow::Ok(ReadQueue {
+                contact: contact.clone(),
+                line: Line::new(turns),
+                for_the_quiet: Server::at(url)?,
+                for_the_busy: Server::at(url)?,
+            })
+        };
+        let link = |connections: usize| {
+            anyhow::Ok(VoteLink {
+                server: Server::over(url, NonZeroUsize::try_from(connections)?)?,
+                places: Arc::new(Semaphore::new(connections * VOTE_PLACES)),
             })
         };
         Ok(Self {
-            new_votes: Server::at(url)?,
-            doubtful_votes: Server::at(url)?,
-            statements: queue(WAITING_CONNECTIONS)?,
-            outcomes: queue(WAITING_CONNECTIONS)?,
-            waits: queue(WAITING_CONNECTIONS)?,
-            reads: queue(NonZeroUsize::MIN)?,
-            errands: queue(NonZeroUsize::MIN)?,
+            // A dozen kinds of vote can then each send 50 requests a second, which queue for 10 s.
+            timely_votes: link(8)?,
+            other_votes: link(2)?,
+            unpaid_votes: link(2)?,
+            statements: queue(TURNS)?,
+            outcomes: queue(TURNS)?,
+            waits: queue(WAITING_TURNS)?,
+            newest: queue(TURNS)?,
+            archive: queue(TURNS)?,
+            reads: queue(TURNS)?,
+            errands: queue(TURNS)?,
+            pages: queue(TURNS)?,
             own: Server::at(url)?,
+            contact,
         })
-    }
-
-    /// The newest era that any reply has named. A client that hears of it fetches the handovers.
-    pub fn named_era(&self) -> u64 {
-        let queues = [
-            &self.statements,
-            &self.outcomes,
-            &self.waits,
-            &self.reads,
-            &self.errands,
-        ]
-        .map(|it| &it.server);
-        let all = [&self.new_votes, &self.doubtful_votes, &self.own].into_iter();
-        (all.chain(queues).map(Server::named_era).max()).unwrap_or(0)
     }
 }
 
-/// Shares some connections fairly among readers, as the validator would if it could tell them apart.
+/// Some connections for votes, and the places for unanswered requests on them.
+#[derive(Clone)]
+pub struct VoteLink {
+    pub server: Server,
+    pub places: Arc<Semaphore>,
+}
+
+/// Shares the validator fairly among readers, as it would itself if it could tell them apart.
 pub struct ReadQueue {
-    server: Server,
+    contact: Arc<Contact>,
     line: Line,
+    /// For clients that ask for one thing at a time. At the validator they then wait for only one of the
+    /// requests that the others have there.
+    for_the_quiet: Server,
+    for_the_busy: Server,
 }
 
 impl ReadQueue {
-    /// Sends a request that these clients share, as soon as it is the turn of any of them.
+    /// Sends a request that these clients share, as soon as it is the turn of any of them. Only then is it
+    /// built. The callers must have charged their clients [for the wait](QUEUED_BYTES).
     pub async fn ask(
         &self,
-        accounts: impl IntoIterator<Item = &Account>,
-        request: Request<Bytes>,
+        accounts: &[Account],
+        request: impl FnOnce() -> Request<Bytes>,
     ) -> Result<Response<Bytes>> {
-        let turns = accounts
-            .into_iter()
-            .map(|it| Box::pin(self.line.wait(it, 1)));
-        let turn = select_ok(turns).await?.0;
-        let mut reply = pin!(self.server.forward(request));
-        let prompt = timeout(LONGEST_TURN, &mut reply).await;
-        drop(turn);
-        let reply = match prompt {
-            Ok(reply) => reply,
-            Err(_) => reply.await,
+        let turn = self.turn(accounts).await?;
+        self.send(turn, request()).await
+    }
+
+    pub async fn turn(&self, accounts: &[Account]) -> Result<Turn> {
+        let turn = self.line.wait_for_any(accounts);
+        self.contact.unless_lost(turn).await
+    }
+
+    /// The request keeps its turn until its reply has come, even if its clients leave. They could
+    /// otherwise pile work up at the validator, or have it close a connection that others are using.
+    pub fn send(
+        &self,
+        turn: Turn,
+        request: Request<Bytes>,
+    ) -> impl Future<Output = Result<Response<Bytes>>> + use<> {
+        let (contact, server) = match turn.is_of_a_busy_address() {
+            true => (self.contact.clone(), self.for_the_busy.clone()),
+            false => (self.contact.clone(), self.for_the_quiet.clone()),
         };
-        // The error names the validator's address, which clients are not to learn.
-        reply.map_err(|error| {
-            debug!(%error, "the validator did not answer");
-            unreachable().into()
-        })
+        let reply = tokio::spawn(async move {
+            let _turn = turn;
+            contact.unless_lost(contact.send(&server, request)).await
+        });
+        // The task is cancelled only when the process is stopping.
+        async { reply.await.map_err(|_| unreachable())? }
     }
 }
 
-/// What a client is told if the validator gives no answer.
-pub fn unreachable() -> Problem {
-    let advice = "This gateway cannot reach its validator; ask another.";
-    Problem::new(RefusalCode::Recovering, advice).retry_after(RETRY_MS)
-}
+#[cfg(test)]
+pub mod tests {
+    use std::future::pending;
+    use std::time::Duration;
 
-/// The body of a reply, or else the problem that it tells of.
-pub fn successful(reply: &Response<Bytes>) -> Result<&Bytes> {
-    if reply.status().is_success() {
-        return Ok(reply.body());
+    use axum::http::HeaderMap;
+    use axum::{Extension, Router};
+    use tidemark_http::{ServerLimits, listen};
+    use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+    use tokio::task::JoinSet;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// A request that has arrived, with the account of its connection.
+    pub type Arrival = (Account, HeaderMap, Bytes);
+
+    /// A validator that answers nothing, and tells us what it is sent.
+    pub fn silent_validator() -> (Arc<Validator>, UnboundedReceiver<Arrival>) {
+        let (tell, arrivals) = unbounded_channel();
+        let hold = async move |Extension(account), headers, body| {
+            tell.send((account, headers, body)).unwrap();
+            pending::<()>().await
+        };
+        let port = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = Url::from(&format!("http://{}", port.local_addr().unwrap()));
+        let (routes, limits) = (Router::new().fallback(hold), ServerLimits::default());
+        tokio::spawn(tidemark_http::serve(port, routes, limits, drop, pending()));
+        (Validator::at(&url).unwrap().into(), arrivals)
     }
-    let problem = serde_json::from_slice::<Problem>(reply.body()).ok();
-    let problem = problem.filter(|it| it.status == reply.status());
-    Err(problem.unwrap_or_else(unreachable).into())
+
+    #[tokio::test]
+    async fn slow_reads_keep_their_turns_even_after_their_client_has_left() {
+        let (validator, mut arrivals) = silent_validator();
+        let (greedy, mut reads) = (Account::stranger([10, 0, 0, 1].into()), JoinSet::new());
+        let flood = |reads: &mut JoinSet<_>| {
+            for _ in 0..3 * TURNS {
+                let (validator, accounts) = (validator.clone(), [greedy.clone()]);
+                reads
+                    .spawn(async move { validator.archive.ask(&accounts, Request::default).await });
+            }
+        };
+        flood(&mut reads);
+        let mut held = Vec::new();
+        while held.len() < TURNS as usize {
+            held.push(arrivals.recv().await.unwrap().0);
+        }
+        reads.shutdown().await;
+        flood(&mut reads);
+        sleep(Duration::from_secs(1)).await;
+        assert!(arrivals.is_empty());
+
+        // Only the first came alone, and so went on the connection for the quiet.
+        let shares = |one: &Account| {
+            let is_same = |it: &&Account| Arc::ptr_eq(it.credit(), one.credit());
+            held.iter().filter(is_same).count()
+        };
+        assert_eq!(held.iter().map(shares).min(), Some(1));
+    }
 }

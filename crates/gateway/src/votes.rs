@@ -1,99 +1,120 @@
 //! Takes clients' submissions, and gets their answers from the validator in shared requests.
 //!
-//! A validator slows a connection that wastes its work. So only [new](Verdict::New) submissions go on the
-//! connection that everyone needs. Forgeries stop here, and whatever is in doubt goes on another connection.
+//! A validator slows a connection that wastes its work. So only [new](Verdict::New) and timely submissions
+//! go on the connections that everyone needs. Forgeries stop here, and the rest go on other connections.
 //! The routes' own limit on waste applies to each client here, as it does at a validator.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use quick_cache::sync::Cache;
-use tidemark_admission::is_blameless;
+use tidemark_admission::{Answer, Sign, is_blameless};
 use tidemark_api::{Deposit, Intake};
-use tidemark_client::{Carrier, Gatherer, SubmissionCarrier, unix_ms};
-use tidemark_http::RETRY_MS;
-use tidemark_protocol::Queues;
-use tidemark_types::api::DEFAULT_WAIT_MS;
-use tidemark_types::{
-    Epoch, Genesis, Hash, Receipt, Refusal, RefusalCode, Submission, ValidatorSet, bundles,
-};
+use tidemark_client::{Gatherer, unix_ms};
+use tidemark_http::{RETRY_MS, Strain};
+use tidemark_protocol::{Queues, Tuning, ahead_in_crowd};
+use tidemark_types::api::Problem;
+use tidemark_types::{Epoch, Genesis, RefusalCode, Submission, ValidatorId, ValidatorSet, bundles};
 
-use crate::following::Following;
+use crate::carrier::{Part, Terms, VoteCarrier};
+use crate::contact::unreachable;
+use crate::following::{Following, View};
 use crate::metrics::{Metrics, Traffic};
-use crate::screening::{self, Seen, Verdict};
+use crate::screening::{self, Screen, Verdict};
 use crate::upstream::Validator;
 
-/// How many doubtful bundles' receipts are kept for their replays. They take 10 kB each at most.
-const KEPT_BUNDLES: usize = 4096;
-
-type Answers = Vec<Result<Receipt, Refusal>>;
+type Answers = Vec<Answer>;
 
 pub struct Votes {
     validator: Arc<Validator>,
     following: Following,
-    seen: Mutex<Seen>,
-    queues: Gatherer<Kind, Counted>,
-    /// The receipts for doubtful bundles, by the era and the bundle's hash. A rescue begins an era.
-    kept: Cache<(u64, Hash), Arc<Answers>>,
+    screen: Mutex<Screen>,
+    queues: Gatherer<Kind, VoteCarrier>,
+    strain: Arc<Strain>,
     metrics: Arc<Metrics>,
     traffic: Traffic,
     new: Counter,
     doubtful: Counter,
     forged: Counter,
-    replayed: Counter,
-}
-
-/// What a client's request says of how it is to be served.
-#[derive(Clone, Copy)]
-struct Terms {
-    sole: bool,
-    crowd: ValidatorSet,
-    wait_ms: u64,
 }
 
 /// What the parts of one request to the validator have in common. It replies only when it has answered
-/// the whole request, so whatever it may be slow to answer is kept apart.
+/// the whole request, so whatever it may be slow to answer is kept apart. There are few kinds, whatever
+/// clients send, since each may make 50 requests a second.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Kind {
-    is_new: bool,
-    is_past_first_few: bool,
-    epoch: Epoch,
+    standing: Standing,
     sole: bool,
-    crowd: ValidatorSet,
-    /// The base-2 logarithm of how long they may queue, so that none queues twice as long as it said.
-    wait_class: Option<u32>,
+    /// If the validator is one of a named crowd, how many stand ahead of it. One part's crowd is then
+    /// named for all.
+    ahead: Option<usize>,
+    wait_class: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Standing {
+    Timely {
+        epoch: Epoch,
+        is_past_first_few: bool,
+    },
+    Late,
+    /// It is in doubt, and its client's credit has paid for it.
+    Paid,
+    Unpaid,
+}
+
+impl Kind {
+    fn new(standing: Standing, epoch: Epoch, terms: Terms, seat: Option<ValidatorId>) -> Self {
+        let seat = seat.filter(|it| !terms.sole && terms.crowd.contains(*it));
+        Self {
+            standing,
+            sole: terms.sole,
+            ahead: seat.map(|it| ahead_in_crowd(epoch, it, terms.crowd)),
+            wait_class: terms.wait_ms.map(wait_class),
+        }
+    }
+}
+
+/// Rounds a wait down by less than a fifth, or than 128 ms.
+fn wait_class(wait_ms: u64) -> u64 {
+    let wait_ms = wait_ms.min(Tuning::default().request_ms);
+    wait_ms - wait_ms % (1 << (wait_ms.max(512).ilog2() - 2))
 }
 
 impl Votes {
-    pub fn new(validator: Arc<Validator>, following: Following, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        validator: Arc<Validator>,
+        following: Following,
+        strain: Arc<Strain>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         Self {
             validator,
             following,
-            seen: Mutex::default(),
+            screen: Mutex::default(),
             queues: Gatherer::default(),
-            kept: Cache::new(KEPT_BUNDLES),
             traffic: metrics.traffic("submissions"),
             new: metrics.submissions("new"),
             doubtful: metrics.submissions("doubtful"),
             forged: metrics.submissions("forged"),
-            replayed: metrics.submissions("replayed"),
+            strain,
             metrics,
         }
     }
 
     /// Cuts a request into its bundles, each with its verdict.
-    fn screen(&self, submissions: &[Submission]) -> Vec<(Verdict, Vec<Submission>)> {
-        let (view, bundles) = (self.following.view(), Vec::from_iter(bundles(submissions)));
-        let checked = screening::check(&view.membership, &bundles);
+    fn screen(&self, view: &View, submissions: &[Submission]) -> Vec<(Verdict, Vec<Submission>)> {
+        let (genesis, bundles) = (self.genesis(), Vec::from_iter(bundles(submissions)));
+        let checked = screening::check(genesis, &view.membership, &bundles);
         let known = (&*view.membership, view.tip.map(|it| it.last_open));
-        let mut seen = self.seen.lock();
-        let now = self.following.genesis.epoch_at(unix_ms());
-        let judge =
-            |(bundle, is_genuine)| (seen.judge(known, now, &bundle, is_genuine), bundle.to_vec());
+        let (mut screen, now_ms) = (self.screen.lock(), unix_ms());
+        let judge = |(bundle, is_genuine)| {
+            let verdict = screen.judge(known, (genesis, now_ms), &bundle, is_genuine);
+            (verdict, bundle.to_vec())
+        };
         bundles.into_iter().zip(checked).map(judge).collect()
     }
 
@@ -101,76 +122,57 @@ impl Votes {
         &self,
         (verdict, bundle): (Verdict, Vec<Submission>),
         terms: Terms,
+        (is_paid, seat): (bool, Option<ValidatorId>),
     ) -> BoxFuture<'_, Answers> {
-        match verdict {
-            Verdict::New { .. } => {
-                self.new.inc_by(bundle.len() as u64);
-                let answers = self.pass_on(verdict, bundle.clone(), terms);
-                let forget = move |answers: &Answers| {
-                    if answers.iter().all(is_blameless) {
-                        self.seen.lock().forget(&bundle);
-                    }
-                };
-                answers.inspect(forget).boxed()
-            }
-            Verdict::Doubtful => self.pass_on_once(bundle, terms).boxed(),
+        let (first, count) = (bundle[0].claim, bundle.len());
+        let (standing, counter) = match verdict {
             Verdict::Forged => {
-                self.forged.inc_by(bundle.len() as u64);
-                ready(vec![Err(RefusalCode::BadSignature.into()); bundle.len()]).boxed()
+                self.forged.inc_by(count as u64);
+                return ready(vec![Err(RefusalCode::BadSignature.into()); count]).boxed();
             }
-        }
+            Verdict::New(new) if new.is_late => (Standing::Late, &self.new),
+            Verdict::New(new) => {
+                let timely = Standing::Timely {
+                    epoch: first.epoch,
+                    is_past_first_few: new.is_past_first_few,
+                };
+                (timely, &self.new)
+            }
+            Verdict::Doubtful if is_paid => (Standing::Paid, &self.doubtful),
+            Verdict::Doubtful => (Standing::Unpaid, &self.doubtful),
+        };
+        counter.inc_by(count as u64);
+        let part = Part {
+            bundle,
+            terms,
+            is_genuine: verdict != Verdict::Doubtful,
+        };
+        let kind = Kind::new(standing, first.epoch, terms, seat);
+        let answers = self.queues.send(kind, part, || self.carrier(standing));
+        Box::pin(async move {
+            let unreachable = || vec![Err(RefusalCode::Recovering.retry_after(RETRY_MS)); count];
+            let answers = answers.await.unwrap_or_else(unreachable);
+            if let Verdict::New(new) = verdict
+                && answers.iter().all(is_blameless)
+            {
+                self.screen.lock().forget(new, &first, count);
+            }
+            answers
+        })
     }
 
-    /// Asks the validator about a doubtful bundle, unless that has brought receipts before.
-    async fn pass_on_once(&self, bundle: Vec<Submission>, terms: Terms) -> Answers {
-        let key = (self.validator.named_era(), Hash::tagged("bundle", &bundle));
-        let place = match self.kept.get_value_or_guard_async(&key).await {
-            Ok(receipts) => {
-                self.replayed.inc_by(bundle.len() as u64);
-                return receipts.to_vec();
-            }
-            Err(place) => place,
+    fn carrier(&self, standing: Standing) -> VoteCarrier {
+        let link = match standing {
+            Standing::Timely { .. } => &self.validator.timely_votes,
+            Standing::Late | Standing::Paid => &self.validator.other_votes,
+            Standing::Unpaid => &self.validator.unpaid_votes,
         };
-        self.doubtful.inc_by(bundle.len() as u64);
-        let answers = self.pass_on(Verdict::Doubtful, bundle, terms).await;
-        if answers.iter().all(Result::is_ok) {
-            // It fails only if the place has been evicted meanwhile.
-            _ = place.insert(answers.clone().into());
-        }
-        answers
-    }
-
-    fn pass_on(
-        &self,
-        verdict: Verdict,
-        bundle: Vec<Submission>,
-        Terms {
-            sole,
-            crowd,
-            wait_ms,
-        }: Terms,
-    ) -> impl Future<Output = Answers> + use<> {
-        let (server, is_new, is_past_first_few) = match verdict {
-            Verdict::New { is_past_first_few } => {
-                (&self.validator.new_votes, true, is_past_first_few)
-            }
-            _ => (&self.validator.doubtful_votes, false, false),
-        };
-        let kind = Kind {
-            is_new,
-            is_past_first_few,
-            epoch: bundle[0].claim.epoch,
-            sole,
-            crowd,
-            wait_class: wait_ms.checked_ilog2(),
-        };
-        let (count, part) = (bundle.len(), (bundle, Duration::from_millis(wait_ms)));
-        let answers = self.queues.send(kind, part, || Counted {
-            carrier: SubmissionCarrier::new(server.clone(), sole, crowd),
+        VoteCarrier {
+            contact: self.validator.contact.clone(),
+            link: link.clone(),
+            strain: matches!(standing, Standing::Timely { .. }).then(|| self.strain.clone()),
             requests: self.traffic.to_validator.clone(),
-        });
-        let unreachable = Err(RefusalCode::Recovering.retry_after(RETRY_MS));
-        answers.map(move |it| it.unwrap_or_else(|| vec![unreachable; count]))
+        }
     }
 
     fn count(&self, answers: &Answers, began: Instant) {
@@ -189,6 +191,14 @@ impl Intake for Votes {
         &self.following.genesis
     }
 
+    fn outage(&self) -> Option<Problem> {
+        self.validator.contact.is_lost().then(|| {
+            // The validator may be well, and would then take this time for one in which it had every vote.
+            self.strain.note(Sign::Full);
+            unreachable()
+        })
+    }
+
     /// The queue is at the validator, which refuses what it could not clear in time.
     fn queues(&self) -> Queues {
         Queues::default()
@@ -202,21 +212,25 @@ impl Intake for Votes {
         wait_ms: Option<u64>,
         mut deposit: Deposit,
     ) -> BoxFuture<'_, Answers> {
-        let (began, screened) = (Instant::now(), self.screen(&submissions));
+        let (began, view) = (Instant::now(), self.following.view());
+        let screened = self.screen(&view, &submissions);
         self.traffic.from_clients.inc();
-        let new = (screened.iter()).filter(|it| matches!(it.0, Verdict::New { .. }));
-        if let new @ 1.. = new.map(|it| it.1.len()).sum() {
-            deposit.repay(new);
-        }
+        // The rest have been checked here in vain, so no refusal returns their share. Junk would
+        // otherwise be free for as long as the validator said `busy` to it.
+        let new = (screened.iter()).filter(|it| matches!(it.0, Verdict::New(_)));
+        deposit.repay(new.map(|it| it.1.len()).sum());
         let terms = Terms {
             sole,
             crowd,
-            wait_ms: wait_ms.unwrap_or(DEFAULT_WAIT_MS),
+            wait_ms,
         };
-        let answers = join_all(screened.into_iter().map(|it| self.answer(it, terms)));
+        let sender = (!deposit.is_borrowed(), view.seat);
+        let answers = screened
+            .into_iter()
+            .map(|it| self.answer(it, terms, sender));
+        let answers = join_all(answers);
         Box::pin(async move {
             let answers: Answers = answers.await.into_iter().flatten().collect();
-            deposit.settle(&answers);
             self.count(&answers, began);
             answers
         })
@@ -227,33 +241,34 @@ impl Intake for Votes {
     }
 }
 
-/// Counts the requests that a [`SubmissionCarrier`] sends.
-struct Counted {
-    carrier: SubmissionCarrier,
-    requests: Counter,
-}
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
 
-impl Carrier for Counted {
-    type Part = <SubmissionCarrier as Carrier>::Part;
-    type Answer = Answers;
+    use super::*;
 
-    const ROOM: usize = SubmissionCarrier::ROOM;
-
-    fn size(part: &Self::Part) -> usize {
-        SubmissionCarrier::size(part)
+    #[test]
+    fn waits_that_share_a_request_differ_little_and_make_few_kinds() {
+        let longest = Tuning::default().request_ms;
+        for wait_ms in 0..=longest {
+            assert!(wait_ms - wait_class(wait_ms) <= 127.max(wait_ms / 5));
+        }
+        let classes: HashSet<_> = (0..10 * longest).map(wait_class).collect();
+        assert_eq!(classes.len(), 24);
     }
 
-    fn may_follow(last: &Self::Part, next: &Self::Part) -> bool {
-        SubmissionCarrier::may_follow(last, next)
-    }
-
-    fn send(&self, parts: Vec<Self::Part>) -> BoxFuture<'static, Option<Vec<Answers>>> {
-        self.requests.inc();
-        self.carrier.send(parts)
-    }
-
-    /// The validator would count a cancelled request as waste, against all who share the connection.
-    fn cancels(&self) -> bool {
-        false
+    #[test]
+    fn all_the_crowds_that_clients_can_name_make_four_kinds() {
+        let kind = |members: u32| {
+            let crowd = (0..13).filter(|it| members >> it & 1 == 1);
+            let terms = Terms {
+                sole: false,
+                crowd: crowd.map(ValidatorId).collect(),
+                wait_ms: None,
+            };
+            Kind::new(Standing::Late, Epoch(3), terms, Some(ValidatorId(0)))
+        };
+        let kinds: HashSet<_> = (0..1 << 13).map(kind).collect();
+        assert_eq!(kinds.len(), 4);
     }
 }

@@ -9,23 +9,27 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tidemark_types::api::{BINARY, Problem};
-use tidemark_types::{Charter, Summary, encode};
+use tidemark_types::{Charter, Genesis, Summary, encode};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::{Account, BatchReader, Json, Result};
+use crate::{Account, Json, Pool, Result};
 
 /// The genesis in each form that has been asked for. All who download it share these bytes.
 struct GenesisForms {
-    reader: Arc<BatchReader>,
+    genesis: Arc<Genesis>,
+    /// The thread that writes the long forms.
+    pool: Pool,
     json: OnceLock<Json>,
     binary: OnceLock<Bytes>,
     summary: OnceLock<Json>,
 }
 
-pub(crate) fn routes(reader: Arc<BatchReader>) -> OpenApiRouter {
+/// The routes for this genesis and its summary.
+pub fn genesis_routes(served: Arc<Genesis>) -> OpenApiRouter {
     let forms = GenesisForms {
-        reader,
+        genesis: served,
+        pool: Pool::new(1),
         json: OnceLock::new(),
         binary: OnceLock::new(),
         summary: OnceLock::new(),
@@ -41,7 +45,7 @@ pub(crate) fn routes(reader: Arc<BatchReader>) -> OpenApiRouter {
     (status = 200, description = "The summary.", body = Summary),
 ))]
 async fn summary(State(forms): State<Arc<GenesisForms>>) -> Json {
-    let write = || Json::of(&*forms.reader.source.genesis().summary());
+    let write = || Json::of(&*forms.genesis.summary());
     forms.summary.get_or_init(write).clone()
 }
 
@@ -57,12 +61,12 @@ async fn genesis(
     Extension(account): Extension<Account>,
     headers: HeaderMap,
 ) -> Result<Response> {
-    let (reader, is_binary) = (
-        forms.reader.clone(),
+    let (shared, is_binary) = (
+        forms.clone(),
         headers.get(ACCEPT).is_some_and(|it| it == BINARY),
     );
-    let write = move |reader: &BatchReader| {
-        let charter = reader.source.genesis().charter();
+    let write = move || {
+        let charter = forms.genesis.charter();
         Ok(if is_binary {
             let bytes = forms
                 .binary
@@ -73,5 +77,5 @@ async fn genesis(
             json.clone().into_response()
         })
     };
-    reader.read_in_turn(&account, write).await
+    shared.pool.run(&account, write).await
 }

@@ -8,11 +8,12 @@
 //! one. So a reader that asks for one thing at a time waits for one turn of all those addresses
 //! together, and not for one turn of each.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use futures_util::future::select_ok;
 use parking_lot::Mutex;
 use tidemark_types::BusyReason;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -34,9 +35,16 @@ pub struct Line {
 /// A permit to do some work. Dropping it lets the next request in the queue go ahead.
 pub struct Turn {
     _everyone: OwnedSemaphorePermit,
-    _busy_addresses: Option<OwnedSemaphorePermit>,
+    busy_addresses: Option<OwnedSemaphorePermit>,
     _address: QueuePlace<IpAddr>,
     _connection: QueuePlace<u64>,
+}
+
+impl Turn {
+    /// Whether its address had another request here when this one came.
+    pub fn is_of_a_busy_address(&self) -> bool {
+        self.busy_addresses.is_some()
+    }
 }
 
 impl Line {
@@ -60,12 +68,22 @@ impl Line {
             .map_err(|_| BusyReason::Readers.retry_after(RETRY_MS))?)
     }
 
+    /// The same for one unit of work that several clients share. It has the first turn that any of them gets.
+    pub async fn wait_for_any(&self, accounts: &[Account]) -> Result<Turn> {
+        let mut connections = HashSet::new();
+        let distinct = accounts
+            .iter()
+            .filter(|it| connections.insert(it.client.id));
+        let turns = distinct.map(|it| Box::pin(self.wait(it, 1)));
+        Ok(select_ok(turns).await?.0)
+    }
+
     /// The same, however long it takes.
     pub(crate) async fn turn(&self, client: &OpenConnection, work: u32) -> Turn {
         let work = work.clamp(1, self.width);
         let _connection = self.connections.wait(client.id, self.width, work).await;
         let _address = self.addresses.wait(client.address, self.width, work).await;
-        let _busy_addresses = if _connection.came_alone && _address.came_alone {
+        let busy_addresses = if _connection.came_alone && _address.came_alone {
             None
         } else {
             Some(acquire(&self.busy_addresses, work).await)
@@ -73,7 +91,7 @@ impl Line {
         let _everyone = acquire(&self.everyone, work).await;
         Turn {
             _everyone,
-            _busy_addresses,
+            busy_addresses,
             _address,
             _connection,
         }

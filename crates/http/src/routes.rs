@@ -17,5 +17,5 @@ pub fn batch_routes(reader: Arc<BatchReader>) -> OpenApiRouter {
         .routes(routes!(stream::stream))
         .merge(crate::registry::routes())
         .with_state(reader.clone())
-        .merge(crate::genesis::routes(reader))
+        .merge(crate::genesis_routes(reader.eras()))
 }

@@ -10,13 +10,22 @@ use super::pace::Pace;
 use crate::Error;
 use crate::timers::LONGEST_WAIT;
 
-/// No reply is longer than the largest genesis.
+/// No reply is longer, but for the genesis of millions of submitters.
 const MAX_FORWARDED_BYTES: usize = 256 << 20;
 
 impl Server {
     /// Sends a request, whose path and query are taken to be under this server's URL. Gives the whole
     /// reply, whatever its status, so this is not for streams.
-    pub async fn forward(&self, mut request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+    pub async fn forward(&self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+        self.forward_within(request, MAX_FORWARDED_BYTES).await
+    }
+
+    /// The same, for a reply of up to so many bytes.
+    pub async fn forward_within(
+        &self,
+        mut request: Request<Bytes>,
+        limit: usize,
+    ) -> Result<Response<Bytes>, Error> {
         let target = request.uri().path_and_query().map_or("/", |it| it.as_str());
         let url = format!("{}{target}", self.0.url);
         *request.uri_mut() = url.parse().map_err(|_| Error::Url(url))?;
@@ -25,10 +34,13 @@ impl Server {
             let mut pace = Pace::while_it_flows(LONGEST_WAIT);
             let reply = self.keeping(&pace, self.send(request.clone())).await;
             let (head, body) = self.renew_if_useless(reply.flatten())?.into_parts();
-            let body = self.read_at(&mut pace, body, MAX_FORWARDED_BYTES, &mut share);
-            match body.await {
+            match self.read_at(&mut pace, body, limit, &mut share).await {
                 Err(_) if share.found_no_room => self.keeping(&pace, share.wait_for_turn()).await?,
-                body => return Ok(Response::from_parts(head, body?)),
+                // A reply is charged by its length, so its buffer must have no spare capacity.
+                body => {
+                    let body = Vec::from(body?).into_boxed_slice();
+                    return Ok(Response::from_parts(head, body.into()));
+                }
             }
         }
     }

@@ -26,7 +26,7 @@ use crate::harness::{Scenario, clear_away};
 
 /// Plays the trace beside `trouble`, and checks that no promise was broken and no client went without.
 /// The audit asks each validator's URL for its batches, and is told at which of those a liar answers.
-async fn assert_all_are_served(
+pub async fn assert_all_are_served(
     mesh: &Mesh,
     trace: Trace,
     liars: ValidatorSet,

@@ -1,9 +1,12 @@
 //! Validators that clients reach only through gateways.
 
+mod comparing;
 mod faults;
 mod handshakes;
+mod outages;
 mod outcomes;
 mod reading;
+mod strangers;
 mod submitting;
 
 use std::time::Duration;
@@ -47,6 +50,12 @@ fn settings(mesh: &Mesh, validator: usize) -> tidemark_gateway::Config {
     let gateway = mesh.gateways(Node::Validator(validator)).next().unwrap();
     let file = std::fs::read_to_string(mesh.network.gateway_config(gateway));
     toml::from_str(&file.unwrap()).unwrap()
+}
+
+/// The URLs of the first validator's gateway, and of that validator itself.
+fn both_doors(mesh: &Mesh) -> [String; 2] {
+    let behind = settings(mesh, 0).validator;
+    [mesh.directory.validators[0].clone(), behind.to_string()]
 }
 
 fn submitter(client: &Client, number: u32) -> Submitter {

@@ -46,7 +46,7 @@ pub fn are_receipts(answers: &Answers) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_validator_sees_few_requests_no_forgery_and_one_replay_of_each_bundle() {
+async fn the_validator_sees_few_requests_and_no_forgery() {
     let (mesh, _) = start("gateway-screens", 1, 1).await;
     let (client, http) = (mesh.client().unwrap(), http());
     let epoch = next_epoch(&client).await;
@@ -68,11 +68,35 @@ async fn the_validator_sees_few_requests_no_forgery_and_one_replay_of_each_bundl
     let merged = gateway_metric(&mesh, r#"upstream_requests_total{kind="submissions""#).await;
     assert!(merged < 100, "{merged} requests");
 
-    let replays = join_all((0..100).map(|_| post(&http, &mesh, &genuine[0]))).await;
-    assert!(replays.iter().all(are_receipts));
     let seen = mesh.get(FIRST, "/metrics").await.unwrap();
     assert_eq!(sum(&seen, "tidemark_refusals_total"), 0);
-    assert_eq!(sum(&seen, "tidemark_receipts_total"), 3 * (200 + 1));
+    assert_eq!(sum(&seen, "tidemark_receipts_total"), 3 * 200);
+
+    let replays = join_all((0..100).map(|_| post(&http, &mesh, &genuine[0]))).await;
+    assert!(replays.iter().all(are_receipts));
+    let all = gateway_metric(&mesh, r#"upstream_requests_total{kind="submissions""#).await;
+    assert!(all - merged < 100, "{} requests", all - merged);
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_vote_that_was_repeated_gets_a_listed_receipt_once_a_batch_lists_it() {
+    let (mesh, _) = start("gateway-repeats", 1, 1).await;
+    let (client, http) = (mesh.client().unwrap(), http());
+    let sent = bundle(&client, 0, next_epoch(&client).await);
+    for _ in 0..3 {
+        assert!(are_receipts(&post(&http, &mesh, &sent).await));
+    }
+    let claim = sent[0].claim;
+    let fate = format!("/v1/submissions/{}/0/0/{}", claim.epoch, claim.hash);
+    let is_listed = async || {
+        let fate = mesh.get(FIRST, &fate).await.unwrap_or_default();
+        fate.contains(r#""fate":"backed""#) || fate.contains(r#""fate":"late""#)
+    };
+    until("a batch lists it", is_listed).await;
+    let answers = post(&http, &mesh, &sent).await;
+    let is_listed = |it: &Result<_, _>| matches!(it, Ok(Receipt::Listed { .. }));
+    assert!(answers.iter().all(is_listed), "{answers:?}");
     clear_away(mesh);
 }
 
