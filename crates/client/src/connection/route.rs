@@ -26,6 +26,7 @@ use tidemark_types::api::Url;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
+use super::calling::call;
 use super::opening::Opening;
 use super::{in_plain_words, known_key, progress, trust};
 use crate::names::NAMES;
@@ -106,25 +107,22 @@ impl Route {
                 .into()
             });
         }
-        match tune(HttpConnector::new_with_resolver(Resolver(server.clone())))
-            .call(server.clone())
-            .await
-        {
+        match call(&server).await {
             Ok(socket) => {
-                progress::note_reached(&server, socket.inner().peer_addr()?.ip());
+                progress::note_reached(&server, socket.peer_addr()?.ip());
                 // The server's half of the handshake is then acknowledged by ours, which saves a packet.
                 #[cfg(target_os = "linux")]
                 if is_secure {
                     // Without it, that packet is merely sent.
-                    _ = socket.inner().set_quickack(false);
+                    _ = socket.set_quickack(false);
                 }
-                Ok(MaybeHttpsStream::Http(socket))
+                Ok(MaybeHttpsStream::Http(TokioIo::new(socket)))
             }
             Err(error) if proxy.is_some() => {
-                let why = in_plain_words(&error);
+                let why = in_plain_words(&*error);
                 Err(format!("{why}, and only https URLs go through your proxy").into())
             }
-            Err(error) => Err(error.into()),
+            Err(error) => Err(error),
         }
     }
 
