@@ -96,11 +96,14 @@ impl std::fmt::Display for Misdirected {
 struct LastWarning(String);
 
 impl LastWarning {
-    fn warn(&mut self, text: String) {
-        if self.0 != text {
+    /// Returns whether it has logged this.
+    fn warn(&mut self, text: String) -> bool {
+        let is_news = self.0 != text;
+        if is_news {
             warn!("{text}");
             self.0 = text;
         }
+        is_news
     }
 }
 
@@ -112,7 +115,7 @@ impl Follower {
             match fetch_genesis(&validator.own).await {
                 Ok(bytes) => break bytes,
                 Err(error) if error.is::<Misdirected>() => return Err(error),
-                Err(error) => told.warn(format!("waiting for the validator: {error:#}")),
+                Err(error) => _ = told.warn(format!("waiting for the validator: {error:#}")),
             }
             sleep(RECONNECT).await;
         };
@@ -259,4 +262,16 @@ async fn fetch_genesis(server: &Server) -> Result<Bytes> {
         reply.status()
     );
     Ok(reply.into_body())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_is_logged_again_only_if_it_has_changed() {
+        let mut told = LastWarning::default();
+        let logged = ["refused", "refused", "untrusted"].map(|it| told.warn(it.into()));
+        assert_eq!(logged, [true, false, true]);
+    }
 }

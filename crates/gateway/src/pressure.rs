@@ -107,21 +107,11 @@ fn is_on_this_machine(validator: &Server) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
-    use tidemark_http::{ServerLimits, listen};
     use tidemark_types::Hash;
     use tokio::time::{sleep, timeout};
 
     use super::*;
-
-    fn serving(site: Site) -> Server {
-        let port = listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let server = Server::at(&format!("http://{}", port.local_addr().unwrap()));
-        let limits = ServerLimits::default();
-        tokio::spawn(tidemark_http::serve(port, site, limits, drop, pending()));
-        server.unwrap()
-    }
+    use crate::upstream::tests::serving;
 
     #[tokio::test]
     async fn a_gateway_takes_on_its_validators_backlog_and_the_queue_at_its_uplink() {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, DATE};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, DATE, VARY};
 use axum::http::uri::PathAndQuery;
 use axum::http::{HeaderMap, Method, Request, Response, Uri};
 use axum::{Extension, Router};
@@ -233,8 +233,9 @@ impl Reads {
 pub fn pass_back(reply: Reply) -> Response<Body> {
     let mut response = Arc::unwrap_or_clone(reply).map(Body::from);
     // These, and the version, are for our own server to give.
-    response.headers_mut().remove(CONTENT_LENGTH);
-    response.headers_mut().remove(DATE);
+    for name in [CONTENT_LENGTH, DATE, VARY] {
+        response.headers_mut().remove(name);
+    }
     *response.version_mut() = Default::default();
     response
 }

@@ -25,6 +25,8 @@ const TURNS: u32 = 32;
 /// The same for [waits](crate::waits). There is one for each epoch that the validator will wait for,
 /// so they leave half of these for the requests that it answers at once.
 const WAITING_TURNS: u32 = 2 * tidemark_api::MOST_AHEAD + 8;
+/// Readers are sorted by whether they have up to so many requests in a queue.
+const GREEDS: [usize; 4] = [1, 4, 16, usize::MAX];
 /// How many requests with votes may be unanswered for each connection. That is three quarters of what
 /// one can take, since they are not spread quite evenly.
 const VOTE_PLACES: usize = 768;
@@ -62,8 +64,8 @@ impl Validator {
             anyhow::Ok(ReadQueue {
                 contact: contact.clone(),
                 line: Line::new(turns),
-                for_the_quiet: Server::at(url)?,
-                for_the_busy: Server::at(url)?,
+                servers: (GREEDS.iter().map(|_| Server::at(url)))
+                    .collect::<std::result::Result<_, _>>()?,
             })
         };
         let link = |connections: usize| {
@@ -102,10 +104,9 @@ pub struct VoteLink {
 pub struct ReadQueue {
     contact: Arc<Contact>,
     line: Line,
-    /// For clients that ask for one thing at a time. At the validator they then wait for only one of the
-    /// requests that the others have there.
-    for_the_quiet: Server,
-    for_the_busy: Server,
+    /// A connection for each of the [`GREEDS`]. At the validator a request then waits for only one from each
+    /// of the others, and not for all that a greedier client has there.
+    servers: Vec<Server>,
 }
 
 impl ReadQueue {
@@ -132,10 +133,8 @@ impl ReadQueue {
         turn: Turn,
         request: Request<Bytes>,
     ) -> impl Future<Output = Result<Response<Bytes>>> + use<> {
-        let (contact, server) = match turn.is_of_a_busy_address() {
-            true => (self.contact.clone(), self.for_the_busy.clone()),
-            false => (self.contact.clone(), self.for_the_quiet.clone()),
-        };
+        let greed = GREEDS.partition_point(|it| *it < turn.company());
+        let (contact, server) = (self.contact.clone(), self.servers[greed].clone());
         let reply = tokio::spawn(async move {
             let _turn = turn;
             contact.unless_lost(contact.send(&server, request)).await
@@ -147,17 +146,26 @@ impl ReadQueue {
 
 #[cfg(test)]
 pub mod tests {
+    use std::collections::BTreeSet;
     use std::future::pending;
     use std::time::Duration;
 
     use axum::http::HeaderMap;
     use axum::{Extension, Router};
-    use tidemark_http::{ServerLimits, listen};
+    use tidemark_http::{ServerLimits, Site, listen};
     use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
     use tokio::task::JoinSet;
     use tokio::time::sleep;
 
     use super::*;
+
+    pub fn serving(site: Site) -> Server {
+        let port = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let server = Server::at(&format!("http://{}", port.local_addr().unwrap()));
+        let limits = ServerLimits::default();
+        tokio::spawn(tidemark_http::serve(port, site, limits, drop, pending()));
+        server.unwrap()
+    }
 
     /// A request that has arrived, with the account of its connection.
     pub type Arrival = (Account, HeaderMap, Bytes);
@@ -169,11 +177,8 @@ pub mod tests {
             tell.send((account, headers, body)).unwrap();
             pending::<()>().await
         };
-        let port = listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let url = Url::from(&format!("http://{}", port.local_addr().unwrap()));
-        let (routes, limits) = (Router::new().fallback(hold), ServerLimits::default());
-        tokio::spawn(tidemark_http::serve(port, routes, limits, drop, pending()));
-        (Validator::at(&url).unwrap().into(), arrivals)
+        let server = serving(Router::new().fallback(hold).into());
+        (Validator::at(server.given_url()).unwrap().into(), arrivals)
     }
 
     #[tokio::test]
@@ -197,11 +202,12 @@ pub mod tests {
         sleep(Duration::from_secs(1)).await;
         assert!(arrivals.is_empty());
 
-        // Only the first came alone, and so went on the connection for the quiet.
+        // They went on other connections as their client's queue grew.
         let shares = |one: &Account| {
             let is_same = |it: &&Account| Arc::ptr_eq(it.credit(), one.credit());
             held.iter().filter(is_same).count()
         };
-        assert_eq!(held.iter().map(shares).min(), Some(1));
+        let sizes = BTreeSet::from_iter(held.iter().map(shares));
+        assert_eq!(sizes, [1, 3, 12, 16].into());
     }
 }

@@ -35,15 +35,15 @@ pub struct Line {
 /// A permit to do some work. Dropping it lets the next request in the queue go ahead.
 pub struct Turn {
     _everyone: OwnedSemaphorePermit,
-    busy_addresses: Option<OwnedSemaphorePermit>,
-    _address: QueuePlace<IpAddr>,
-    _connection: QueuePlace<u64>,
+    _busy_addresses: Option<OwnedSemaphorePermit>,
+    address: QueuePlace<IpAddr>,
+    connection: QueuePlace<u64>,
 }
 
 impl Turn {
-    /// Whether its address had another request here when this one came.
-    pub fn is_of_a_busy_address(&self) -> bool {
-        self.busy_addresses.is_some()
+    /// How many requests its client had here when this one came, counting itself.
+    pub fn company(&self) -> usize {
+        self.address.company.max(self.connection.company)
     }
 }
 
@@ -81,9 +81,9 @@ impl Line {
     /// The same, however long it takes.
     pub(crate) async fn turn(&self, client: &OpenConnection, work: u32) -> Turn {
         let work = work.clamp(1, self.width);
-        let _connection = self.connections.wait(client.id, self.width, work).await;
-        let _address = self.addresses.wait(client.address, self.width, work).await;
-        let busy_addresses = if _connection.came_alone && _address.came_alone {
+        let connection = self.connections.wait(client.id, self.width, work).await;
+        let address = self.addresses.wait(client.address, self.width, work).await;
+        let _busy_addresses = if connection.company == 1 && address.company == 1 {
             None
         } else {
             Some(acquire(&self.busy_addresses, work).await)
@@ -91,9 +91,9 @@ impl Line {
         let _everyone = acquire(&self.everyone, work).await;
         Turn {
             _everyone,
-            busy_addresses,
-            _address,
-            _connection,
+            _busy_addresses,
+            address,
+            connection,
         }
     }
 }
@@ -117,17 +117,17 @@ impl<K> Default for Queues<K> {
 
 impl<K: Copy + Eq + Hash> Queues<K> {
     async fn wait(self: &Arc<Self>, key: K, width: u32, work: u32) -> QueuePlace<K> {
-        let (queue, came_alone) = {
+        let (queue, company) = {
             let mut queues = self.0.lock();
             let empty = || (Arc::new(Semaphore::new(width as usize)), 0);
             let (queue, requests) = queues.entry(key).or_insert_with(empty);
             *requests += 1;
-            (queue.clone(), *requests == 1)
+            (queue.clone(), *requests)
         };
         let mut place = QueuePlace {
             queues: self.clone(),
             key,
-            came_alone,
+            company,
             _permit: None,
         };
         place._permit = Some(acquire(&queue, work).await);
@@ -139,8 +139,8 @@ impl<K: Copy + Eq + Hash> Queues<K> {
 struct QueuePlace<K: Copy + Eq + Hash> {
     queues: Arc<Queues<K>>,
     key: K,
-    /// Whether the queue was empty when this place was taken.
-    came_alone: bool,
+    /// How many places the queue had once this one was taken.
+    company: usize,
     _permit: Option<OwnedSemaphorePermit>,
 }
 
