@@ -8,3 +8,5 @@ pub const RECONNECT: Duration = Duration::from_millis(250);
 pub const STATEMENTS_GATHER: Duration = Duration::from_millis(20);
 /// How often the validator is asked for a new voucher.
 pub const VOUCHER_POLL: Duration = Duration::from_secs(10);
+/// A voucher is not shown for the last of its life, since a client's clock may be ahead.
+pub const SPARE_LIFE: Duration = Duration::from_hours(1);

@@ -2,7 +2,7 @@
 
 use axum::body::Bytes;
 use axum::http::Request;
-use tidemark_client::Server;
+use tidemark_client::{Server, unix_ms};
 use tidemark_http::{GATEWAY_HEADER, KeyProof, Site, VOUCHER_HEADER};
 use tidemark_types::SecretKey;
 use tidemark_types::api::Voucher;
@@ -10,23 +10,37 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use crate::timers::{RECONNECT, VOUCHER_POLL};
+use crate::timers::{RECONNECT, SPARE_LIFE, VOUCHER_POLL};
 
 /// Has a site show the validator's newest voucher for `key` from now on. Call it within a runtime.
 pub fn show(validator: &Server, key: SecretKey, site: Site) -> Site {
     let ((proof, newest), validator) = (watch::channel(None), validator.clone());
     tokio::spawn(async move {
-        let mut was_vouched_for = None;
+        let (mut was_vouched_for, mut until) = (None, 0);
         loop {
             // A validator that is too busy to answer takes no voucher away.
-            let Some(voucher) = ask(&validator, &key).await else {
+            let answer = ask(&validator, &key).await;
+            // A client that is shown an expired voucher cannot fall back on the certificate.
+            if let Some(Some(voucher)) = answer {
+                until = voucher.until;
+            }
+            let has_expired = until <= unix_ms() / 1000 + SPARE_LIFE.as_secs();
+            if has_expired {
+                proof.send_replace(None);
+            }
+            let Some(voucher) = answer else {
                 sleep(RECONNECT).await;
                 continue;
             };
-            proof.send_replace(voucher.map(|it| KeyProof::vouched(&key, &it)));
-            if was_vouched_for.replace(voucher.is_some()) != Some(voucher.is_some()) {
-                match voucher {
-                    Some(_) => info!("the validator vouches for this gateway"),
+            let shown = voucher.filter(|_| !has_expired);
+            proof.send_replace(shown.map(|it| KeyProof::vouched(&key, &it)));
+            let state = voucher.map(|_| has_expired);
+            if was_vouched_for.replace(state) != Some(state) {
+                match state {
+                    Some(true) => warn!(
+                        "clients get the whole certificate chain, since the validator's voucher has expired: check both machines' clocks"
+                    ),
+                    Some(false) => info!("the validator vouches for this gateway"),
                     None => warn!(
                         "clients get the whole certificate chain: add \"{}\" to the validator's `gateways`",
                         key.public().marked()
@@ -45,27 +59,24 @@ async fn ask(validator: &Server, key: &SecretKey) -> Option<Option<Voucher>> {
     let asking = validator.forward(request.body(Bytes::new()).ok()?);
     let reply = timeout(VOUCHER_POLL, asking).await.ok()?.ok()?;
     let voucher = reply.headers().get(VOUCHER_HEADER);
-    let voucher = voucher.and_then(|it| serde_json::from_slice(it.as_bytes()).ok());
-    reply.status().is_success().then_some(voucher)
+    let voucher = voucher.map(|it| serde_json::from_slice(it.as_bytes()));
+    voucher
+        .transpose()
+        .ok()
+        .filter(|_| reply.status().is_success())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
-    use tidemark_http::{ServerLimits, listen};
-
     use super::*;
+    use crate::upstream::tests::serving;
 
     #[tokio::test]
     async fn a_validator_vouches_for_the_keys_that_it_lists_and_for_no_other() {
         let [ours, listed, other] = [1, 2, 3].map(|it| SecretKey::from_seed([it; 32]));
         let site = tidemark_http::finish("test", Default::default());
-        let site = site.vouching(Some(&ours), &[listed.public()]);
-        let port = listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let validator = Server::at(&format!("http://{}", port.local_addr().unwrap())).unwrap();
-        let limits = ServerLimits::default();
-        tokio::spawn(tidemark_http::serve(port, site, limits, drop, pending()));
+        let site = site.vouching(Some(&ours), &[listed.public()], || Some(7000));
+        let validator = serving(site);
 
         let voucher = ask(&validator, &listed).await.flatten().unwrap();
         assert_eq!(
@@ -73,5 +84,14 @@ mod tests {
             (ours.public(), listed.public())
         );
         assert_eq!(ask(&validator, &other).await, Some(None));
+        assert_eq!(voucher.until, 7 + 48 * 3600);
+    }
+
+    #[tokio::test]
+    async fn a_validator_that_does_not_know_the_time_neither_gives_a_voucher_nor_takes_one_away() {
+        let [ours, listed] = [1, 2].map(|it| SecretKey::from_seed([it; 32]));
+        let site = tidemark_http::finish("test", Default::default());
+        let validator = serving(site.vouching(Some(&ours), &[listed.public()], || None));
+        assert_eq!(ask(&validator, &listed).await, None);
     }
 }

@@ -23,7 +23,8 @@ pub const BACKLOG_HEADER: &str = "tidemark-backlog-ms";
 pub const UPLINK_QUEUE_HEADER: &str = "tidemark-uplink-queue-ms";
 /// In a request for `/livez`: the public key of a gateway that wants a voucher.
 pub const GATEWAY_HEADER: &str = "tidemark-gateway";
-/// In the reply: that voucher in JSON, if the key is one of the validator's gateways'.
+/// In the reply: that voucher in JSON, if the key is one of the validator's gateways'. It is `later` while
+/// the validator does not know the time.
 pub const VOUCHER_HEADER: &str = "tidemark-voucher";
 
 /// A service's routes, and what is done around all of them. That is not left to the router's layers,
@@ -103,10 +104,16 @@ impl Site {
         Self { proof, ..self }
     }
 
-    /// Has a validator's key vouch for these gateways' keys.
+    /// Has a validator's key vouch for these gateways' keys. Vouchers are dated by `now_ms`, and put off
+    /// while that does not know the time.
     #[must_use]
-    pub fn vouching(self, key: Option<&SecretKey>, gateways: &[PublicKey]) -> Self {
-        let vouching = key.map(|key| Arc::new(Vouching::new(key, gateways)));
+    pub fn vouching(
+        self,
+        key: Option<&SecretKey>,
+        gateways: &[PublicKey],
+        now_ms: impl Fn() -> Option<u64> + Send + Sync + 'static,
+    ) -> Self {
+        let vouching = key.map(|key| Arc::new(Vouching::new(key, gateways, Box::new(now_ms))));
         Self { vouching, ..self }
     }
 
@@ -140,7 +147,11 @@ impl Site {
 
     fn voucher_for(&self, request: &Request) -> Option<HeaderValue> {
         let gateway = request.headers().get(GATEWAY_HEADER)?.to_str().ok()?;
-        let voucher = self.vouching.as_ref()?.vouch_for(gateway.parse().ok()?)?;
+        let vouching = self.vouching.as_ref()?;
+        let Some(now_ms) = (vouching.clock)() else {
+            return Some(HeaderValue::from_static("later"));
+        };
+        let voucher = vouching.vouch_for(gateway.parse().ok()?, now_ms)?;
         serde_json::to_string(&voucher).ok()?.try_into().ok()
     }
 

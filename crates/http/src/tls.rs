@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{PrivateKeyDer, UnixTime};
 use rustls::server::{ClientHello, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey};
 use rustls::version::TLS13;
@@ -154,10 +154,14 @@ pub(crate) struct Vouching {
     validator: PublicKey,
     signer: Box<dyn Signer>,
     gateways: Vec<PublicKey>,
+    pub clock: Box<MeshClock>,
 }
 
+/// The time of day in milliseconds, as the validator's peers agree on it. It is `None` until they have.
+pub(crate) type MeshClock = dyn Fn() -> Option<u64> + Send + Sync;
+
 impl Vouching {
-    pub fn new(key: &SecretKey, gateways: &[PublicKey]) -> Self {
+    pub fn new(key: &SecretKey, gateways: &[PublicKey], clock: Box<MeshClock>) -> Self {
         let signer = for_tls(key).choose_scheme(&[SignatureScheme::ED25519]);
         Self {
             validator: key.public(),
@@ -167,12 +171,13 @@ impl Vouching {
                 .copied()
                 .filter(PublicKey::is_sound)
                 .collect(),
+            clock,
         }
     }
 
-    pub fn vouch_for(&self, gateway: PublicKey) -> Option<Voucher> {
+    pub fn vouch_for(&self, gateway: PublicKey, now_ms: u64) -> Option<Voucher> {
         self.gateways.contains(&gateway).then_some(())?;
-        let until = UnixTime::now().as_secs() + VOUCHER_LIFE.as_secs();
+        let until = now_ms / 1000 + VOUCHER_LIFE.as_secs();
         let signature = self.signer.sign(&Voucher::terms(&gateway, until)).ok()?;
         Some(Voucher {
             validator: self.validator,

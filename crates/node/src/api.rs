@@ -36,6 +36,7 @@ pub async fn serve(
             hearing,
         ));
     }
+    let handle = validator.clone();
     let router = router(
         BatchReader::new(validator.clone()),
         validator.clone(),
@@ -43,7 +44,7 @@ pub async fn serve(
         key.clone(),
         threads,
     )
-    .vouching(key.as_ref(), &gateways)
+    .vouching(key.as_ref(), &gateways, move || gateways::mesh_ms(&handle))
     .noting(strain)
     .hearing(hearing);
     let count_busy = move |reason| validator.count_busy(reason);

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::http::{Request, Response};
-use tidemark_client::{Server, try_elsewhere};
+use tidemark_client::{Server, try_elsewhere, unix_ms};
 use tidemark_history::urls::url_of;
 use tidemark_http::Hearing;
-use tidemark_types::PublicKey;
+use tidemark_types::api::State;
+use tidemark_types::{Epoch, PublicKey};
 use tokio::time::{sleep, timeout};
 
 use crate::Handle;
@@ -23,6 +24,18 @@ pub async fn find(handle: Handle, key: PublicKey, founders: Vec<String>, hearing
         }
         sleep(LOG_RETRY).await;
     }
+}
+
+/// The time by which vouchers are dated. A validator whose own clock is wrong goes by its peers' clocks, which
+/// it knows once it is ready. Its status gives only the epoch, but that is close enough.
+pub fn mesh_ms(handle: &Handle) -> Option<u64> {
+    let (status, genesis) = (handle.report.status(), &handle.report.genesis);
+    let now_ms = match status.epoch {
+        // The network may not have begun.
+        Epoch(0) => unix_ms().min(genesis.cutoff_ms(status.epoch)),
+        epoch => genesis.start_ms(epoch),
+    };
+    matches!(status.state, State::Ready | State::Voting).then_some(now_ms)
 }
 
 /// Each call makes a new connection, to the name's next address, and so may reach another of the gateways that share the URL.
