@@ -1,4 +1,7 @@
-"""A small devnet with short epochs and a little traffic, fresh for each test file."""
+"""A small devnet with short epochs and a little traffic, fresh for each test file.
+
+Every test runs twice: against validators, and against gateways in front of them.
+"""
 
 import json
 import os
@@ -21,6 +24,7 @@ class Devnet:
     anchor: str
     #: The process of the last validator, which a test may stop.
     last_process: int
+    has_gateways: bool
 
     def get(self, path: str) -> Any:
         """A reply from the first validator."""
@@ -42,11 +46,14 @@ def wait_for(condition: Callable[[], Any], seconds: float = 120) -> Any:
     return value
 
 
-@pytest.fixture(scope="module")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+@pytest.fixture(scope="module", params=[0, 1], ids=["direct", "gateway"])
+def devnet(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Devnet]:
     scratch = tmp_path_factory.mktemp("mesh")
     folder, output = scratch / "devnet", scratch / "output"
     options = "--validators 4 --epoch-ms 2000 --load 500 --epochs 2700".split()
+    options += ["--gateways", str(request.param)]
     command = [os.environ["TIDEMARK"], "devnet", "--dir", str(folder), *options]
     with output.open("w") as log:
         process = subprocess.Popen(command, stdout=log)
@@ -58,7 +65,7 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
     try:
         last_process = int(wait_for(started)[1])
         mesh = json.loads((folder / "mesh.json").read_text())
-        devnet = Devnet(folder, mesh["validators"], mesh["anchor"], last_process)
+        devnet = Devnet(folder, mesh["validators"], mesh["anchor"], last_process, request.param > 0)
         devnet.busy_epoch()
         yield devnet
     finally:

@@ -38,11 +38,16 @@ def fuzz(url: str, folder: Path, parameters: dict[str, object], examples: int) -
 
 @pytest.fixture(params=["validator", "anchor log"])
 def url(request: pytest.FixtureRequest, devnet: Devnet) -> str:
+    if request.param == "anchor log" and devnet.has_gateways:
+        pytest.skip("the anchor log has no gateway")
     return devnet.validators[0] if request.param == "validator" else devnet.anchor
 
 
-def test_no_request_gets_a_server_error_or_an_undescribed_reply(url: str, tmp_path: Path) -> None:
-    fuzz(url, tmp_path, {}, examples=100)
+def test_no_request_gets_a_server_error_or_an_undescribed_reply(
+    url: str, devnet: Devnet, tmp_path: Path
+) -> None:
+    # A gateway passes most requests on, so a few of each show whether it does that right.
+    fuzz(url, tmp_path, {}, examples=10 if devnet.has_gateways else 100)
 
 
 def test_replies_about_a_real_submission_match_the_description(

@@ -129,6 +129,26 @@ test("a page submits, reads refusals, and sees through a server that changes a r
   expect(await submitFrom(page, { ...vote(0), time: new Date(client.network.genesis.start_ms) })).toBe("too_late");
 });
 
+test("a page starts, votes, reads and follows through gateways alone", async () => {
+  const validators = await devnet.addGateways();
+  const reply = await fetch(`${validators[0]}/v1/genesis`);
+  expect(reply.headers.get("content-encoding")).toBe("gzip");
+  const genesisHash = new Network(await reply.text()).hash;
+  const page = await openClient();
+  await page.evaluate(async (it) => void Object.assign(window, { client: await window.Client.connect(it) }), {
+    genesisHash,
+    validators,
+    patienceMs: 100_000,
+  });
+  expect(await submitFrom(page, vote(1))).toMatch(LISTED);
+  const followed = await page.evaluate(async () => {
+    const epochs = [];
+    for await (const batch of window.client.follow({ from: 0, to: 2 })) epochs.push(batch.epoch);
+    return epochs;
+  });
+  expect(followed).toEqual([0, 1, 2]);
+});
+
 test("a project and a key from an amendment can be used", async () => {
   const publicKey = (await devnet.run("keygen new.key")).match(/tidemark-public-\w+/);
   writeFileSync(devnet.path("orders.txt"), `project fresh open\nadd ${publicKey} fresh\n`);

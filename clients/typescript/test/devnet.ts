@@ -6,7 +6,7 @@ import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { promisify } from "node:util";
-import { vi } from "vitest";
+import { onTestFinished, vi } from "vitest";
 
 export const execute = promisify(execFile);
 const eventually = <V>(look: () => V): Promise<V> => vi.waitUntil(look, { timeout: 100_000, interval: 200 });
@@ -49,6 +49,21 @@ export class Devnet {
   async stop(): Promise<void> {
     for (const { child } of this.#started) child.kill();
     await Promise.all(this.#started.map((it) => it.ended));
+  }
+
+  /** Starts a gateway for each validator, and gives their URLs. */
+  async addGateways(): Promise<string[]> {
+    const urls: string[] = [];
+    for (const validator of JSON.parse(this.read("mesh.json")).validators) {
+      const address = await freeAddress();
+      const options = { cwd: this.path(), stdio: ["ignore", "ignore", "inherit"] };
+      const flags = ["--validator", validator, "--listen", address, "--log", "error"];
+      const child = spawn(process.env.TIDEMARK, ["gateway", ...flags], options);
+      onTestFinished(() => void child.kill());
+      await eventually(async () => (await fetch(`http://${address}/readyz`).catch(() => undefined))?.ok);
+      urls.push(`http://${address}`);
+    }
+    return urls;
   }
 
   /** Gives the first epoch of the new committee. */

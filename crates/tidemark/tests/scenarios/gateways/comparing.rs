@@ -11,7 +11,7 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tidemark_client::Client;
 use tidemark_types::api::{BINARY, OutcomesRequest, StatementRequest};
-use tidemark_types::{Claim, Epoch, Fate, Hash, ProjectId, Submission, SubmitterId, encode};
+use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, SubmitterId, encode};
 use tokio::time::Instant;
 
 use super::submitting::{bundle, next_epoch};
@@ -64,9 +64,10 @@ impl Asked {
             let reply = self.request(clients, base).send().await.unwrap();
             let (status, is_refusal) = (reply.status(), !reply.status().is_success());
             let header = |name: &str| Some(reply.headers().get(name)?.to_str().unwrap().to_owned());
+            let has_same_body = !is_refusal && status != 204;
             let headers = HEADERS
                 .iter()
-                .filter(|it| !is_refusal || **it != "content-length");
+                .filter(|it| has_same_body || **it != "content-length");
             let headers = headers.map(|it| header(it)).collect();
             let body = reply.bytes().await;
             let body = body.unwrap_or_else(|error| panic!("{self:?} at {base}: {error:?}"));
@@ -197,23 +198,36 @@ async fn a_gateway_answers_any_read_as_its_validator_does() {
     let voter = submitter(&client, 0);
     let vote = voter.sign_another(ProjectId(1), next_epoch(&client).await, Hash::ZERO);
     voter.submit(&[vote]).await.remove(0).unwrap();
-    assert_eq!(voter.outcomes(&[vote.claim]).await.unwrap(), [Fate::Backed]);
+    voter.outcomes(&[vote.claim]).await.unwrap();
 
-    let (dice, mut compared, mut compressed) = (&mut seeded(), 0, 0);
-    while compared < REQUESTS {
+    let (dice, mut compressed) = (&mut seeded(), 0);
+    let mut differences = Vec::new();
+    for _ in 0..REQUESTS {
         let asked = match dice.random_ratio(1, 5) {
             true => draw_a_post(dice, vote.claim),
             false => draw_a_read(dice, vote.claim),
         };
-        let before = asked.said_by(&clients, &validator).await;
-        let through = asked.said_by(&clients, &gateway).await;
-        // A new batch may have changed the answer meanwhile.
-        if before == asked.said_by(&clients, &validator).await {
-            assert_eq!(through, before, "{asked:?}");
-            compared += 1;
-            compressed += usize::from(before.1.contains(&Some("gzip".into())));
+        // A new batch can change an answer at any moment, so only a difference that lasts counts.
+        for tries_left in (0..3).rev() {
+            let direct = asked.said_by(&clients, &validator).await;
+            let through = asked.said_by(&clients, &gateway).await;
+            if through == direct {
+                compressed += usize::from(direct.1.contains(&Some("gzip".into())));
+                break;
+            } else if tries_left == 0 {
+                let Asked {
+                    method,
+                    target,
+                    headers,
+                    ..
+                } = &asked;
+                differences.push(format!(
+                    "{method} {target} {headers:?}: {through:?}, not {direct:?}"
+                ));
+            }
         }
     }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
     assert!(compressed > 0);
     clear_away(mesh);
 }

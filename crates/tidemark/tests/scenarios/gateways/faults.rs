@@ -184,3 +184,33 @@ async fn a_gateway_that_is_pointed_at_the_anchor_log_says_so_and_serves_nobody()
     assert!(error.to_string().contains("the anchor log"), "{error}");
     clear_away(mesh);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_pointed_at_an_observer_says_so() {
+    let (mesh, _) = start("gateway-before-an-observer", 1, 0).await;
+    let mut status = mesh
+        .client()
+        .unwrap()
+        .validator(ValidatorId(0))
+        .status()
+        .await
+        .unwrap();
+    status.key = None;
+    let routes = Router::new().fallback(async move || tidemark_http::Json::of(&status));
+    let (port, limits) = (
+        listen(([127, 0, 0, 1], 0).into()).unwrap(),
+        ServerLimits::default(),
+    );
+    let config = tidemark_gateway::Config {
+        validator: format!("http://{}", port.local_addr().unwrap())
+            .as_str()
+            .into(),
+        listen: ([127, 0, 0, 1], 0).into(),
+        ..Default::default()
+    };
+    tokio::spawn(tidemark_http::serve(port, routes, limits, drop, pending()));
+    let run = move || tidemark_gateway::run(&config, async { sleep(super::PATIENCE).await });
+    let error = tokio::task::spawn_blocking(run).await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("an observer"), "{error}");
+    clear_away(mesh);
+}

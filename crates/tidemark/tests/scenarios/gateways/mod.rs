@@ -46,7 +46,7 @@ async fn start_with(name: &str, epochs: u64, gateways: usize, tls: bool) -> (Mes
 }
 
 /// The settings of a validator's first gateway.
-fn settings(mesh: &Mesh, validator: usize) -> tidemark_gateway::Config {
+pub fn settings(mesh: &Mesh, validator: usize) -> tidemark_gateway::Config {
     let gateway = mesh.gateways(Node::Validator(validator)).next().unwrap();
     let file = std::fs::read_to_string(mesh.network.gateway_config(gateway));
     toml::from_str(&file.unwrap()).unwrap()

@@ -37,6 +37,13 @@ async fn a_gateway_ends_all_that_waits_for_a_frozen_validator_and_then_refuses_v
     let mut stream = http.get(url("/v1/stream")).send().await.unwrap();
 
     signal(&mesh, Signal::STOP);
+    let state = format!("/proc/{}/status", mesh.process_id(FIRST).unwrap());
+    let has_stopped = async || {
+        std::fs::read_to_string(&state)
+            .unwrap()
+            .contains("(stopped)")
+    };
+    until("it stops", has_stopped).await;
     let later = epoch.plus(9);
     let waits = [
         post("/v1/statement", json!({"epoch": later, "submitters": [0]})),

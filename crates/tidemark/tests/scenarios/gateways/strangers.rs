@@ -15,7 +15,11 @@ async fn any_number_of_waits_for_a_settlement_share_a_few_requests_however_they_
     let (client, http) = (mesh.client().unwrap(), http());
     let epoch = next_epoch(&client).await;
     // A validator waits only for the batch that it needs next.
-    client.batch(epoch.minus(1)).await.unwrap();
+    let last = format!("/v1/batches/{}", epoch.minus(1));
+    until("it has the last", async || {
+        mesh.get(FIRST, &last).await.is_ok()
+    })
+    .await;
     let route = format!(
         "{}/v1/batches/{epoch}/settlement",
         mesh.directory.validators[0]

@@ -33,8 +33,8 @@ struct Round {
     epochs: u64,
 }
 
-/// What a round cost the honest clients, and the first validator in memory. Half of them ask it
-/// first.
+/// What a round cost the honest clients, and the first validator or its gateway in memory. Half of them
+/// ask it first.
 struct Cost {
     attack: Attack,
     load: Waits,
@@ -54,7 +54,6 @@ struct Waits {
 #[tokio::test]
 async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
     use Attack::*;
-    const EPOCH_MS: u64 = 3_000;
     // A validator's limit on wasted work assumes that it has the machine to itself, so only as many
     // are flooded as this machine has cores for.
     let flooded = (std::thread::available_parallelism().unwrap().get() / 2).clamp(1, VALIDATORS);
@@ -70,19 +69,42 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
         (Idle, 1, 2, "connected"),
         (Slow, 1, 2, "connected"),
     ];
-    let rounds = plan.map(|(attack, targets, epochs, _)| Round {
+    assert_withstood("hostile", 0, &plan).await;
+}
+
+#[tokio::test]
+async fn at_a_gateway_too_hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
+    use Attack::*;
+    let plan = [
+        (Malformed, 1, 1, "malformed"),
+        (DenseForgeries, 1, 1, "bad_signature"),
+        (FloodingKey, 1, 1, "over_quota"),
+        (Replays, 1, 1, "accepted"),
+        (Huge, 1, 1, "too_large"),
+        (Slow, 1, 2, "connected"),
+    ];
+    assert_withstood("hostile-at-gateways", 1, &plan).await;
+}
+
+/// Plays each attack on so many validators for so many epochs, and expects its attackers to get that answer.
+/// With `gateways`, the attackers and the honest clients all go through those.
+async fn assert_withstood(name: &str, gateways: usize, plan: &[(Attack, usize, u64, &str)]) {
+    use Attack::*;
+    const EPOCH_MS: u64 = 3_000;
+    let round = |&(attack, targets, epochs, _)| Round {
         attack,
         targets,
         epochs,
-    });
+    };
+    let rounds = Vec::from_iter(plan.iter().map(round));
     let spec = Spec {
         epoch_ms: EPOCH_MS,
-        ..Scenario::calm("hostile", 0).spec
+        ..Scenario::calm(name, 0).spec
     };
-    let costs = besiege(PROGRAM, spec, &rounds).await;
+    let costs = besiege(PROGRAM, spec, gateways, &rounds).await;
     costs.iter().for_each(|cost| eprintln!("{cost}"));
 
-    for (cost, (attack, targets, _, expected)) in costs.iter().zip(plan) {
+    for (cost, &(attack, targets, _, expected)) in costs.iter().zip(plan) {
         let count = |answer| cost.answers.get(answer).copied().unwrap_or(0);
         assert!(count(expected) > 0, "{cost}");
         // A client turns to another validator after 700 ms, which would hide the harm.
@@ -142,7 +164,7 @@ async fn what_each_attack_costs_at_five_thousand_submissions_a_second() {
             epoch_ms: 4_000,
             ..spec
         };
-        for cost in besiege(&program, spec, rounds.as_flattened())
+        for cost in besiege(&program, spec, 0, rounds.as_flattened())
             .await
             .iter()
             .step_by(2)
@@ -153,7 +175,7 @@ async fn what_each_attack_costs_at_five_thousand_submissions_a_second() {
 }
 
 /// Plays the rounds in turn beside the load, and fails the test unless the audit passes.
-async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
+async fn besiege(program: &str, spec: Spec, gateways: usize, rounds: &[Round]) -> Vec<Cost> {
     let epochs = rounds.iter().map(|round| round.epochs).sum();
     let spec = Spec {
         validators: VALIDATORS,
@@ -164,7 +186,10 @@ async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     let start_ms = || Mesh::genesis_ms(&spec, Epoch(1));
     let network = Network::found(&folder, &spec, DEFAULT_SEED, start_ms).unwrap();
     let logs = folder.join("logs");
-    let setup = MeshSetup::plain(program.into(), logs);
+    let setup = MeshSetup {
+        gateways,
+        ..MeshSetup::plain(program.into(), logs)
+    };
     let mesh = Mesh::start(network, setup).await.unwrap();
 
     let (first, kept) = (mesh.next_whole_epoch(), folder.join("record"));
@@ -273,15 +298,22 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
 fn target(mesh: &Mesh, index: usize) -> Target {
     let config = fs::read_to_string(mesh.network.config(Node::Validator(index))).unwrap();
     let config: tidemark_node::Config = toml::from_str(&config).unwrap();
+    let gateway = mesh.gateways(Node::Validator(index)).next();
     Target {
-        api: config.api_listen,
+        api: gateway.map_or(config.api_listen, |_| {
+            crate::gateways::settings(mesh, index).listen
+        }),
         peer: config.peer_listen,
         validator: ValidatorId(index as u8),
     }
 }
 
 fn resident_mb(mesh: &Mesh) -> u64 {
-    let process = mesh.process_id(Node::Validator(0)).expect("it runs");
+    let process = match mesh.gateways(Node::Validator(0)).next() {
+        Some(gateway) => mesh.gateway_process_id(gateway),
+        None => mesh.process_id(Node::Validator(0)),
+    };
+    let process = process.expect("it runs");
     let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap();
     let line = status
         .lines()
