@@ -1,5 +1,7 @@
 # Gateways
 
+Replays, reads and waits have since been redesigned: see [a gateway's limits](gateway-limits.md).
+
 ## The problem
 
 A process may open 20,000 files on the machines that we measure on. With 400,000 lone clients and 8 of 25 validators down, each survivor has 23,500 connections.
