@@ -1,15 +1,14 @@
-//! Keeps records in the write-ahead log, in the shortest form that the folder's label allows.
+//! Keeps records in the write-ahead log, in their short form.
 
 use anyhow::{Context, Result};
 use tidemark_protocol::Record;
 use tidemark_protocol::wire::{LogEncoder, read_log};
-use tidemark_store::{Error, Folder, LabelWatch, Wal};
-use tidemark_types::{Epoch, encode};
+use tidemark_store::{Error, Folder, Wal};
+use tidemark_types::Epoch;
 
 /// A write-ahead log of records. After an error it must be dropped and opened again.
 pub struct RecordLog {
     wal: Wal,
-    label: LabelWatch,
     encoder: LogEncoder,
 }
 
@@ -23,7 +22,6 @@ impl RecordLog {
         let records = read_log(groups).ok().with_context(unknown)?;
         let log = Self {
             wal,
-            label: folder.watch_label(),
             encoder: LogEncoder::default(),
         };
         Ok((log, records))
@@ -35,10 +33,7 @@ impl RecordLog {
         if self.wal.is_segment_full() {
             self.encoder = LogEncoder::default();
         }
-        let group = match self.label.is_earlier() {
-            true => encode(&records),
-            false => self.encoder.group(records.iter().copied()),
-        };
+        let group = self.encoder.group(records.iter().copied());
         let needed_until = records.iter().filter_map(|it| it.epoch()).max();
         (self.wal).append(&group, needed_until.unwrap_or_default().0, now.0)
     }
@@ -61,7 +56,7 @@ mod tests {
     use tidemark_store::Label;
     use tidemark_types::{
         Claim, Hash, Height, Parcel, ParcelHeader, ProjectId, Signature, SignedParcelHeader,
-        Submission, SubmitterId, ValidatorId, decode,
+        Submission, SubmitterId, ValidatorId, encode,
     };
 
     use super::*;
@@ -121,18 +116,16 @@ mod tests {
     }
 
     #[test]
-    fn groups_are_plain_until_the_label_is_raised_and_short_from_then_on() {
+    fn short_groups_can_follow_the_plain_ones_of_an_earlier_format() {
         let dir = tempfile::tempdir().unwrap();
-        let format = "old";
-        Folder::open(dir.path(), Label { format, ..LABEL }).unwrap();
-        let folder = Folder::open_unraised(dir.path(), LABEL, &[format]).unwrap();
+        let folder = Folder::open(dir.path(), LABEL).unwrap();
+        let (mut wal, _) = Wal::open(&folder, 1 << 20).unwrap();
+        wal.append(&encode(&vec![parcel(0)]), 0, 0).unwrap();
+        drop(wal);
         let (mut log, _) = RecordLog::open(&folder, 1 << 20).unwrap();
-        log.append(&[&parcel(0)], Epoch(0)).unwrap();
-        folder.raise_label().unwrap();
         log.append(&[&parcel(1)], Epoch(0)).unwrap();
 
         let (_, groups) = Wal::open(&folder, 1 << 20).unwrap();
-        assert_eq!(decode(&groups[0]), Ok(vec![parcel(0)]));
         assert!(groups[1].len() < 300 * 25, "{}", groups[1].len());
         let (_, records) = RecordLog::open(&folder, 1 << 20).unwrap();
         assert_eq!(records, [parcel(0), parcel(1)]);

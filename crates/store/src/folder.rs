@@ -4,7 +4,6 @@
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Acquire, Ordering::Release};
 
 use crate::error::{Error, Result, failed};
@@ -29,19 +28,9 @@ pub struct Label {
 pub struct Folder {
     path: PathBuf,
     label: Label,
-    on_disk: LabelWatch,
-    _lock: fs::File,
-}
-
-/// Lets a writer on another thread see when its folder's label has been raised.
-#[derive(Clone, Debug)]
-pub struct LabelWatch(Arc<AtomicBool>);
-
-impl LabelWatch {
     /// Whether the label on disk is still that of an earlier format.
-    pub fn is_earlier(&self) -> bool {
-        self.0.load(Acquire)
-    }
+    is_earlier: AtomicBool,
+    _lock: fs::File,
 }
 
 impl Folder {
@@ -80,7 +69,7 @@ impl Folder {
         let folder = Self {
             path: path.to_owned(),
             label,
-            on_disk: LabelWatch(Arc::new((is_earlier.transpose()? == Some(true)).into())),
+            is_earlier: (is_earlier.transpose()? == Some(true)).into(),
             _lock: lock,
         };
         if found.is_none() {
@@ -102,16 +91,11 @@ impl Folder {
 
     /// Replaces the label of an earlier format, if the folder still has one.
     pub fn raise_label(&self) -> Result<()> {
-        if self.on_disk.is_earlier() {
+        if self.is_earlier.load(Acquire) {
             self.write_label(self.label)?;
-            self.on_disk.0.store(false, Release);
+            self.is_earlier.store(false, Release);
         }
         Ok(())
-    }
-
-    /// A view of the label, which follows [`Self::raise_label`].
-    pub fn watch_label(&self) -> LabelWatch {
-        self.on_disk.clone()
     }
 
     /// Takes the key out of its label, and unlocks it. That key can never open it again.

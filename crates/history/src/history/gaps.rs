@@ -165,7 +165,7 @@ impl History {
             } else {
                 self.hollows.note_run(part);
                 let records =
-                    Vec::from_iter(part.iter().map(|it| self.record(&it.index, &it.bytes)));
+                    Vec::from_iter(part.iter().map(|it| [&it.index[..], &it.bytes].concat()));
                 self.archive.write(part[0].epoch().0, &records)?;
             }
         }

@@ -30,7 +30,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_http::{Handovers, Library};
-use tidemark_store::{Continued, Error, Folder, LabelWatch, Volumes};
+use tidemark_store::{Continued, Error, Folder, Volumes};
 use tidemark_types::api::Offer;
 use tidemark_types::{BatchHeader, Claim, Epoch, FateProof, FinalBatch, Genesis, Invalid};
 use tokio::sync::{Notify, watch};
@@ -54,7 +54,6 @@ use self::volumes::volume_epochs;
 /// kept. These are not the protocol's gaps, which are epochs whose batches are empty.
 pub struct History {
     archive: Volumes,
-    label: LabelWatch,
     /// The first epoch whose batch the protocol wants kept.
     keep_from: AtomicU64,
     /// Batches before this epoch are not missed, even if it is too soon to delete any.
@@ -148,7 +147,6 @@ impl History {
         let library = Library::open(folder, genesis)?;
         let mut history = Self {
             archive: Volumes::open(folder, "batches", volume_epochs(keep_epochs))?,
-            label: folder.watch_label(),
             keep_from: AtomicU64::new(0),
             spared_before: AtomicU64::new(0),
             may_lack_signatures: AtomicBool::new(library.log().iter().next().is_some()),
@@ -296,7 +294,7 @@ impl History {
         // A rescue may have replaced hollow batches of these epochs.
         (self.hollows).note(first.0..first.0 + run.len() as u64, false);
         let forms = run.iter().map(|batch| batch.to_indexed_bytes());
-        let records = Vec::from_iter(forms.map(|(index, bytes)| self.record(&index, &bytes)));
+        let records = Vec::from_iter(forms.map(|(index, bytes)| [index, bytes].concat()));
         self.archive.write(first.0, &records)?;
         self.archive.seal()?;
         await_copy()?;
@@ -315,14 +313,6 @@ impl History {
         // waiting for the new one.
         drop((old, self.outcomes.take_old(self.next())));
         Ok(())
-    }
-
-    /// A batch's record in the archive. Earlier formats know no index, and the folder may yet go back to one.
-    fn record(&self, index: &[u8], compact: &[u8]) -> Vec<u8> {
-        match self.label.is_earlier() {
-            true => compact.to_vec(),
-            false => [index, compact].concat(),
-        }
     }
 
     /// The genesis, with every era that is known here.

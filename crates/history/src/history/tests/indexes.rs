@@ -55,23 +55,16 @@ fn batches_that_were_appended_or_fetched_later_have_an_index() {
 }
 
 #[test]
-fn a_folder_that_may_go_back_to_an_earlier_format_gets_no_index() {
-    let (mut shelf, scratch) = (large(2), TempDir::new().unwrap());
-    let label = |format| Label {
-        format,
-        genesis: [0; 32],
-        key: None,
-    };
-    Folder::open(scratch.path(), label("old")).unwrap();
-    shelf.folder = Folder::open_unraised(scratch.path(), label("new"), &["old"]).unwrap();
+fn a_batch_that_an_earlier_format_stored_without_an_index_is_read_whole() {
+    let shelf = large(2);
     let history = shelf.open(None);
-    history.append(&shelf.chain[..1]).unwrap();
-    shelf.folder.raise_label().unwrap();
+    (history.archive)
+        .write(0, &[shelf.chain[0].to_bytes()])
+        .unwrap();
+    history.archive.seal().unwrap();
+    drop(history);
+    let history = shelf.open(None);
     history.append(&shelf.chain[1..]).unwrap();
-    assert_eq!(
-        history.archive.read(0).unwrap(),
-        Some(shelf.chain[0].to_bytes())
-    );
     assert_eq!(
         [0, 1].map(|epoch| proves(&shelf, &history, epoch)),
         [false, true]
