@@ -3,7 +3,7 @@
 
 /// The format of the framing and of the packets between peers. Raise the number with any change to
 /// either.
-pub const PEER_FORMAT: &str = "tidemark/9";
+pub const PEER_FORMAT: &str = "tidemark/10";
 
 /// The format of a validator's or an observer's data folder. Raise the number with any new kind of
 /// record or file, and any change of encoding.
@@ -11,9 +11,9 @@ pub const PEER_FORMAT: &str = "tidemark/9";
 ///
 /// A validator may go back to the release before, until its upgrade to this one is complete. So
 /// while its folder has an earlier label, it must write nothing that that release would misread.
-pub const FORMAT: &str = "validator 6";
+pub const FORMAT: &str = "validator 7";
 /// The formats that hold nothing which [`FORMAT`] does not.
-pub const EARLIER_FORMATS: &[&str] = &["validator 3", "validator 4", "validator 5"];
+pub const EARLIER_FORMATS: &[&str] = &["validator 3", "validator 4", "validator 5", "validator 6"];
 
 /// Both formats, as a status names them.
 pub fn formats() -> String {
@@ -26,11 +26,11 @@ pub fn speak_alike(ours: &str, theirs: &str) -> bool {
     between_peers(ours) == between_peers(theirs)
 }
 
-/// Whether a release with these [`formats`] is from before `tidemark/9`, and so knows no void epochs. A
+/// Whether a release with these [`formats`] is from before `tidemark/10`, and so knows no troubled epochs. A
 /// validator that may go back to one is [on trial](tidemark_protocol::Tuning::is_on_trial).
 pub fn has_earlier_rules(formats: &str) -> bool {
     let number = between_peers(formats).strip_prefix("tidemark/");
-    number.is_some_and(|it| it.parse().is_ok_and(|it: u32| it < 9))
+    number.is_some_and(|it| it.parse().is_ok_and(|it: u32| it < 10))
 }
 
 /// The one of these [`formats`] that peers speak.

@@ -34,6 +34,8 @@ pub(crate) struct Clock {
     /// A large change of the offset that the readings have called for without a break, and the
     /// steady time at which they began to.
     proposed: Option<(i64, u64)>,
+    /// Whether the last comparison had a quorum of readings.
+    had_quorum: bool,
 }
 
 impl Clock {
@@ -49,10 +51,10 @@ impl Clock {
         })
     }
 
-    /// Whether the readings say that this clock is far behind, as after the whole mesh was suspended,
-    /// though they have not yet said so for long enough to move it.
+    /// Whether the last comparison leaves it open that this clock is far behind, as after the whole mesh was
+    /// suspended. It had too few readings, or they have not yet said so for long enough to move the clock.
     pub fn may_be_behind(&self) -> bool {
-        (self.proposed).is_some_and(|(step, _)| step > WRONG_CLOCK_MS as i64)
+        !self.had_quorum || (self.proposed).is_some_and(|(step, _)| step > WRONG_CLOCK_MS as i64)
     }
 
     /// How far this clock is ahead of our wall clock.
@@ -67,7 +69,9 @@ impl Clock {
     /// therefore made only after the readings have called for it for longer than that.
     pub fn compare(&mut self, now: Now, committee: Committee, peers: &[Reading], fresh_ms: u64) {
         let wall = difference(now.unix_ms, now.steady_ms);
-        let Some((low, high)) = bounds(committee, peers, wall) else {
+        let bounds = bounds(committee, peers, wall);
+        self.had_quorum = bounds.is_some();
+        let Some((low, high)) = bounds else {
             self.proposed = None;
             return;
         };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Amendment, Claim, Committee, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey,
+    Amendment, Cause, Claim, Committee, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey,
     Signature, ValidatorId,
 };
 
@@ -49,14 +49,18 @@ pub struct Digest {
     pub handover: Option<Arc<Amendment>>,
     /// Claims from around a rescue that the owner wants redeemed, in ascending order.
     pub redeemed: Vec<Claim>,
+    /// Why the epoch may have lost votes, if the owner cannot rule that out.
+    pub cause: Option<Cause>,
 }
 
-/// One byte says both whether a handover follows and whether any redeemed claims do. So a digest without
-/// such claims has the encoding and the hash that it has in older write-ahead logs.
+/// One byte says whether a handover follows, whether any redeemed claims do, and what the cause is. So a
+/// digest without such claims or a cause has the encoding and the hash that it has in older write-ahead logs.
 impl BorshSerialize for Digest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let redeemed = Some(&self.redeemed).filter(|it| !it.is_empty());
-        let flags = u8::from(self.handover.is_some()) + 2 * u8::from(redeemed.is_some());
+        let cause = self.cause.map_or(0, |it| it as u8 + 1);
+        let flags =
+            u8::from(self.handover.is_some()) + 2 * u8::from(redeemed.is_some()) + 4 * cause;
         (self.epoch, self.owner, &self.tips, self.clock).serialize(writer)?;
         (self.hint, &self.evidence, self.proposal, flags).serialize(writer)?;
         (self.handover.iter()).try_for_each(|it| it.serialize(writer))?;
@@ -74,9 +78,11 @@ impl BorshDeserialize for Digest {
         let redeemed = (flags & 2 != 0)
             .then(|| Vec::deserialize_reader(reader))
             .transpose()?;
-        if flags > 3 || redeemed.as_ref().is_some_and(Vec::is_empty) {
+        let causes = [None, Some(Cause::Strained), Some(Cause::Stopped)];
+        let cause = causes.get(usize::from(flags / 4));
+        let Some(&cause) = cause.filter(|_| !redeemed.as_ref().is_some_and(Vec::is_empty)) else {
             return Err(io::ErrorKind::InvalidData.into());
-        }
+        };
         let redeemed = redeemed.unwrap_or_default();
         Ok(Self {
             epoch,
@@ -88,6 +94,7 @@ impl BorshDeserialize for Digest {
             proposal,
             handover,
             redeemed,
+            cause,
         })
     }
 }
@@ -167,13 +174,13 @@ impl Digest {
         self.tips.push(None);
     }
 
-    /// Whether its owner could take votes for less than a quarter of the epoch.
+    /// Whether it says, in the only way that the last release knows, that the epoch should have no results.
     pub fn is_missed(&self) -> bool {
         self.hint.favourite == Some(NOBODY)
     }
 
-    /// Says so, by a hint about nobody. Releases before `tidemark/9` store such a digest and ignore the
-    /// hint, so a validator whose upgrade may yet be taken back can accept it from anyone.
+    /// Says so, by a hint about nobody. That stands in for a cause while [upgrades](crate::Tuning::is_on_trial)
+    /// can be taken back.
     pub fn set_missed(&mut self) {
         self.hint.favourite = Some(NOBODY);
     }

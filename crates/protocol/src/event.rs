@@ -117,8 +117,8 @@ pub enum Mark {
     Deferred,
     /// A digest was sealed without a quorum of closed lanes.
     SealedAlone,
-    /// A digest said that its owner could take votes for too little of its epoch.
-    EpochMissed,
+    /// A digest said that its epoch may have lost votes.
+    EpochTroubled,
     /// READY was sent because enough peers had sent READY, without a quorum of ECHOs.
     ReadyAmplified,
     /// A quorum promised never to echo some pick, so that pick was rejected.

@@ -337,6 +337,7 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &ChosenSu
     Reduction {
         ledger: ledger.clone(),
         parcels: open.lanes.parcels_under(tips),
+        registry: open.lanes.registry.clone(),
         order: outcome.next_order(ledger.order(cx.genesis.era()), &hints, cx.committee()),
         digests,
     }

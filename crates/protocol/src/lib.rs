@@ -94,8 +94,8 @@ pub use machine::{
     Reply, Request, Serve, Sign, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
-    Channel, Cover, Cursor, Echo, Heartbeat, Holding, Message, Notice, Packet, Ping, Pull, Push,
-    Recalled,
+    Attended, Channel, Cover, Cursor, Echo, Heartbeat, Holding, Message, Notice, Packet, Ping,
+    Pull, Push, Recalled,
 };
 pub use old_batch::OldBatch;
 pub use owed::Owed;

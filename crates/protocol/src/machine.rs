@@ -490,6 +490,9 @@ pub struct MachineStatus {
     /// Whether it may lack more than the newest batch: others are further ahead, or it has yet to hear
     /// a quorum afresh after a pause or a cut.
     pub behind: bool,
+    /// Whether it is [on trial](crate::Tuning::is_on_trial), although more than f peers say that they
+    /// are not. It should then complete its upgrade, since no quorum could go back.
+    pub is_left_on_trial: bool,
     /// Whether its lane is closed in every open epoch, so that it must refuse new submissions.
     pub is_shut: bool,
     /// The first epoch that is not final here.

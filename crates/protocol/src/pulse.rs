@@ -36,9 +36,10 @@ impl Pulse {
         {
             for message in &packet.messages {
                 if let Message::Heartbeat(heartbeat) = message {
-                    let holdings = Vec::new();
+                    let (attendance, holdings) = Default::default();
                     let sent = Sent {
                         heartbeat: Heartbeat {
+                            attendance,
                             holdings,
                             ..**heartbeat
                         },

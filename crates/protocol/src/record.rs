@@ -34,7 +34,7 @@ pub enum Record {
     InEra(u64, Box<Record>),
     /// Something that limits how many forks peers can have us store in an epoch.
     ForkNote(Epoch, Box<ForkNote>),
-    /// Whether this validator has yet taken an epoch's votes for long enough to say so in its digest.
+    /// Only `validator 6` wrote this, and it is ignored.
     Attendance(Epoch, bool),
 }
 

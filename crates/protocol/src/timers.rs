@@ -23,7 +23,7 @@ pub struct Tuning {
     /// Whether a change of committee waits for [surveys](crate::ShellInput::Survey) that find a quorum of
     /// it ready. A real validator always sets this. A shell that makes no surveys must not.
     pub awaits_surveys: bool,
-    /// Whether an upgrade may yet take this validator back to a release before `tidemark/9`. It then
+    /// Whether an upgrade may yet take this validator back to a release before `tidemark/10`. It then
     /// stores nothing that such a release would misread.
     pub is_on_trial: bool,
 }

@@ -104,7 +104,6 @@ impl Closings {
             | Record::Digest(_)
             | Record::Note(_, Note::Echoed(..))
             | Record::Witnessed(..)
-            | Record::Attendance(..)
             | Record::RestartState(_) => usual,
             _ => Urgency::Now,
         };

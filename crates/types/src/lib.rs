@@ -49,9 +49,9 @@ pub use amendment::{
 };
 pub use amendment_log::{AmendmentLog, MissingAmendments};
 pub use batch::{
-    Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, EntryRow, FinalBatch,
-    Listing, PAGE, Page, Paged, ProjectResult, RangeProof, ReadPart, Schedule, SignedHeader, Terms,
-    Totals,
+    Bar, Batch, BatchHeader, Cause, Commitment, Entries, EntriesBuilder, Entry, EntryRow,
+    FinalBatch, Listing, PAGE, Page, Paged, ProjectResult, RangeProof, ReadPart, Schedule,
+    SignedHeader, Terms, Totals, Trouble,
 };
 pub use bundle::{
     Bundle, MAX_BUNDLE, UnsignedBundle, bundles, sign_bundles, spacer, unsigned_bundles,

@@ -332,6 +332,12 @@ impl Registry {
         self.submitters.len() as u32
     }
 
+    /// How many submitters have a key, and so can vote.
+    pub fn key_count(&self) -> u32 {
+        let all = (0..self.submitter_count()).map(SubmitterId);
+        all.filter(|it| self.key(*it).is_some()).count() as u32
+    }
+
     /// How many of a submitter's former keys are remembered. A forgery may be checked against each.
     const FORMER_KEYS: usize = 8;
 

@@ -307,6 +307,7 @@ impl Liar {
                     },
                     evidence: Vec::new(),
                     redeemed: Vec::new(),
+                    cause: None,
                 };
                 self.say(
                     to,

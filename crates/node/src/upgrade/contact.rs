@@ -32,6 +32,8 @@ pub struct Look {
 pub struct Contact {
     /// Whether the run is of a copy, which no operator has installed.
     pub is_copy: bool,
+    /// Whether more than f peers have said that they can no longer go back.
+    pub is_left_on_trial: bool,
     began_ms: u64,
     /// The time of the first look. Until then, the process is starting.
     pub up_ms: Option<u64>,

@@ -7,6 +7,10 @@
 //! Only one step cannot be: to *settle* on a program, which ends the plan. That takes links with every
 //! member. Two honest validators cannot settle differently, since the later would need a link with
 //! the earlier. And if any has settled, all the honest can run that program, and meet it in its turn.
+//!
+//! But the next program keeps the current one's rules of counting until it settles, and a liar need only stay
+//! away. So it also settles once it has worked for [long](LONGEST_TRIAL), or more than f peers have. Nobody can
+//! have given up then, but a member that cannot run it counts among the faulty until it can.
 
 use super::contact::{Contact, MEETING_MS};
 use super::plan::{Findings, LONG_TURN, Plan, Program, Programs, Release, Side, Stage};
@@ -16,6 +20,8 @@ const PATIENCE: u64 = 2;
 /// Through how many batches every member must be linked for a validator to settle. After the first
 /// they all know that it may.
 const SETTLING: u64 = 3;
+/// For how many epochs with a quorum the next program waits for the other members.
+const LONGEST_TRIAL: u64 = 50;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -95,7 +101,9 @@ impl Trial<'_> {
     fn may_settle(&self) -> bool {
         let Self { plan, contact, .. } = self;
         if !self.programs.are_alike() {
-            return contact.batches_with_all(plan.epoch) >= SETTLING && contact.is_sure_of_all();
+            let has_waited = contact.batches_with_quorum(plan.epoch) >= LONGEST_TRIAL;
+            return self.side == Side::Next && (has_waited || contact.is_left_on_trial)
+                || contact.batches_with_all(plan.epoch) >= SETTLING && contact.is_sure_of_all();
         }
         // Programs that can talk to each other cannot split the mesh. But then a batch does not show what
         // the others run, and a crash may have spoilt the first try, so the next program gets another.

@@ -152,6 +152,7 @@ impl Upgrader {
             } else {
                 Reach::Few
             };
+            contact.is_left_on_trial |= report.is_left_on_trial();
             contact.note(Look {
                 ms: unix_ms(),
                 reach,

@@ -33,7 +33,6 @@ fn is_long(cx: &Context, since: u64) -> bool {
     since + LONG_WAIT_MS <= cx.now
 }
 
-#[allow(dead_code, reason = "the verdicts will read these")]
 impl Desk {
     /// The last steady time at which this validator or a gateway of its turned someone away for lack of room.
     pub fn turned_away_at(&self) -> Option<u64> {

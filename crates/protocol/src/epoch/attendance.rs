@@ -1,95 +1,157 @@
-//! Measures for how long this validator could take an epoch's votes.
+//! Finds out whether the mesh could take all of an epoch's votes.
 //!
-//! It has *attended* the epoch if that was at least a quarter of it, and otherwise its digest says
-//! that it [missed](crate::Digest::is_missed) the epoch. A batch has results only if f + 1 of its
-//! digests' owners attended. So an epoch that an outage has swallowed is not decided by the few
-//! votes that a liar, or a lucky client, got into it. See journal/void-epochs.md.
+//! An epoch is cut into *slices*. Each validator's heartbeats say in which slices it *took* votes, and in
+//! which it was also *clear*, with room for every vote. A client tries one validator after another, so
+//! it is enough that some quorum was clear in each slice. Otherwise our digest names a [`Cause`] of
+//! trouble, and the batch then [withholds](tidemark_types::Trouble) close results.
+//!
+//! Nothing is stored: a validator knows nothing of the time before its start, so it vouches for none.
+//! See journal/troubled-epochs.md.
 
-use tidemark_types::{Epoch, Parcel};
+use tidemark_types::{Cause, Epoch, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
-use crate::record::Record;
+use crate::message::Attended;
 
-/// What a validator that is taking votes knows of its peers.
+const SLICES: u64 = 24;
+/// The last slice is left out. So the verdicts arrive before the cutoff, and its usual rush is no strain.
+const JUDGED: u64 = SLICES - 1;
+const ALL: u32 = (1 << JUDGED) - 1;
+/// The last quarter of an epoch that is judged. A vote that waited before then, and is still waiting, shows in it.
+const LAST_CALL: u32 = ALL & !(ALL >> (SLICES / 4));
+/// A sign of strain spoils this many slices after its own, since validators do not all give theirs at once.
+const LINGERING: u64 = SLICES / 8;
+
+/// How a validator is serving its clients just now.
 #[derive(Clone, Copy)]
-pub(crate) struct Company {
-    /// The time of day at which a quorum is last known to have heard it. Only the time until then counts,
-    /// since it takes a while to notice that a quorum is gone.
-    pub heard_ms: u64,
-    /// The longest silence that is no outage.
-    pub silence_ms: u64,
+pub(crate) struct Service {
+    /// Whether it takes votes, and a quorum acks them.
+    pub takes_votes: bool,
+    /// The steady time at which it last turned away a caller or a timely vote, for lack of room.
+    pub turned_away_at: Option<u64>,
+    /// The steady time at which one was last found to have waited too long.
+    pub kept_waiting_at: Option<u64>,
 }
 
-#[derive(Default)]
 pub(super) struct Attendance {
-    taken_ms: u64,
-    /// The time of day up to which we have counted, while we are taking votes.
-    counted_to: Option<u64>,
-    /// The time of day at which we found our lane closed.
-    closed_ms: Option<u64>,
-    has_attended: bool,
-    /// What the write-ahead log says. It says nothing while we keep an earlier release's rules.
-    written: Option<bool>,
+    epoch: Epoch,
+    /// What each validator has said, and we too.
+    said: Vec<Attended>,
+    /// The slices in which we did not take votes throughout, and those in which we were strained.
+    missed: u32,
+    strained: u32,
+    /// The steady time and the time of day of the last step, and whether we then took votes.
+    last: Option<(u64, u64, bool)>,
 }
 
 impl Attendance {
-    pub fn restore(&mut self, has_attended: bool) {
-        (self.has_attended, self.written) = (has_attended, Some(has_attended));
-    }
-
-    /// An epoch with votes and no record of attendance was begun under an earlier release's rules,
-    /// by which those votes count.
-    pub fn restore_parcel(&mut self, parcel: &Parcel) {
-        let mut claims = parcel.submissions.iter().map(|it| it.claim);
-        self.has_attended |=
-            self.written.is_none() && claims.any(|it| it.epoch == parcel.header().epoch);
-    }
-
-    /// Counts the time since the last call. `company` is `None` while we refuse every vote.
-    pub fn count(
-        &mut self,
-        cx: &mut Context,
-        epoch: Epoch,
-        is_packing: bool,
-        company: Option<Company>,
-    ) {
-        if !is_packing {
-            self.closed_ms.get_or_insert(cx.unix_ms);
-        }
-        let from = self.counted_to.unwrap_or(cx.unix_ms);
-        self.counted_to = company.map(|it| it.heard_ms.max(from).min(cx.unix_ms));
-        if let Some(company) = company.filter(|it| it.heard_ms <= from + it.silence_ms) {
-            self.taken_ms += self.voting_ms(cx, epoch, from, company.heard_ms);
-        }
-        self.has_attended |= is_enough(cx, self.taken_ms);
-    }
-
-    /// Keeps the write-ahead log up to date, so that a power cut voids no epoch.
-    pub fn write(&mut self, cx: &mut Context, epoch: Epoch) {
-        if self.written.replace(self.has_attended) != Some(self.has_attended) {
-            cx.write(Record::Attendance(epoch, self.has_attended));
+    pub fn new(cx: &Context, epoch: Epoch) -> Self {
+        let nothing = Attended {
+            epoch,
+            took: 0,
+            clear: 0,
+            is_verdict: false,
+        };
+        Self {
+            epoch,
+            said: vec![nothing; cx.committee().size()],
+            missed: 0,
+            strained: 0,
+            last: None,
         }
     }
 
-    /// Whether our digest should say that we missed the epoch. That is `None` while it depends on
-    /// whether the quorum is still there, which the next heartbeats or a silence will show.
-    pub fn has_missed(&self, cx: &Context, epoch: Epoch) -> Option<bool> {
-        if self.has_attended || self.written.is_none() {
-            return Some(false);
-        }
-        let from = self.counted_to.unwrap_or(cx.unix_ms);
-        let most_ms = self.taken_ms + self.voting_ms(cx, epoch, from, cx.unix_ms);
-        (!is_enough(cx, most_ms)).then_some(true)
+    pub fn ours(&self, cx: &Context) -> Attended {
+        self.said[cx.me.index()]
     }
 
-    /// How much of the time between two times of day lies in the epoch, before our lane closed.
-    fn voting_ms(&self, cx: &Context, epoch: Epoch, from: u64, to: u64) -> u64 {
-        let end = (cx.genesis.cutoff_ms(epoch)).min(self.closed_ms.unwrap_or(u64::MAX));
-        to.min(end)
-            .saturating_sub(from.max(cx.genesis.start_ms(epoch)))
+    /// Adds to what a peer has said. One that has restarted says less than before.
+    pub fn hear(&mut self, from: ValidatorId, news: Attended) {
+        let said = &mut self.said[from.index()];
+        said.took |= news.took;
+        said.clear |= news.clear & news.took;
+        said.is_verdict |= news.is_verdict;
+    }
+
+    /// Accounts for the time since the last step. Returns whether that gave our *verdict*, or last word.
+    /// If the others' clocks close our lane early, the rest of the epoch is taken to be like the present.
+    pub fn count(&mut self, cx: &mut Context, is_packing: bool, service: Service) -> bool {
+        if self.ours(cx).is_verdict {
+            return false;
+        }
+        let verdict_ms = cx.genesis.cutoff_ms(self.epoch) - cx.epoch_ms() / SLICES;
+        let is_verdict = !is_packing || cx.due_by_clock(verdict_ms);
+        let now = match is_verdict {
+            true => JUDGED,
+            false => self.slice_at(cx, cx.unix_ms).unwrap_or(0),
+        };
+        let last = (self.last).replace((cx.now, cx.unix_ms, service.takes_votes));
+        let was_at_work = last.is_some_and(|(steady_ms, unix_ms, took_votes)| {
+            let pause_ms = (cx.now - steady_ms).max(cx.unix_ms.abs_diff(unix_ms));
+            took_votes && service.takes_votes && pause_ms <= cx.tuning.silence_ms
+        });
+        if !was_at_work && (is_verdict || self.slice_at(cx, cx.unix_ms).is_some()) {
+            let since = last.and_then(|(_, unix_ms, _)| self.slice_at(cx, unix_ms));
+            self.missed |= slices(since.unwrap_or(0).min(now), now);
+        }
+        self.strained |= self.spoilt_by(cx, service.turned_away_at)
+            | self.spoilt_by(cx, service.kept_waiting_at) & LAST_CALL;
+
+        let took = !slices(now, JUDGED) & ALL & !self.missed;
+        self.said[cx.me.index()] = Attended {
+            epoch: self.epoch,
+            took,
+            clear: took & !self.strained,
+            is_verdict,
+        };
+        is_verdict
+    }
+
+    /// The slice that has this time of day, unless the epoch has yet to begin then.
+    fn slice_at(&self, cx: &Context, unix_ms: u64) -> Option<u64> {
+        let age_ms = unix_ms.checked_sub(cx.genesis.start_ms(self.epoch))?;
+        Some(age_ms.min(cx.epoch_ms()) * SLICES / cx.epoch_ms())
+    }
+
+    /// A sign in the first slice is of the last epoch's rush, or else will be given again.
+    fn spoilt_by(&self, cx: &Context, sign_at: Option<u64>) -> u32 {
+        let unix_ms = sign_at.map(|at| cx.unix_ms.saturating_sub(cx.now.saturating_sub(at)));
+        let slice = unix_ms.and_then(|it| self.slice_at(cx, it));
+        slice
+            .filter(|it| *it > 0)
+            .map_or(0, |it| slices(it, it + LINGERING))
+    }
+
+    /// The trouble that shows so far, and the least that could be left once the `awaited` have all given
+    /// their verdicts. With `is_lenient`, trouble that was over before the last call is overlooked.
+    pub fn causes(
+        &self,
+        cx: &Context,
+        awaited: ValidatorSet,
+        is_lenient: bool,
+    ) -> [Option<Cause>; 2] {
+        let lacks_quorum = |wanted: u32, hoped: ValidatorSet, of: fn(&Attended) -> u32| {
+            let members = || cx.committee().members().zip(&self.said);
+            let mut each = (0..JUDGED).map(|it| 1 << it).filter(|it| it & wanted != 0);
+            each.any(|slice| {
+                let counts = |(who, said): &(_, &Attended)| {
+                    of(said) & slice != 0 || hoped.contains(*who) && !said.is_verdict
+                };
+                members().filter(counts).count() < cx.committee().quorum()
+            })
+        };
+        let judged = if is_lenient { LAST_CALL } else { ALL };
+        [ValidatorSet::EMPTY, awaited].map(|hoped| {
+            if lacks_quorum(LAST_CALL, hoped, |it| it.took) {
+                Some(Cause::Stopped)
+            } else {
+                lacks_quorum(judged, hoped, |it| it.clear).then_some(Cause::Strained)
+            }
+        })
     }
 }
 
-fn is_enough(cx: &Context, taken_ms: u64) -> bool {
-    4 * taken_ms >= cx.epoch_ms()
+/// These two slices, and those between.
+fn slices(first: u64, last: u64) -> u32 {
+    (u32::MAX << first) & !(u32::MAX << (last + 1)) & ALL
 }

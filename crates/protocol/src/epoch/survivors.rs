@@ -218,6 +218,7 @@ mod tests {
                 proposal: None,
                 handover: None,
                 redeemed: Vec::new(),
+                cause: None,
             }
         }
 

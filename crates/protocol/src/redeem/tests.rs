@@ -16,6 +16,7 @@ fn naming(network: &Network, redeemed: &[Claim]) -> Arc<SignedDigest> {
         proposal: None,
         handover: None,
         redeemed: redeemed.into(),
+        cause: None,
     };
     assert_eq!(decode(&encode(&digest)), Ok(digest.clone()));
     Arc::new(digest.sign(&network.genesis, &network.validators[0]))

@@ -1,9 +1,9 @@
 //! Counts an epoch's claims: decides which ones the batch lists, how it marks each, and which hash
 //! wins for each project.
 //!
-//! A hash wins if more than half of the project's submitters claim it. A claim for an earlier epoch
-//! is listed as late, unless a batch has listed it already, and changes no result. So is every claim
-//! in a [void](super::is_void) epoch.
+//! A hash wins if more than half of the project's submitters claim it, and the epoch's [`Rule`] lets it
+//! stand. A claim for an earlier epoch is listed as late, unless a batch has listed it already, and changes
+//! no result.
 //!
 //! No project depends on another, so a large epoch is counted in *parts*, on several cores. The result
 //! is the same on any number of them.
@@ -12,10 +12,11 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use tidemark_types::{
-    Claim, Entries, EntryRow, Epoch, Listing, ProjectResult, Snapshot, Totals, parallel,
+    Claim, Entries, EntryRow, Epoch, Listing, ProjectResult, Snapshot, Totals, Trouble, parallel,
 };
 
 use super::grouped::{Group, GroupedClaims};
+use super::trouble::Rule;
 
 /// A part has whole groups, and about this many rows. It takes under a millisecond to count.
 pub(super) const PART_ROWS: usize = 1 << 15;
@@ -43,17 +44,21 @@ struct Counted {
 pub(super) fn count(
     claims: GroupedClaims,
     epoch: Epoch,
-    gives_results: bool,
+    rule: Rule,
     is_listed: impl Fn(&Claim) -> bool + Sync,
 ) -> Contents {
     let (snapshots, mut rows, groups) = (claims.snapshots, claims.rows, claims.groups);
-    let is_late = |it: &Snapshot| it.epoch < epoch || !gives_results;
+    let is_late = |it: &Snapshot| it.epoch < epoch || rule == Rule::Void;
     let threads = parallel::all_cores();
     let counted = parallel::map(parts(&groups, &mut rows), threads, |(groups, rows)| {
         count_part(groups, rows, &snapshots, is_late, &is_listed)
     });
     let (mut results, mut totals, mut end) = (Vec::new(), Totals::default(), 0);
-    for part in counted {
+    for mut part in counted {
+        for result in &mut part.results {
+            let stands = |it: Trouble| it.lets_stand(result.backers, result.submitters);
+            result.hash = result.hash.filter(|_| rule.trouble().is_none_or(stands));
+        }
         rows.copy_within(part.listed.clone(), end);
         end += part.listed.len();
         totals.late += part.late;

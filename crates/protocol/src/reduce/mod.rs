@@ -6,25 +6,27 @@
 //! quorum.
 //!
 //! `grouped.rs` gathers the parcels' claims by project, and `count.rs` turns them into entries and
-//! results. This file builds the header, whose *schedule* says which epochs are open next and which lanes are barred in them.
+//! results, by the rule that `trouble.rs` chooses. This file builds the header, whose *schedule* says which epochs are open next and which lanes are barred in them.
 
 mod count;
 mod grouped;
 mod salvage;
 #[cfg(test)]
 mod tests;
+mod trouble;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
     Bar, Batch, BatchHeader, Change, Committee, Council, Epoch, Evidence, Genesis, Hash, Paged,
-    Schedule, Terms, ValidatorSet,
+    Registry, Schedule, Terms, ValidatorSet,
 };
 
 use self::count::{Contents, count};
 use self::grouped::GroupedClaims;
 pub use self::salvage::{Recipe, Remains};
+use self::trouble::Rule;
 use crate::SignedDigest;
 use crate::check::Authentic;
 use crate::ledger::Ledger;
@@ -38,6 +40,8 @@ pub(crate) struct Reduction {
     /// Every parcel that any of the digests lists. We take the union because a parcel that has a
     /// receipt may be listed by only one of them.
     pub parcels: Vec<Authentic>,
+    /// The epoch's registry.
+    pub registry: Arc<Registry>,
     /// The order of the validators for the next epoch.
     pub order: Order,
 }
@@ -54,17 +58,15 @@ impl Reduction {
         } else {
             Ledger::lists_since_rescue
         };
-        let gives_results = !is_void(&self.digests, genesis.committee());
-        let contents = count(claims, epoch, gives_results, |claim| {
-            is_listed(&self.ledger, claim)
-        });
+        let rule = Rule::agreed(&self, genesis.committee(), &redeemed);
+        let contents = count(claims, epoch, rule, |claim| is_listed(&self.ledger, claim));
         let forks = self.forks();
         let owners = self
             .digests
             .iter()
             .map(|signed| signed.digest.owner)
             .collect();
-        let schedule = self.schedule(genesis, &forks);
+        let schedule = self.schedule(genesis, &forks).with_trouble(rule.trouble());
         let handover = self.handover(&schedule);
         let mut batch = assemble(epoch, previous, contents, owners, schedule);
         batch.header.handover = handover;
@@ -176,16 +178,6 @@ impl Reduction {
     }
 }
 
-/// Whether the epoch of these agreed digests is *void*: its batch lists every claim as late, and has
-/// no results. It is, unless f + 1 of their owners, and so an honest one, could take its votes.
-///
-/// The agreed digests are a quorum's. So f + 1 of a void epoch's say that their owners missed it, and
-/// one of those is honest too.
-pub(crate) fn is_void(digests: &[Arc<SignedDigest>], committee: Committee) -> bool {
-    let attended = digests.iter().filter(|it| !it.digest.is_missed());
-    attended.count() <= committee.faults()
-}
-
 /// Whether the batch of these digests leaves out what the batches from before the last rescue list.
 /// Their entries may be lost, and all validators must compute the same batch. So it does only if an
 /// honest validator has said that it keeps them, from which the others can then fetch them.
@@ -204,7 +196,7 @@ pub(crate) fn gap(epoch: Epoch, previous: Hash, schedule: Schedule) -> Batch {
         previous,
         Contents::default(),
         ValidatorSet::EMPTY,
-        schedule,
+        schedule.with_trouble(None),
     )
 }
 

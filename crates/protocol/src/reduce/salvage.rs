@@ -12,6 +12,7 @@ use tidemark_types::{Claim, Committee, Epoch, FinalBatch, Genesis, Hash, Paged, 
 use super::Reduction;
 use super::count::count;
 use super::grouped::GroupedClaims;
+use super::trouble::Rule;
 use crate::Record;
 use crate::check::Authentic;
 
@@ -97,7 +98,7 @@ impl Remains {
             for first in BTreeSet::from([0, ignored]) {
                 let is_listed = |claim: &Claim| earlier[first..].iter().any(|it| it.lists(claim));
                 let claims = GroupedClaims::new(parcels, redeemed);
-                let contents = count(claims, header.epoch, header.results.count > 0, is_listed);
+                let contents = count(claims, header.epoch, Rule::of(header), is_listed);
                 let (results, entries) = (Paged::new(contents.results), contents.entries);
                 if (results.commitment(), entries.commitment()) == (header.results, header.entries)
                 {

@@ -36,6 +36,7 @@ fn reduce(
             hint: Default::default(),
             evidence: evidence.to_vec(),
             redeemed: Vec::new(),
+            cause: None,
         };
         Arc::new(digest.sign(&net.genesis, &net.validators[usize::from(owner)]))
     };
@@ -43,6 +44,7 @@ fn reduce(
         ledger: ledger.clone(),
         digests: (0..).zip(clocks).map(digest).collect(),
         parcels: (0..).zip(lanes).map(parcel).collect(),
+        registry: net.genesis.registry().clone(),
         order: ledger.schedule().into(),
     };
     let (batch, _) = reduction.run(&net.genesis);
@@ -330,7 +332,7 @@ fn however_the_parcels_were_numbered_the_count_is_the_plain_one() {
                 } = count(
                     GroupedClaims::new(agreed, &[]),
                     ledger.next_epoch(),
-                    true,
+                    Rule::Calm,
                     |it| ledger.lists_since_rescue(it),
                 );
                 let found = (entries.to_vec(), results, totals);
@@ -371,7 +373,12 @@ fn an_epoch_of_many_parts_is_counted_as_each_project_would_be_alone() {
             .map(|claim| Submission { claim, signature });
         let mut parcel = net.parcel_of(None, submissions.collect());
         parcel.number(&mut Catalogue::default());
-        count(GroupedClaims::new(&[parcel], &[]), epoch, true, is_listed)
+        count(
+            GroupedClaims::new(&[parcel], &[]),
+            epoch,
+            Rule::Calm,
+            is_listed,
+        )
     };
     let of_project = |project| claims.iter().filter(move |it| it.project.0 == project);
     let alone = Vec::from_iter((0..PROJECTS).map(|it| counted(of_project(it).copied().collect())));

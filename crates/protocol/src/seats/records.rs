@@ -88,10 +88,7 @@ impl SeatRecords {
             // A disk may still hold parcels from before an earlier rescue, which opened the epoch
             // afresh.
             let opened_in = genesis.lanes_of(terms.epoch).editions().committee.number;
-            let is_kept = |it: &mut Record| {
-                it.epoch() == Some(terms.epoch)
-                    && (it.lane().is_some() || matches!(it, Record::Attendance(..)))
-            };
+            let is_kept = |it: &mut Record| it.lane().is_some_and(|it| it.0 == terms.epoch);
             let ended = self.untaken.range_mut(opened_in..restart.era);
             let parcels = Vec::from_iter(ended.flat_map(|(_, it)| it.extract_if(.., is_kept)));
             let records = self.untaken.entry(terms.era()).or_default();

@@ -58,7 +58,7 @@ impl From<&Schedule> for Order {
     fn from(schedule: &Schedule) -> Self {
         Self {
             validators: schedule.order.clone(),
-            handicaps_ms: schedule.handicaps_ms.clone(),
+            handicaps_ms: schedule.clone().with_trouble(None).handicaps_ms,
         }
     }
 }

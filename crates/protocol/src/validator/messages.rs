@@ -37,12 +37,8 @@ impl Validator {
         let serving = self.is_serving();
         let cx = &mut self.cx;
         match message {
-            Message::Heartbeat(heartbeat) => {
-                if !heartbeat.is_on_trial {
-                    self.switch.note_upgraded(from);
-                }
-                self.on_heartbeat(from, *heartbeat)
-            }
+            Message::Heartbeat(heartbeat) => self.on_heartbeat(from, *heartbeat),
+            Message::Digest(it) if cx.tuning.is_on_trial && it.digest.cause.is_some() => {}
             Message::Recall(nonce) => {
                 // The answer may tell the peer that we have stored its new incarnation, so that
                 // must be written first.
@@ -112,6 +108,13 @@ impl Validator {
         // A peer drops most of what we send until it is serving, so we then send it again.
         if self.shared.peers.on_heartbeat(&self.cx, from, &heartbeat) {
             self.repeat_to(from);
+        }
+        let heard = self.shared.peers.heard(&self.cx);
+        (self.switch).hear(&self.cx, from, heartbeat.is_on_trial, heard);
+        for attended in heartbeat.attendance {
+            if let Some(open) = self.epochs.get_mut(&attended.epoch) {
+                open.on_attended(from, attended);
+            }
         }
         self.shared.queue.set_spare(from, heartbeat.spare_ms.into());
         let heeded = if self.is_serving() {

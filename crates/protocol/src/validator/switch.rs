@@ -1,9 +1,13 @@
-//! Decides when this validator may begin to say that it missed an epoch.
+//! Decides whether our digests may name a [cause of trouble](tidemark_types::Cause).
 //!
-//! Releases before `tidemark/9` ignore that word, and would compute another batch from the same
-//! digests. So we say it only once a quorum can no longer go back to such a release. Each quorum of
-//! signers then has an honest one that knows void epochs, and a void epoch always has an honest digest
-//! that says so. See journal/void-epochs.md.
+//! The last release cannot read such a digest, so no set of digests gives one batch there and another
+//! here. But a validator that has stored one cannot go back to that release. So one that is [on
+//! trial](crate::Tuning::is_on_trial) ignores them, and its own say only that it
+//! [missed](crate::Digest::is_missed) a troubled epoch.
+//!
+//! The others do the same while more than f peers are on trial, since their digests would be of no use.
+//! Once at most f of a quorum are on trial, more than f are not, and that ends every honest validator's trial.
+//! So liars cannot keep the old rule, in a new network or an upgraded one. See journal/troubled-epochs.md.
 
 use tidemark_types::{ValidatorId, ValidatorSet};
 
@@ -11,19 +15,35 @@ use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct Switch {
-    /// The peers that have said that they are not [on trial](crate::Tuning::is_on_trial).
-    upgraded: ValidatorSet,
-    /// Whether the write-ahead log shows that the switch was made before this start.
-    pub was_made: bool,
+    on_trial: ValidatorSet,
+    /// Whether more than f peers were on trial when we last heard a quorum.
+    is_held_back: bool,
 }
 
 impl Switch {
-    pub fn note_upgraded(&mut self, peer: ValidatorId) {
-        self.upgraded.insert(peer);
+    /// Notes what a heartbeat says. `heard` are the peers whose word is recent.
+    pub fn hear(
+        &mut self,
+        cx: &Context,
+        from: ValidatorId,
+        is_on_trial: bool,
+        heard: ValidatorSet,
+    ) {
+        self.on_trial.remove(from);
+        if is_on_trial {
+            self.on_trial.insert(from);
+        }
+        if heard.len() + 1 >= cx.committee().quorum() {
+            self.is_held_back = (self.on_trial & heard).len() > cx.committee().faults();
+        }
     }
 
     pub fn is_made(&self, cx: &Context) -> bool {
-        self.was_made
-            || !cx.tuning.is_on_trial && self.upgraded.len() + 1 >= cx.committee().quorum()
+        !cx.tuning.is_on_trial && !self.is_held_back
+    }
+
+    /// Whether we are on trial, though too few could go back with us to make a quorum.
+    pub fn is_left_behind(&self, cx: &Context, heard: ValidatorSet) -> bool {
+        cx.tuning.is_on_trial && (heard - self.on_trial).len() > cx.committee().faults()
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Either way the wall clock leaps ahead of the steady one. After a sleep the mesh's
 //! [clock](crate::clock) is behind for a while, and votes that are long overdue would seem timely. So
-//! nothing is packed from a leap until a quorum has answered a later ping, and their clocks show which it was.
+//! nothing is packed from a leap until a quorum has answered later pings, and their clocks show together which it was.
 
 use crate::clock::difference;
 use crate::machine::Now;
@@ -13,12 +13,14 @@ pub(super) struct Waking {
     /// How far the wall clock was ahead of the steady one when we last looked.
     wall_ms: Option<i64>,
     pub leap: Option<Leap>,
+    /// The steady time of the last leap. No reading of a clock from before it may be used.
+    pub leapt_at: u64,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Leap {
     /// The steady time at which we noticed it.
-    pub at: u64,
+    at: u64,
     /// The time of day by the mesh's clock at that moment.
     unix_ms: u64,
 }
@@ -32,7 +34,7 @@ impl Waking {
             && now.unix_ms > unix_ms.saturating_add(WRONG_CLOCK_MS);
         if has_leapt {
             let at = now.steady_ms;
-            self.leap = Some(Leap { at, unix_ms });
+            (self.leap, self.leapt_at) = (Some(Leap { at, unix_ms }), at);
         }
         has_leapt
     }

@@ -1,6 +1,7 @@
-//! Scripted runs that show which votes count after an outage, with slow agreements, and in an upgrade.
+//! Scripted runs that show which votes count after an outage, in an overload, with slow agreements, and in an upgrade.
 
 mod mesh;
 mod outages;
+mod overloads;
 mod slow_agreements;
 mod upgrades;

@@ -8,16 +8,18 @@ use std::sync::Arc;
 
 use tidemark_protocol::{
     Asked, Disk, Envelope, HistorySetup, Input, MachineStatus, MakeSeat, Message, Now, Packet,
-    ProcessSetup, Query, Record, Request, Seats, Server, ShellInput, Ticket, Tuning, VERSION,
+    ProcessSetup, Query, Record, Request, Seats, Server, ShellInput, Sign, Ticket, Tuning, VERSION,
     Validator, Writes,
 };
 use tidemark_types::{
-    Charter, Claim, Epoch, FinalBatch, Genesis, Hash, Limits, Listing, Member, News, ProjectId,
-    SecretKey, SubmitterId, ValidatorId, meter,
+    Cause, Charter, Claim, Epoch, FinalBatch, Genesis, Hash, Limits, Listing, Member, News,
+    ProjectId, SecretKey, SubmitterId, ValidatorId, meter,
 };
 
 const TICK_MS: u64 = 10;
 const SUBMITTERS: u8 = 8;
+pub const GOOD: Hash = Hash([1; 32]);
+pub const BAD: Hash = Hash([2; 32]);
 
 /// Given the time, the sender and the receiver, says when a message arrives, if it ever does.
 type Network = Box<dyn Fn(u64, (usize, usize), &Message) -> Option<u64>>;
@@ -29,6 +31,10 @@ pub struct Host {
     /// Its inputs, by the time at which they arrive.
     inbox: BTreeMap<u64, Vec<Input>>,
     is_on_trial: bool,
+    /// While this is set it takes no step, and its inputs wait.
+    pub is_paused: bool,
+    /// How far its wall clock is ahead.
+    pub skew_ms: i64,
     pub data: Data,
 }
 
@@ -92,6 +98,8 @@ impl Mesh {
             seats: None,
             inbox: BTreeMap::new(),
             is_on_trial: false,
+            is_paused: false,
+            skew_ms: 0,
             data: Data {
                 wal: vec![Record::first_start()],
                 ..Data::default()
@@ -113,8 +121,7 @@ impl Mesh {
     /// The same, but each validator's upgrade can still be taken back.
     pub fn on_trial(size: u8, epoch_ms: u32) -> Self {
         let mut mesh = Self::new(size, epoch_ms);
-        mesh.hosts.iter_mut().for_each(|it| it.is_on_trial = true);
-        mesh.start(0..size.into());
+        (0..size.into()).for_each(|it| mesh.put_on_trial(it));
         mesh
     }
 
@@ -147,34 +154,54 @@ impl Mesh {
         hosts.into_iter().for_each(|it| self.hosts[it].seats = None);
     }
 
+    pub fn put_on_trial(&mut self, host: usize) {
+        self.hosts[host].is_on_trial = true;
+        self.start([host]);
+    }
+
     pub fn complete_upgrade(&mut self, hosts: impl IntoIterator<Item = usize>) {
         for index in hosts {
-            let (now, host) = (self.now(), &mut self.hosts[index]);
+            let (now, host) = (self.now(index), &mut self.hosts[index]);
             host.is_on_trial = false;
             let seats = host.seats.as_mut().unwrap();
             seats.hear(now, ShellInput::UpgradeComplete);
         }
     }
 
+    pub fn show_strain(&mut self, host: usize, sign: Sign) {
+        let now = self.now(host);
+        let seats = self.hosts[host].seats.as_mut().unwrap();
+        seats.hear(now, ShellInput::Strained(sign, now.steady_ms));
+    }
+
     pub fn status(&self, host: usize) -> MachineStatus {
-        let status = self.hosts[host].seats.as_ref().unwrap().status(self.now());
+        let status = self.hosts[host]
+            .seats
+            .as_ref()
+            .unwrap()
+            .status(self.now(host));
         status.seat.unwrap().1
     }
 
-    fn now(&self) -> Now {
+    fn now(&self, host: usize) -> Now {
         Now {
-            unix_ms: self.now_ms,
+            unix_ms: self.now_ms.saturating_add_signed(self.hosts[host].skew_ms),
             steady_ms: self.now_ms - self.suspended_ms,
         }
     }
 
     /// Sends a validator one submitter's vote, and lets no time pass.
     pub fn vote(&mut self, host: usize, submitter: u32, epoch: u64) -> Claim {
+        self.vote_for(GOOD, host, submitter, epoch)
+    }
+
+    /// The same, for any hash.
+    pub fn vote_for(&mut self, hash: Hash, host: usize, submitter: u32, epoch: u64) -> Claim {
         let claim = Claim {
             project: ProjectId(0),
             epoch: Epoch(epoch),
             submitter: SubmitterId(submitter),
-            hash: Hash([1; 32]),
+            hash,
         };
         let request = Request {
             ticket: Ticket(self.votes.len() as u64),
@@ -184,7 +211,7 @@ impl Mesh {
             wait_ms: None,
         };
         self.votes.push((claim, false));
-        let now = self.now();
+        let now = self.now(host);
         let seats = self.hosts[host].seats.as_mut().unwrap();
         seats.submit(now, request);
         claim
@@ -213,6 +240,13 @@ impl Mesh {
         Some(batch.header().results.count > 0)
     }
 
+    /// An epoch's trouble, and the hash of its only project, as they are final at validator 0.
+    pub fn outcome(&self, epoch: u64) -> (Option<Cause>, Option<Hash>) {
+        let batch = &self.hosts[0].data.archive[&Epoch(epoch)];
+        let cause = batch.header().trouble().map(|it| it.cause);
+        (cause, batch.results.first().and_then(|it| it.hash))
+    }
+
     /// Runs until so many hundredths of an epoch have passed.
     pub fn run_to(&mut self, epoch: u64, percent: u64) {
         let epoch_ms = u64::from(self.genesis.charter().epoch_ms);
@@ -223,8 +257,12 @@ impl Mesh {
 
     pub fn tick(&mut self) {
         self.now_ms += TICK_MS;
-        let (now, mut mail) = (self.now(), Vec::new());
-        for (index, host) in self.hosts.iter_mut().enumerate() {
+        let mut mail = Vec::new();
+        for index in 0..self.hosts.len() {
+            let (now, host) = (self.now(index), &mut self.hosts[index]);
+            if host.is_paused {
+                continue;
+            }
             let later = host.inbox.split_off(&self.now_ms);
             let inputs = mem::replace(&mut host.inbox, later).into_values().flatten();
             let Some(seats) = &mut host.seats else {

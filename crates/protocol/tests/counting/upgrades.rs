@@ -1,19 +1,17 @@
-//! How a running network comes to have void epochs. A validator is on trial while its upgrade can be
-//! taken back to a release that has none.
+//! How a running network comes to have troubled epochs. A validator is on trial while its upgrade can be
+//! taken back to a release that has void epochs in their place.
 
 use tidemark_protocol::Record;
+use tidemark_types::Cause::Stopped;
 use tidemark_types::{Claim, Listing};
 
-use crate::mesh::Mesh;
+use crate::mesh::{GOOD, Mesh};
 use crate::outages::{EPOCH_MS, insist_after_an_outage};
 
-/// Whether a validator has stored anything of its own that the earlier release would not have.
+/// Whether a validator has stored anything that the earlier release cannot read.
 fn has_used_new_rules(mesh: &Mesh, host: usize) -> bool {
-    mesh.hosts[host].data.wal.iter().any(|it| match it {
-        Record::Attendance(..) => true,
-        Record::Digest(it) => it.digest.owner.index() == host && it.digest.is_missed(),
-        _ => false,
-    })
+    let mut records = mesh.hosts[host].data.wal.iter();
+    records.any(|it| matches!(it, Record::Digest(it) if it.digest.cause.is_some()))
 }
 
 /// Has the mesh miss nearly all of epoch 2, and sends a vote in the rest.
@@ -28,6 +26,11 @@ fn vote_at_the_end_of_an_outage(mesh: &mut Mesh) -> Claim {
     vote
 }
 
+fn assert_withheld(mesh: &Mesh, vote: Claim) {
+    assert_eq!(mesh.listing(vote), Some((vote.epoch.0, Listing::Counted)));
+    assert_eq!(mesh.outcome(vote.epoch.0), (Some(Stopped), None));
+}
+
 #[test]
 fn an_overdue_vote_is_late_on_trial_too_and_the_upgrade_can_still_be_taken_back() {
     let mut mesh = Mesh::on_trial(4, EPOCH_MS);
@@ -36,62 +39,72 @@ fn an_overdue_vote_is_late_on_trial_too_and_the_upgrade_can_still_be_taken_back(
     assert!((0..4).all(|it| !has_used_new_rules(&mesh, it)));
 }
 
-/// The two on trial and a liar could be a quorum under the earlier release.
 #[test]
-fn nobody_says_that_it_missed_an_epoch_until_a_quorum_cannot_go_back() {
-    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
-    mesh.complete_upgrade([0, 1]);
-    let vote = vote_at_the_end_of_an_outage(&mut mesh);
-    assert_eq!(mesh.listing(vote), Some((2, Listing::Counted)));
-    assert!((0..4).all(|it| !has_used_new_rules(&mesh, it)));
+fn an_outages_epoch_is_void_while_more_than_f_can_go_back() {
+    for settled in [0..0, 0..1] {
+        let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+        mesh.complete_upgrade(settled);
+        let vote = vote_at_the_end_of_an_outage(&mut mesh);
+        assert_eq!(mesh.listing(vote), Some((2, Listing::Late)));
+        assert_eq!(mesh.outcome(2), (None, None));
+        assert!((0..4).all(|it| !has_used_new_rules(&mesh, it)));
+    }
 }
 
 #[test]
-fn f_validators_that_stay_on_trial_keep_no_epoch_from_being_void() {
+fn a_trial_is_over_once_more_than_f_peers_have_ended_theirs() {
+    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+    for (settled, is_over) in [(0, false), (1, true)] {
+        mesh.complete_upgrade([settled]);
+        mesh.run_to(settled as u64, 50);
+        assert_eq!(mesh.status(3).is_left_on_trial, is_over);
+        assert!(!mesh.status(0).is_left_on_trial);
+    }
+}
+
+#[test]
+fn f_validators_that_stay_on_trial_store_no_cause_and_keep_no_epoch_from_having_one() {
     let mut mesh = Mesh::on_trial(4, EPOCH_MS);
     mesh.complete_upgrade(1..4);
     let vote = vote_at_the_end_of_an_outage(&mut mesh);
-    assert_eq!(mesh.listing(vote), Some((2, Listing::Late)));
+    assert_withheld(&mesh, vote);
     assert!(!has_used_new_rules(&mesh, 0));
 }
 
-/// Validator 0 says that it is on trial, as a liar could, and the others need it for their quorum.
+/// Validator 1 is never heard. Validator 3 says that it is on trial, as a liar could, until the others
+/// have sealed their digests.
 #[test]
-fn a_restart_does_not_bring_back_the_earlier_rules() {
-    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
-    mesh.complete_upgrade(1..4);
-    mesh.run_to(1, 50);
-    mesh.stop(1..4);
-    mesh.run_to(3, 50);
-    mesh.start(1..3);
-    mesh.run_to(6, 50);
-    mesh.stop(1..3);
-    mesh.run_to(7, 85);
-    mesh.start(1..3);
-    mesh.run_to(7, 95);
-    let vote = mesh.vote(0, 0, 7);
-    mesh.run_to(9, 0);
-    assert_eq!(mesh.listing(vote), Some((7, Listing::Late)));
+fn a_liar_in_a_bare_quorum_cannot_keep_the_earlier_rules_even_across_a_restart() {
+    let mut mesh = Mesh::new(4, EPOCH_MS);
+    mesh.stop([1]);
+    mesh.put_on_trial(3);
+    mesh.run_to(1, 5);
+    let vote = mesh.vote(3, 0, 1);
+    mesh.run_to(1, 10);
+    mesh.stop(0..4);
+    mesh.run_to(2, 50);
+    mesh.start([0, 2, 3]);
+    mesh.run_to(3, 0);
+    mesh.complete_upgrade([3]);
+    mesh.run_to(4, 0);
+    assert_withheld(&mesh, vote);
 }
 
+/// Every upgrade begins with such a restart.
 #[test]
-fn votes_that_were_taken_before_an_upgrade_was_complete_count_after_a_power_cut() {
+fn votes_count_in_the_epoch_in_which_the_programs_change() {
     let mut mesh = Mesh::on_trial(4, EPOCH_MS);
     mesh.run_to(1, 5);
     let vote = mesh.vote(0, 0, 1);
     mesh.run_to(1, 10);
     mesh.start(0..4);
-    mesh.complete_upgrade(0..4);
-    mesh.run_to(1, 20);
-    mesh.stop(0..4);
     mesh.run_to(3, 0);
-    mesh.start(0..4);
-    mesh.run_to(4, 0);
     assert_eq!(mesh.listing(vote), Some((1, Listing::Counted)));
+    assert_eq!(mesh.outcome(1), (None, Some(GOOD)));
 }
 
 #[test]
-fn epochs_can_be_void_from_the_moment_that_a_running_network_completes_its_upgrade() {
+fn epochs_can_be_troubled_from_the_moment_that_a_running_network_completes_its_upgrade() {
     let mut mesh = Mesh::on_trial(4, EPOCH_MS);
     mesh.run_to(0, 50);
     let before = mesh.vote(0, 0, 0);
@@ -99,5 +112,5 @@ fn epochs_can_be_void_from_the_moment_that_a_running_network_completes_its_upgra
     mesh.complete_upgrade(0..4);
     let after = vote_at_the_end_of_an_outage(&mut mesh);
     assert_eq!(mesh.listing(before), Some((0, Listing::Counted)));
-    assert_eq!(mesh.listing(after), Some((2, Listing::Late)));
+    assert_withheld(&mesh, after);
 }

@@ -143,6 +143,7 @@ pub(super) fn blank(kit: &Kit, epoch: Epoch) -> Digest {
         proposal: None,
         handover: None,
         redeemed: Vec::new(),
+        cause: None,
     }
 }
 

@@ -28,7 +28,7 @@ fn backdater() -> Role {
 fn a_liar_that_backdates_votes_decides_no_epoch_of_an_outage_and_voids_no_other() {
     let sweep = sweep(0..40, all_cores(), 1, |seed| outage(seed, backdater()));
     assert!(sweep.failures.is_empty(), "\n{sweep}");
-    assert!(sweep.marks.contains_key(&Mark::EpochMissed));
+    assert!(sweep.marks.contains_key(&Mark::EpochTroubled));
 }
 
 /// Every machine fails just before epoch 1, for which some votes came early. Those that lose their
@@ -53,7 +53,7 @@ fn validators_whose_upgrade_can_be_taken_back_void_no_epoch() {
     let mut scenario = outage(0, backdater());
     scenario.tuning.is_on_trial = true;
     let outcome = scenario.run();
-    assert_eq!(outcome.marks.get(&Mark::EpochMissed), None);
+    assert_eq!(outcome.marks.get(&Mark::EpochTroubled), None);
     let mut rules = Vec::from_iter(outcome.failures.iter().map(|it| it.rule));
     rules.dedup();
     assert_eq!(rules, [Rule::Audit(Kind::ResultWithoutQuorum)]);

@@ -165,7 +165,7 @@ async fn an_upgraded_folder_has_the_new_label_and_the_archives_that_go_with_it(r
         (
             "ash",
             "ash/data",
-            "validator 6",
+            "validator 7",
             "amendments batches checks handovers patches refills",
         ),
         (

@@ -16,7 +16,7 @@ use tidemark_types::api::{State, Status};
 use tidemark_types::{Epoch, Hash, ProjectId, Receipt, ValidatorId, ValidatorSet};
 use tokio::time::{sleep, timeout};
 
-pub const NEXT_PEER_FORMAT: &str = "tidemark/X";
+pub const NEXT_PEER_FORMAT: &str = "tidemark/XX";
 pub const NEXT_FORMAT: &str = "validator X";
 /// What turns this release into the next. Each pair must be of one length.
 const NEXT: [(&str, &str); 3] = [
@@ -70,7 +70,7 @@ impl Stage {
         derive(
             &self.folder,
             "third",
-            &[(PEER_FORMAT, "tidemark/Y"), NEXT[1], NEXT[2]],
+            &[(PEER_FORMAT, "tidemark/YY"), NEXT[1], NEXT[2]],
         );
     }
 

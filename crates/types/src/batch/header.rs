@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::compact::{self, MOST_ENTRY_BYTES};
-use super::{Commitment, Entries, Entry, ProjectResult, RangeProof};
+use super::{Commitment, Entries, Entry, ProjectResult, RangeProof, Trouble};
 use crate::{
     Claim, Committee, Council, Domain, Editions, Epoch, Genesis, Hash, Invalid, Membership,
     ProjectId, Quorum, Signature, ValidatorId, ValidatorSet, data, encode,
@@ -41,7 +41,7 @@ data! {
         pub late: u32,
         /// Entries listed as in conflict.
         pub conflict: u32,
-        /// Results with no strict majority.
+        /// Results with no hash: they have no strict majority, or it is withheld.
         pub no_consensus: u32,
     }
 
@@ -57,7 +57,8 @@ data! {
         /// Every validator, in the order in which the next agreement prefers their proposals.
         pub order: Vec<ValidatorId>,
         /// For each validator, the longest lag of its recent epochs as the favourite, which is the
-        /// first in `order`. A validator with a long lag is moved down the order.
+        /// first in `order`. A validator with a long lag is moved down the order. If the epoch was
+        /// troubled, four more numbers follow: the cause, the keys, the voters and the whole voters.
         pub handicaps_ms: Vec<u32>,
         /// The lanes that are barred because they forked, in order of validator.
         pub bars: Vec<Bar>,
@@ -132,6 +133,11 @@ impl BatchHeader {
     /// Whether the mesh skipped this epoch, after an outage.
     pub fn is_gap(&self) -> bool {
         self.digests.is_empty()
+    }
+
+    /// Why the epoch may have lost votes, and how many, if it may have.
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.schedule.trouble()
     }
 
     /// Checks that `results` are all of this batch's results.

@@ -10,6 +10,7 @@ mod index;
 mod paged;
 mod parts;
 mod rows;
+mod trouble;
 
 use std::io;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub use index::ReadPart;
 pub(crate) use index::prove_from_record;
 pub use paged::{Commitment, PAGE, Page, Paged, RangeProof};
 pub use rows::{Entry, Listing, ProjectResult};
+pub use trouble::{Cause, Trouble};
 
 use crate::{Claim, Epoch, Genesis, Invalid, ProjectId, Quorum};
 

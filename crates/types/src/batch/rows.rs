@@ -31,7 +31,8 @@ data! {
     pub struct ProjectResult {
         /// The project.
         pub project: ProjectId,
-        /// The hash that a strict majority backed, or none for no-consensus.
+        /// The hash that a strict majority backed. It is none for no-consensus, and if a troubled
+        /// epoch withholds the hash.
         pub hash: Option<Hash>,
         /// How many submitters backed the hash with the most votes.
         pub backers: u32,
@@ -54,6 +55,11 @@ impl ProjectResult {
             backers: 0,
             submitters: 0,
         }
+    }
+
+    /// Whether most of the counted submitters back one hash, but too many votes may be missing to publish it.
+    pub fn is_withheld(&self) -> bool {
+        self.hash.is_none() && self.backers > self.submitters / 2
     }
 
     /// Whether a hash won, with at least this many backers.

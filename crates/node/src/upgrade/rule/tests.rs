@@ -8,6 +8,7 @@ use crate::upgrade::contact::Reach::{self, All, Few, Quorum};
 pub const EPOCH: u64 = 12_000;
 /// An eighth into epoch 10.
 pub const SWITCH: u64 = 121_500;
+const AFTER_A_LONG_TRIAL: (u64, Step) = (60 * EPOCH, Step::Adopt);
 
 fn program(version: &str, formats: &str) -> Program {
     let release = Release {
@@ -205,15 +206,18 @@ fn only_three_batches_from_after_it_linked_with_everyone_settle_the_matter() {
 }
 
 #[test]
-fn with_a_mere_quorum_it_stays_for_good_and_restarts_with_that_program() {
-    for (me, from, stage) in [(new(), 0, None), (old(), 1, Some(UpgradeStage::WentBack))] {
+fn with_a_mere_quorum_it_stays_and_restarts_with_that_program_and_the_next_one_settles_at_last() {
+    for (me, from, stage, end) in [
+        (new(), 0, None, Some(AFTER_A_LONG_TRIAL)),
+        (old(), 1, Some(UpgradeStage::WentBack), None),
+    ] {
         let (mut programs, from) = (ready(), SWITCH + from * EPOCH);
         assert_eq!(
             run(&mut programs, me.clone(), from, |ms| Some((
                 Quorum,
                 ms / EPOCH
             ))),
-            None
+            end
         );
         assert_eq!(programs.status(&me.release).map(|it| it.stage), stage);
         for epoch in 200..206 {
@@ -292,7 +296,20 @@ fn a_quorum_that_falters_neither_sends_it_back_at_once_nor_holds_it_longer() {
 #[test]
 fn batches_keep_it_although_its_quorum_falters_at_each() {
     let sees = |ms| Some((if ms % EPOCH < 1_000 { Few } else { Quorum }, ms / EPOCH));
-    assert_eq!(run(&mut ready(), new(), SWITCH, sees), None);
+    assert_eq!(
+        run(&mut ready(), new(), SWITCH, sees),
+        Some(AFTER_A_LONG_TRIAL)
+    );
+}
+
+#[test]
+fn the_next_program_settles_at_once_if_more_than_f_peers_have() {
+    let mut contact = Contact::new(false, SWITCH);
+    contact.note(look(SWITCH, Few, 10));
+    let step = |contact| decide(&ready(), &new().release, SWITCH, contact);
+    assert_eq!(step(contact), Step::Stay);
+    contact.is_left_on_trial = true;
+    assert_eq!(step(contact), Step::Adopt);
 }
 
 #[test]

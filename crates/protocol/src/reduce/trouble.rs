@@ -1,0 +1,70 @@
+//! Decides from the agreed digests by which rule an epoch is counted.
+
+use tidemark_types::{BatchHeader, Cause, Claim, Committee, Trouble};
+
+use super::Reduction;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Rule {
+    /// Every majority stands.
+    Calm,
+    /// Only those stand that the missing votes are unlikely to overturn.
+    Troubled(Trouble),
+    /// Every claim is late, and there are no results. The last release counts an outage's epoch so, and so
+    /// must this one while [upgrades](crate::Tuning::is_on_trial) can be taken back.
+    Void,
+}
+
+impl Rule {
+    /// The epoch has the (f + 1)-th least of the causes that its digests name. Those are a quorum's, so
+    /// one honest digest names no worse a cause, and one no better.
+    pub fn agreed(reduction: &Reduction, committee: Committee, redeemed: &[Claim]) -> Self {
+        let digests = || reduction.digests.iter().map(|it| &it.digest);
+        let causes = digests().map(|it| it.cause.max(it.is_missed().then_some(Cause::Stopped)));
+        let mut causes = Vec::from_iter(causes);
+        causes.sort_unstable();
+        match causes[committee.faults()] {
+            None => Self::Calm,
+            Some(_) if digests().all(|it| it.cause.is_none()) => Self::Void,
+            Some(cause) => Self::Troubled(turnout(reduction, cause, redeemed)),
+        }
+    }
+
+    /// The rule by which a final batch was counted. One without results may as well have been void.
+    pub fn of(header: &BatchHeader) -> Self {
+        match header.trouble() {
+            Some(trouble) => Self::Troubled(trouble),
+            None if header.results.count == 0 => Self::Void,
+            None => Self::Calm,
+        }
+    }
+
+    pub fn trouble(self) -> Option<Trouble> {
+        match self {
+            Self::Troubled(trouble) => Some(trouble),
+            Self::Calm | Self::Void => None,
+        }
+    }
+}
+
+fn turnout(reduction: &Reduction, cause: Cause, redeemed: &[Claim]) -> Trouble {
+    let epoch = reduction.ledger.next_epoch();
+    let parcels = reduction.parcels.iter();
+    let bundles = parcels.flat_map(|it| it.submissions.bundles());
+    let timely = bundles.filter(|it| it.snapshots().any(|it| it.epoch == epoch));
+    let redeemed = redeemed.iter().filter(|it| it.epoch == epoch);
+    let requests = (timely.map(|it| (it.submitter(), Some(it.signature()))))
+        .chain(redeemed.map(|it| (it.submitter, None)));
+    // Each voter's signature, unless it has several.
+    let mut voters = foldhash::HashMap::default();
+    for (submitter, signature) in requests {
+        let only = voters.entry(submitter).or_insert(signature);
+        *only = only.filter(|_| *only == signature);
+    }
+    Trouble {
+        cause,
+        keys: reduction.registry.key_count(),
+        voters: voters.len() as u32,
+        whole: voters.values().flatten().count() as u32,
+    }
+}

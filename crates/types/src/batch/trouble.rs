@@ -1,0 +1,150 @@
+//! Which results stand in an epoch that may have lost votes.
+//!
+//! In an outage or an overload only some votes get through, and their majority need not be that of all the
+//! votes that were sent. Nobody can count what never arrived, but only registered keys can vote. So the
+//! keys that are absent show how much may be missing, and a hash stands only if its lead is too large
+//! for that to explain. journal/troubled-epochs.md has the alternatives.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Schedule;
+
+/// A lead must be this many standard deviations above what random losses would make of a tie.
+const DEVIATIONS: u128 = 3;
+
+/// Why an epoch may have lost votes. The worse cause is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Cause {
+    /// The validators were short of room, or had an outage that was over well before the cutoff.
+    Strained,
+    /// No quorum could take votes in the epoch's last quarter, or close the epoch in time.
+    Stopped,
+}
+
+/// What the header of a *troubled* epoch says, so that anyone can recount its results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trouble {
+    /// What went wrong.
+    pub cause: Cause,
+    /// How many submitters have a key in the epoch's registry.
+    pub keys: u32,
+    /// How many of them have a vote for this epoch in its batch.
+    pub voters: u32,
+    /// How many of those sent all such votes under one signature. A key that sends several requests may
+    /// have lost another, so only these are taken to have lost nothing.
+    pub whole: u32,
+}
+
+impl Trouble {
+    /// Whether a hash is published that so many of a project's counted submitters back.
+    pub fn lets_stand(self, backers: u32, submitters: u32) -> bool {
+        let [backers, submitters, keys, voters, whole] =
+            [backers, submitters, self.keys, self.voters, self.whole].map(u128::from);
+        let Some(margin) = (2 * backers).checked_sub(submitters + 1) else {
+            return false;
+        };
+        // The few votes that get through an outage are the early ones, or the liars' choice.
+        let is_sample = self.cause == Cause::Strained || 2 * voters > keys;
+        let doubt = DEVIATIONS.pow(2) * submitters * keys.saturating_sub(whole);
+        2 * backers > keys || is_sample && margin.pow(2) * keys > doubt
+    }
+}
+
+/// The trouble follows the validators' handicaps, where every release's readers accept more numbers.
+impl Schedule {
+    /// The trouble of the epoch in whose header this is, if it had any.
+    pub fn trouble(&self) -> Option<Trouble> {
+        let &[cause, keys, voters, whole] = self.handicaps_ms.get(self.order.len()..)? else {
+            return None;
+        };
+        Some(Trouble {
+            cause: if cause == 1 {
+                Cause::Strained
+            } else {
+                Cause::Stopped
+            },
+            keys,
+            voters,
+            whole,
+        })
+    }
+
+    /// The same schedule, for the header of an epoch that had this trouble, or none.
+    #[must_use]
+    pub fn with_trouble(mut self, trouble: Option<Trouble>) -> Self {
+        self.handicaps_ms.truncate(self.order.len());
+        let numbers = |it: Trouble| [it.cause as u32 + 1, it.keys, it.voters, it.whole];
+        self.handicaps_ms
+            .extend(trouble.into_iter().flat_map(numbers));
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::Cause::{Stopped, Strained};
+    use super::*;
+    use crate::ValidatorId;
+
+    fn among_1000(cause: Cause, voters: u32, whole: u32) -> Trouble {
+        let keys = 1000;
+        Trouble {
+            cause,
+            keys,
+            voters,
+            whole,
+        }
+    }
+
+    fn fewest_unanimous(trouble: Trouble) -> u32 {
+        (1..).find(|it| trouble.lets_stand(*it, *it)).unwrap()
+    }
+
+    #[test]
+    fn the_more_keys_may_have_lost_votes_the_more_backers_a_hash_needs() {
+        for (voters, whole, fewest) in
+            [(1000, 1000, 2), (970, 970, 2), (270, 270, 9), (1000, 0, 11)]
+        {
+            let trouble = among_1000(Strained, voters, whole);
+            assert_eq!(fewest_unanimous(trouble), fewest, "{trouble:?}");
+        }
+    }
+
+    #[test]
+    fn an_outage_gives_no_result_unless_most_keys_voted() {
+        assert!(!among_1000(Stopped, 500, 500).lets_stand(500, 500));
+        assert_eq!(fewest_unanimous(among_1000(Stopped, 501, 501)), 7);
+    }
+
+    #[test]
+    fn most_of_all_the_keys_are_proof_and_no_majority_never_stands() {
+        let trouble = among_1000(Stopped, 1000, 0);
+        assert!(trouble.lets_stand(501, 1000));
+        assert!(!trouble.lets_stand(500, 999));
+        assert!(!among_1000(Strained, 1000, 1000).lets_stand(400, 800));
+        assert!(!trouble.lets_stand(0, u32::MAX) && trouble.lets_stand(u32::MAX, u32::MAX));
+    }
+
+    #[test]
+    fn any_trouble_can_be_put_in_a_schedule_and_taken_out_again() {
+        let mut random = StdRng::seed_from_u64(1);
+        for size in 4..=100 {
+            let calm = Schedule {
+                agreements: 0,
+                floor: Default::default(),
+                open: Vec::new(),
+                order: (0..size).map(ValidatorId).collect(),
+                handicaps_ms: (0..size).map(|_| random.random()).collect(),
+                bars: Vec::new(),
+            };
+            let cause = [Strained, Stopped][usize::from(size % 2)];
+            let trouble = Some(among_1000(cause, random.random(), random.random()));
+            let troubled = calm.clone().with_trouble(trouble);
+            assert_eq!((calm.trouble(), troubled.trouble()), (None, trouble));
+            assert_eq!(troubled.with_trouble(None), calm);
+        }
+    }
+}
