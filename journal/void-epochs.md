@@ -1,5 +1,7 @@
 # Overdue votes and void epochs
 
+[Troubled epochs](troubled-epochs.md) have since replaced attendance, void epochs and their switch. The rules for overdue votes and for looking ahead stand.
+
 ## The problem
 
 Only three epochs are open at a time. When a quorum returns from an outage, the stalled batches open epochs that have already ended, each for a few

@@ -1,0 +1,16 @@
+# A result came from only some of the votes
+
+The mesh counted whichever votes had got through, or none although all had. [troubled-epochs.md](../../troubled-epochs.md) has the design that replaced that.
+
+These are fixed. [The index](../../README.md#open-bugs) lists the others.
+
+| bug | found by |
+|---|---|
+| [One early vote decided a project if an outage began after the epoch's first quarter](early-vote-decides.md) | an independent test of the core |
+| [An overload gave projects the hash of a minority](overload-elects-the-minority.md) | an independent test of the core |
+| [Liars that withheld their acks chose who voted](withheld-acks-choose-the-voters.md) | an independent test of the core |
+| [Votes that were signed 30 s after the cutoff overturned a result](late-lane-flips-a-result.md) | an independent test of the core |
+| [One liar could keep void epochs off, in a new network too](liar-keeps-the-old-rule.md) | an independent test of the core |
+| [Votes with timely receipts were listed as late](timely-votes-are-called-late.md) | an independent test of the core |
+| [An idle mesh with epochs of 150 ms refused half of its votes](short-epochs-refuse-votes.md) | an independent test of the core |
+| [Overdue votes counted after the machines had slept, if they woke unevenly](uneven-waking-takes-overdue-votes.md) | an independent test of the core |
