@@ -7,7 +7,7 @@
 //! |---|---|
 //! | 1, one batch an epoch | `chain` |
 //! | 2, a receipt is honoured | `listing` |
-//! | 3, counted once, by strict majority | `listing`, `tally`, `timeliness` |
+//! | 3, counted once, by strict majority | `listing`, `tally`, `timeliness`, `trouble`, `turnout` |
 //! | 4, in order and for good | `chain` |
 //! | 5, pauses without a quorum and resumes with one | `outage` |
 
@@ -25,6 +25,7 @@ mod tally;
 mod tests;
 mod timeline;
 mod timeliness;
+mod trouble;
 mod turnout;
 mod violation;
 
@@ -47,7 +48,8 @@ pub fn violations(record: &RunRecord) -> Vec<Violation> {
     chain::check(record, &timeline, &mut findings);
     tally::check(record, &mut findings);
     outage::check_batches(record, &timeline, &mut findings);
-    timeliness::check_epochs(record, &timeline, &mut findings);
+    trouble::check(record, &timeline, &mut findings);
+    turnout::check(record, &mut findings);
     let is_cutoff_certain = timeliness::is_cutoff_certain(record);
     let listings = listing::Rules::new(record);
     history::for_each(record, |history| {

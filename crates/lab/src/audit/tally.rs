@@ -1,11 +1,11 @@
-//! Checks promise 3 for one batch, by recounting each project's majority from the entries alone.
+//! Checks promise 3 for one batch, by recounting each project's majority from its entries and header.
 
 use std::collections::BTreeMap;
 
 use tidemark_types::{Claim, Entry, Epoch, Hash, Listing, ProjectId, ProjectResult};
 
 use super::history::Named;
-use super::timeliness::is_void;
+use super::trouble::{StatedTrouble, is_void};
 use super::{Findings, Kind};
 use crate::record::RunRecord;
 
@@ -15,19 +15,22 @@ pub(super) fn check(record: &RunRecord, findings: &mut Findings) {
             continue;
         };
         let epoch = batch.header.epoch;
-        // It has nothing to count, and `timeliness` checks that it had a cause.
-        if is_void(batch) {
+        // It has nothing to count, and `trouble` checks that it had a cause.
+        if !record.conditions.is_new_network && is_void(batch) {
             continue;
         }
         check_late_marks(epoch, entries, findings);
 
         let mut on_time: Vec<_> = entries.iter().filter(|e| e.claim.epoch == epoch).collect();
         on_time.sort_by_key(|entry| (entry.claim.project, entry.claim.submitter));
+        let trouble = StatedTrouble::of(&batch.header);
         let counted: Vec<_> = on_time
             .chunk_by(|a, b| a.claim.project == b.claim.project)
             .map(|entries| {
                 check_conflict_marks(entries, findings);
-                majority(&Vec::from_iter(entries.iter().map(|it| &it.claim)))
+                let result = majority(&Vec::from_iter(entries.iter().map(|it| &it.claim)));
+                let hash = (result.hash).filter(|_| trouble.is_none_or(|it| it.publishes(&result)));
+                ProjectResult { hash, ..result }
             })
             .collect();
         compare(epoch, &batch.results, &counted, findings);

@@ -8,10 +8,14 @@ use std::collections::BTreeMap;
 use std::iter::Sum;
 
 use serde::Serialize;
-use tidemark_types::{Claim, Epoch, Genesis, Hash, Listing, ProjectResult, RefusalCode};
+use tidemark_types::{Epoch, Genesis, Hash, Listing, ProjectResult, RefusalCode};
 
-use super::tally;
+use super::trouble::StatedTrouble;
+use super::{Findings, Kind, tally};
 use crate::record::{RecordedBatch, RunRecord, SendOutcome, Sent};
+
+/// A client needs this long to get past f validators that ignore it, however short the epochs are.
+const FAILOVER_MS: u64 = 3_000;
 
 /// How the results of some batches compare with their full turnout. Each counts projects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -38,19 +42,19 @@ impl Sum for ResultFigures {
 }
 
 /// One project in one epoch.
-pub(super) struct Comparison {
+struct Comparison {
     /// The hash that the batch gives.
-    pub stated: Option<Hash>,
+    stated: Option<Hash>,
     /// The result of the full turnout.
-    pub due: ProjectResult,
+    due: ProjectResult,
 }
 
 impl Comparison {
-    pub(super) fn is_wrong(&self) -> bool {
+    fn is_wrong(&self) -> bool {
         self.stated.is_some() && self.stated != self.due.hash
     }
 
-    pub(super) fn is_tie(&self) -> bool {
+    fn is_tie(&self) -> bool {
         2 * self.due.backers == self.due.submitters
     }
 
@@ -66,7 +70,7 @@ impl Comparison {
 
 /// The figures of each measured epoch whose entries are in the record.
 pub(super) fn by_epoch(record: &RunRecord) -> BTreeMap<Epoch, ResultFigures> {
-    compare(record)
+    compare(record, |_| 0)
         .filter(|(batch, _)| record.measured.contains(&batch.header.epoch))
         .map(|(batch, projects)| {
             let figures = projects.iter().map(Comparison::figures).sum();
@@ -75,19 +79,45 @@ pub(super) fn by_epoch(record: &RunRecord) -> BTreeMap<Epoch, ResultFigures> {
         .collect()
 }
 
-/// Each batch whose entries are in the record, with every project of its full turnout.
-pub(super) fn compare(
+/// A troubled epoch goes by how large a lead is, so it may by chance give a hash in an exact tie. The
+/// figures count those, and every other wrong hash is a violation.
+pub(super) fn check(record: &RunRecord, findings: &mut Findings) {
+    let is_troubled = |batch: &RecordedBatch| StatedTrouble::of(&batch.header).is_some();
+    let least_ms = |batch: &RecordedBatch| if is_troubled(batch) { 0 } else { FAILOVER_MS };
+    for (batch, projects) in compare(record, least_ms) {
+        for project in projects.iter().filter(|it| it.is_wrong()) {
+            if !(project.is_tie() && is_troubled(batch)) {
+                let (epoch, Comparison { stated, due }) = (batch.header.epoch, project);
+                findings.add(
+                    Kind::MinorityResult,
+                    format_args!(
+                        "batch {epoch} gives {stated:?}, but all that was sent gives {due:?}"
+                    ),
+                );
+            }
+        }
+    }
+}
+
+/// Each batch whose entries are in the record, with every project of its full turnout. A vote that a batch
+/// lacks is left out unless it was sent `least_ms` or more before the cutoff.
+fn compare(
     record: &RunRecord,
+    least_ms: impl Fn(&RecordedBatch) -> u64,
 ) -> impl Iterator<Item = (&RecordedBatch, Vec<Comparison>)> {
-    let mut sent = BTreeMap::<Epoch, Vec<&Claim>>::new();
-    for send in (record.sends.iter()).filter(|it| should_count(&record.genesis, it)) {
-        sent.entry(send.claim.epoch).or_default().push(&send.claim);
+    let genesis = &record.genesis;
+    let mut sends = BTreeMap::<Epoch, Vec<&Sent>>::new();
+    for sent in record.sends.iter().filter(|it| is_honest(genesis, it)) {
+        sends.entry(sent.claim.epoch).or_default().push(sent);
     }
     record.batches.iter().filter_map(move |batch| {
         let epoch = batch.header.epoch;
         let entries = batch.entries.as_ref()?.iter();
         let counted = entries.filter(|it| it.claim.epoch == epoch && it.listing != Listing::Late);
-        let mut votes = sent.remove(&epoch).unwrap_or_default();
+        let ample_ms = least_ms(batch).max((genesis.charter().epoch_ms / 4).into());
+        let sends = sends.remove(&epoch).unwrap_or_default().into_iter();
+        let timely = sends.filter(|it| left_ms(it) + ample_ms <= genesis.cutoff_ms(epoch));
+        let mut votes = Vec::from_iter(timely.map(|it| &it.claim));
         votes.extend(counted.map(|it| &it.claim));
         votes.sort_unstable();
         let stated: BTreeMap<_, _> =
@@ -101,28 +131,21 @@ pub(super) fn compare(
     })
 }
 
-/// Whether an honest client sent this with time to fail over. It goes by when the load really sent
-/// it, since the mesh cannot count a vote that the load was still holding.
-fn should_count(genesis: &Genesis, sent: &Sent) -> bool {
-    let epoch = sent.claim.epoch;
-    let sent_ms = sent.at_ms + u64::from(sent.lateness_us / 1000);
-    let is_at_fault = match sent.outcome {
-        SendOutcome::Receipt { .. } | SendOutcome::Unanswered => false,
-        SendOutcome::Refused(code) => match code {
-            RefusalCode::TooEarly => sent_ms < genesis.start_ms(epoch),
-            RefusalCode::Malformed
-            | RefusalCode::TooLarge
-            | RefusalCode::BadSignature
-            | RefusalCode::UnknownSubmitter
-            | RefusalCode::UnknownProject
-            | RefusalCode::OverQuota
-            | RefusalCode::Revoked
-            | RefusalCode::Retired
-            | RefusalCode::NotAssigned
-            | RefusalCode::Unbundle => true,
-            _ => false,
-        },
-    };
-    let ample_ms = u64::from(genesis.charter().epoch_ms / 4);
-    !sent.forged && !is_at_fault && sent_ms + ample_ms <= genesis.cutoff_ms(epoch)
+/// When the load really sent it. The mesh cannot count a vote that the load is still holding.
+fn left_ms(sent: &Sent) -> u64 {
+    sent.at_ms + u64::from(sent.lateness_us / 1000)
+}
+
+/// Whether it was neither forged nor refused through its client's own fault.
+fn is_honest(genesis: &Genesis, sent: &Sent) -> bool {
+    use RefusalCode::*;
+    match sent.outcome {
+        _ if sent.forged => false,
+        SendOutcome::Refused(TooEarly) => left_ms(sent) >= genesis.start_ms(sent.claim.epoch),
+        SendOutcome::Refused(
+            Malformed | TooLarge | BadSignature | UnknownSubmitter | UnknownProject | OverQuota
+            | Revoked | Retired | NotAssigned | Unbundle,
+        ) => false,
+        _ => true,
+    }
 }

@@ -41,11 +41,19 @@ pub enum Kind {
     WrongConflictMark,
     /// A project's result or its counts are not what the entries add up to.
     WrongResult,
-    /// A vote counted, though it was first sent well after its cutoff and no validator lied.
+    /// A project has a hash that the votes that were sent in time do not give.
+    MinorityResult,
+    /// The numbers in a troubled header do not fit its entries or the registry.
+    WrongTrouble,
+    /// A vote counted, though it was first sent well after its cutoff.
     OverdueCounted,
-    /// An epoch has results, though no quorum was reachable at any time in it.
+    /// An epoch has a hash, though no quorum was reachable at any time in it.
     ResultWithoutQuorum,
-    /// An epoch is void, though it opened in time and at most f validators were faulty.
+    /// An epoch had an outage, and its header states no trouble.
+    OutageUnnoticed,
+    /// A healthy epoch withholds a result.
+    WithheldWithoutCause,
+    /// A healthy epoch is void.
     VoidWithoutCause,
     /// The anchor log skipped or repeated an epoch, or a batch does not link to the one before.
     OutOfOrder,
@@ -75,6 +83,10 @@ impl Kind {
             | Self::NeverSent
             | Self::WrongConflictMark
             | Self::WrongResult
+            | Self::MinorityResult
+            | Self::WrongTrouble
+            | Self::OutageUnnoticed
+            | Self::WithheldWithoutCause
             | Self::OverdueCounted
             | Self::ResultWithoutQuorum
             | Self::VoidWithoutCause => 3,

@@ -141,6 +141,7 @@ async fn run(args: &Args, uplinks: Option<Uplinks>) -> Result<BenchReport> {
             .map(|i| SubmitterId(spec.submitters + i))
             .collect(),
         clock_skew_ms: 0,
+        is_new_network: true,
     };
     conditions.save(&record_dir)?;
     let mut failures = mesh.deaths();

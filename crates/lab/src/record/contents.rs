@@ -237,4 +237,7 @@ pub struct RunConditions {
     pub other_submitters: Vec<SubmitterId>,
     /// How far an honest validator's clock may have been ahead of the record's.
     pub clock_skew_ms: u64,
+    /// Whether this release founded the mesh. Otherwise some batches may have been counted by an earlier
+    /// release's rule, which states no trouble and may void an epoch.
+    pub is_new_network: bool,
 }

@@ -4,6 +4,7 @@
 mod figures;
 mod outages;
 mod timeliness;
+mod trouble;
 mod turnout;
 mod violations;
 

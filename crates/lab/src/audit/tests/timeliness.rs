@@ -28,12 +28,17 @@ fn a_vote_that_counts_is_caught_if_it_was_sent_over_a_second_after_its_cutoff() 
 }
 
 #[test]
-fn but_not_if_a_liar_may_have_backdated_it() {
-    let kinds = found(|record| {
-        send_late(record, 1001);
-        record.conditions.liars = ValidatorSet::of(ValidatorId(2));
-    });
-    assert_eq!(kinds, []);
+fn among_liars_too_unless_its_project_gets_no_hash() {
+    let found_among_liars = |project| {
+        found(|record| {
+            let mut sends = record.sends.iter_mut();
+            let sent = sends.find(|it| it.claim == claim(3, project, 0, RED));
+            sent.unwrap().at_ms = at(4, 1001);
+            record.conditions.liars = ValidatorSet::of(ValidatorId(2));
+        })
+    };
+    assert_eq!(found_among_liars(0), [Kind::OverdueCounted]);
+    assert_eq!(found_among_liars(1), []);
 }
 
 #[test]
@@ -76,6 +81,15 @@ fn an_epoch_that_is_void_only_in_part_is_caught() {
     let kinds = found(|record| {
         make_void(record, 3);
         entries(record, 3)[0].listing = Listing::Counted;
+    });
+    assert!(kinds.contains(&Kind::WrongLateMark), "{kinds:?}");
+}
+
+#[test]
+fn a_new_network_lists_no_timely_vote_as_late_whatever_its_faults() {
+    let kinds = found_if_void(|record| {
+        record.anchored[0].at_ms = at(2, 1);
+        record.conditions.is_new_network = true;
     });
     assert!(kinds.contains(&Kind::WrongLateMark), "{kinds:?}");
 }

@@ -1,0 +1,202 @@
+//! Reads what a header says of its epoch's trouble, and checks that against what really happened.
+//!
+//! An outage must show in the header, and a healthy epoch must withhold nothing.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use tidemark_types::{BatchHeader, Epoch, Listing, ProjectResult, RefusalCode};
+
+use super::history::receipt;
+use super::{Findings, Kind, Timeline};
+use crate::record::{RecordedBatch, RunRecord, SendOutcome, Sent};
+
+/// Validators ride out a shorter loss of their quorum, and a vote may wait this long without being a
+/// sign of overload.
+const SILENCE_MS: u64 = 1500;
+/// Packets that were sent before a fault may still arrive for this long.
+const TRANSIT_MS: u64 = 500;
+/// An epoch is troubled if validators take longer than this after its cutoff to close it.
+const CLOSING_MS: u64 = 3600;
+/// The validators' verdicts leave out the last of this many parts of an epoch.
+const SLICES: u64 = 24;
+
+/// The four numbers that follow the validators' handicaps in a troubled header.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct StatedTrouble {
+    cause: u32,
+    keys: u32,
+    voters: u32,
+    whole: u32,
+}
+
+impl StatedTrouble {
+    const STRAINED: u32 = 1;
+    const STOPPED: u32 = 2;
+
+    pub(super) fn of(header: &BatchHeader) -> Option<Self> {
+        let schedule = &header.schedule;
+        match *schedule.handicaps_ms.get(schedule.order.len()..)? {
+            [cause, keys, voters, whole] => Some(Self {
+                cause,
+                keys,
+                voters,
+                whole,
+            }),
+            _ => None,
+        }
+    }
+
+    /// Whether the hash of this strict majority is published.
+    pub(super) fn publishes(self, majority: &ProjectResult) -> bool {
+        let [backers, submitters] = [majority.backers, majority.submitters].map(i128::from);
+        let [keys, voters, whole] = [self.keys, self.voters, self.whole].map(i128::from);
+        let lead = 2 * backers - submitters;
+        2 * backers > keys
+            || (self.cause == Self::STRAINED || 2 * voters > keys)
+                && (lead - 1).pow(2) * keys > 9 * submitters * (keys - whole)
+    }
+}
+
+/// Whether a batch lists claims of its own epoch, but all as late, and has no results. Earlier releases
+/// counted an outage's epoch so.
+pub(super) fn is_void(batch: &RecordedBatch) -> bool {
+    let (epoch, entries) = (batch.header.epoch, || batch.entries.iter().flatten());
+    batch.results.is_empty()
+        && StatedTrouble::of(&batch.header).is_none()
+        && entries().any(|it| it.claim.epoch == epoch)
+        && entries().all(|it| it.claim.epoch <= epoch && it.listing == Listing::Late)
+}
+
+pub(super) fn check(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
+    let outages = timeline.spans(|it| !it.any_quorum);
+    for batch in &record.batches {
+        check_numbers(record, batch, findings);
+        check_outages(record, &outages, batch, findings);
+        let epoch = batch.header.epoch;
+        let is_withheld = |it: &ProjectResult| it.hash.is_none() && 2 * it.backers > it.submitters;
+        let kind = match batch.results.iter().any(is_withheld) {
+            true if StatedTrouble::of(&batch.header).is_some() => Kind::WithheldWithoutCause,
+            _ if is_void(batch) => Kind::VoidWithoutCause,
+            _ => continue,
+        };
+        if was_healthy(record, timeline, epoch) {
+            let evidence =
+                format_args!("epoch {epoch} was healthy, and does not give every result");
+            findings.add(kind, evidence);
+        }
+    }
+}
+
+/// The batch does not show signatures, so `whole` can only be bounded.
+fn check_numbers(record: &RunRecord, batch: &RecordedBatch, findings: &mut Findings) {
+    let (header, epoch) = (&batch.header, batch.header.epoch);
+    let (numbers, validators) = (&header.schedule.handicaps_ms, header.schedule.order.len());
+    let is_right = match StatedTrouble::of(header) {
+        None => numbers.len() == validators,
+        Some(stated) => {
+            let keys = record.registries.get(&epoch).map(|registry| {
+                let numbers = (0..registry.submitter_count()).map(tidemark_types::SubmitterId);
+                numbers.filter_map(|it| registry.key(it)).count()
+            });
+            let voters = batch.entries.as_ref().map(|entries| {
+                let own = entries.iter().filter(|it| it.claim.epoch == epoch);
+                BTreeSet::from_iter(own.map(|it| it.claim.submitter)).len()
+            });
+            !header.is_gap()
+                && [StatedTrouble::STRAINED, StatedTrouble::STOPPED].contains(&stated.cause)
+                && keys.is_none_or(|it| it == stated.keys as usize)
+                && voters.is_none_or(|it| it == stated.voters as usize)
+                && [stated.whole, stated.voters, stated.keys].is_sorted()
+        }
+    };
+    if !is_right {
+        let stated = numbers.get(validators..);
+        findings.add(
+            Kind::WrongTrouble,
+            format_args!("batch {epoch} states the trouble {stated:?}, which does not fit it"),
+        );
+    }
+}
+
+fn check_outages(
+    record: &RunRecord,
+    outages: &[Range<u64>],
+    batch: &RecordedBatch,
+    findings: &mut Findings,
+) {
+    let (genesis, epoch) = (&record.genesis, batch.header.epoch);
+    let (start_ms, cutoff_ms) = (genesis.start_ms(epoch), genesis.cutoff_ms(epoch));
+    let (skew_ms, epoch_ms) = (record.conditions.clock_skew_ms, cutoff_ms - start_ms);
+    let swallows = |it: &&Range<u64>| {
+        it.end - it.start > SILENCE_MS
+            && it.start + skew_ms < start_ms
+            && cutoff_ms + skew_ms < it.end
+    };
+    if let Some(outage) = outages.iter().find(swallows)
+        && batch.results.iter().any(|it| it.hash.is_some())
+    {
+        findings.add(
+            Kind::ResultWithoutQuorum,
+            format_args!("epoch {epoch} has a hash, with no quorum during {outage:?}"),
+        );
+    }
+
+    let judged_until_ms = (cutoff_ms - epoch_ms / SLICES).saturating_sub(skew_ms);
+    let shows = |it: &&Range<u64>| {
+        let noticed_ms = it.start.saturating_add(SILENCE_MS + TRANSIT_MS);
+        noticed_ms.max(start_ms + skew_ms) < it.end.min(judged_until_ms)
+    };
+    if record.conditions.is_new_network
+        && !batch.header.is_gap()
+        && StatedTrouble::of(&batch.header).is_none()
+        && let Some(outage) = outages.iter().find(shows)
+    {
+        findings.add(
+            Kind::OutageUnnoticed,
+            format_args!("epoch {epoch} passes for calm, with no quorum during {outage:?}"),
+        );
+    }
+}
+
+/// Whether the epoch opened in time, at most f validators were faulty, and no client of the others saw
+/// any sign of an overload.
+fn was_healthy(record: &RunRecord, timeline: &Timeline, epoch: Epoch) -> bool {
+    let (genesis, conditions) = (&record.genesis, &record.conditions);
+    let from_ms = (genesis.start_ms(epoch)).saturating_sub(conditions.clock_skew_ms);
+    let to_ms = genesis.cutoff_ms(epoch) + conditions.clock_skew_ms;
+    let faulty_since = |ms| timeline.troubled(ms..to_ms + CLOSING_MS) | conditions.faulty;
+    let is_sound_since = |ms| faulty_since(ms).len() <= genesis.committee().faults();
+
+    // A mesh has two epochs in which to resume, but an honest quorum's receipt shows that it has.
+    let settled_ms = from_ms.saturating_sub(SILENCE_MS);
+    let is_served = |it: &&Sent| receipt(it).is_some_and(|(held_ms, _)| held_ms <= settled_ms);
+    let last_served_ms = record
+        .sends
+        .iter()
+        .filter(is_served)
+        .map(|it| it.at_ms)
+        .max();
+    let resumed_ms = from_ms.saturating_sub(2 * u64::from(genesis.charter().epoch_ms));
+    let sound_ms = match last_served_ms {
+        Some(served_ms) if conditions.liars.is_empty() => served_ms.max(resumed_ms),
+        _ => resumed_ms,
+    };
+
+    let faulty = faulty_since(sound_ms);
+    let shows_overload = |sent: &Sent| match sent.outcome {
+        SendOutcome::Receipt { wait_us, .. } => u64::from(wait_us / 1000) >= SILENCE_MS,
+        SendOutcome::Refused(code) => code == RefusalCode::Busy,
+        SendOutcome::Unanswered => true,
+    };
+    let mut sends = (record.sends.iter())
+        .filter(|it| (settled_ms..to_ms).contains(&it.at_ms))
+        .filter(|it| !it.forged && !faulty.contains(it.first));
+    let anchored_ms = |epoch| Some(record.anchored.iter().find(|it| it.epoch == epoch)?.at_ms);
+    let mut headers = record.batches.iter().map(|it| &it.header);
+    let opener = headers.find(|it| it.schedule.open.iter().any(|it| it.epoch == epoch));
+    is_sound_since(sound_ms)
+        && (opener.and_then(|it| anchored_ms(it.epoch))).is_some_and(|it| it <= from_ms)
+        && anchored_ms(epoch).is_some_and(|it| it <= genesis.cutoff_ms(epoch) + CLOSING_MS)
+        && !sends.any(shows_overload)
+}
