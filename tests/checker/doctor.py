@@ -16,8 +16,10 @@ import replaced
 import rescue
 import safety
 import timeliness
+from counting import STOPPED, STRAINED, Trouble, trouble_of
 from encoding import Json
 from facts import Facts
+from proofs import Claim
 from record import ANCHOR, BRIEF_OBSERVER, FULL_OBSERVER, Exchange, Record
 
 T = TypeVar("T")
@@ -87,6 +89,23 @@ def other(_: Json) -> str:
 def line(facts: Facts) -> Exchange:
     """A batch with results, in the anchor log's stream."""
     return first(e for e in facts.anchored.values() if e.body["results"])
+
+
+def calm_line(facts: Facts) -> tuple[Exchange, int]:
+    """A calm batch, and the place in it of a hash that our own clients elected by one vote."""
+    return first(
+        (exchange, place)
+        for epoch, exchange in facts.anchored.items()
+        for place, result in enumerate(exchange.body["results"])
+        if result["hash"] and 2 * result["backers"] == result["submitters"] + 1
+        if any(a.claim[:2] == (result["project"], epoch) for a in facts.receipts)
+    )
+
+
+def with_trouble(facts: Facts, batch: Exchange, numbers: Iterable[int]) -> Record:
+    size = len(batch.body["batch"]["header"]["schedule"]["order"])
+    path = "batch.header.schedule.handicaps_ms"
+    return edit(facts, batch, path, lambda handicaps: [*handicaps[:size], *numbers])
 
 
 def entry(facts: Facts, listing: str) -> tuple[Exchange, int]:
@@ -232,6 +251,9 @@ def miscounts(facts: Facts) -> Doctored:
     yield "a guess", edit(facts, tied, f"results.{place}.hash", other)
     yield "a vote counted twice", edit(facts, line(facts), "results.0.backers", lambda n: n + 1)
     yield "a wrong total", edit(facts, line(facts), "batch.header.totals.late", lambda n: n + 1)
+    calm, place = calm_line(facts)
+    yield "withheld in a calm epoch", edit(facts, calm, f"results.{place}.hash", lambda _: None)
+    yield "a lead of one in a troubled epoch", with_trouble(facts, calm, (STRAINED, 99, 99, 99))
     page, place = entry(facts, "conflict")
     yield "a hidden conflict", edit(facts, page, f"entries.{place}.listing", lambda _: "counted")
 
@@ -333,7 +355,10 @@ def overdue_votes(facts: Facts) -> Doctored:
         for answer in facts.receipts
         if answer.receipt["kind"] == "acked"
         and answer.deadline == answer.claim.epoch
-        and answer.claim.epoch not in facts.void
+        and any(
+            result["project"] == answer.claim.project and result["hash"]
+            for result in facts.anchored[answer.claim.epoch].body["results"]
+        )
         and sendings[answer.claim] == 1
     )
     overdue = facts.genesis.cutoff(claim.epoch) + timeliness.OVERTIME + 0.05
@@ -342,31 +367,65 @@ def overdue_votes(facts: Facts) -> Doctored:
     lane = facts.answer(sent, 0).receipt["parcel"]["header"]["lane"]
     among_liars = rephase(facts, liars=[min(others - {lane})]).phases
     yield "among liars", replace(swap(facts, sent, asked=overdue), phases=among_liars)
+    unanswered = swap(facts, sent, asked=overdue, status=0)
+    yield "among liars, with no receipt", replace(unanswered, phases=among_liars)
+
+
+@against(timeliness.results_follow_all_that_was_sent)
+def lost_votes(facts: Facts) -> Doctored:
+    calm, place = calm_line(facts)
+    epoch, project = calm.body["epoch"], calm.body["results"][place]["project"]
+    # One of these makes a tie, and both leave the hash with less than half.
+    claims = [Claim(project, epoch, 10**6 + each, OTHER_HASH)._asdict() for each in range(2)]
+
+    def lose(record: Record, count: int, ahead: float) -> Record:
+        sent = [{"claim": claim, "signature": ""} for claim in claims[:count]]
+        asked = facts.genesis.cutoff(epoch) - ahead - 0.01
+        subject = {"manner": "insistent", "submissions": sent}
+        lost = Exchange("submit", 0, subject, asked, asked, 0, None)
+        return replace(record, exchanges=[*record.exchanges, lost])
+
+    quarter = timeliness.SHARE * facts.genesis.length
+    yield "a tie in a calm epoch", lose(facts.record, 1, max(quarter, timeliness.FAILOVER))
+    troubled = with_trouble(facts, calm, (STRAINED, 1, 1, 1))
+    yield "a minority in a troubled epoch", lose(troubled, 2, quarter)
+
+
+@against(timeliness.troubled_headers_add_up)
+def false_trouble(facts: Facts) -> Doctored:
+    calm, _ = calm_line(facts)
+    voters = len({claim.submitter for claim in timeliness.own_claims(facts, calm.body["epoch"])})
+    true = Trouble(STOPPED, len(facts.genesis.submitters), voters, 0)
+    for what, numbers in {
+        "an unknown cause": true._replace(cause=3),
+        "a voter too many": true._replace(voters=voters + 1),
+        "all whole, though some signed twice": true._replace(whole=voters),
+        "too few keys": true._replace(keys=voters - 1),
+        "a number short": true[:-1],
+    }.items():
+        yield what, with_trouble(facts, calm, numbers)
 
 
 @against(timeliness.no_result_without_a_quorum)
 def results_of_an_outage(facts: Facts) -> Doctored:
-    swallowed = facts.anchored[first(timeliness.swallowed_epochs(facts))]
-    yield "a result", edit(facts, swallowed, "results", lambda _: line(facts).body["results"])
+    troubles = {epoch: trouble_of(facts.header(epoch)) for epoch in facts.anchored}
+    few_voted = (e for e, it in troubles.items() if not it or 2 * it.voters <= it.keys)
+    swallowed = first(sorted({*timeliness.swallowed_epochs(facts)}.intersection(few_voted)))
+    results = calm_line(facts)[0].body["results"]
+    yield "a result", edit(facts, facts.anchored[swallowed], "results", lambda _: results)
+    interrupted = first(epoch for epoch in timeliness.interrupted_epochs(facts) if troubles[epoch])
+    yield "an outage called calm", with_trouble(facts, facts.anchored[interrupted], ())
 
 
-@against(timeliness.sound_epochs_are_not_void)
-def void_without_cause(facts: Facts) -> Doctored:
-    def voided(epoch: int) -> Record:
-        def mark(page: Exchange) -> Exchange:
-            if (page.route, page.status) != ("entries", 200) or page.subject[0] != epoch:
-                return page
-            entries = [each | {"listing": "late"} for each in page.body["entries"]]
-            return page._replace(body=page.body | {"entries": entries})
+@against(timeliness.healthy_epochs_withhold_nothing)
+def withheld_without_cause(facts: Facts) -> Doctored:
+    def withheld(epochs: Iterable[int]) -> Record:
+        decided = (e for e in epochs if any(r["hash"] for r in facts.anchored[e].body["results"]))
+        batch = facts.anchored[first(e for e in decided if timeliness.is_healthy(facts, e))]
+        return edit(facts, batch, "results", lambda all_: [r | {"hash": None} for r in all_])
 
-        return replace(facts.record, exchanges=[*map(mark, facts.record.exchanges)])
-
-    read = (epoch for epoch in timeliness.sound_epochs(facts) if epoch in facts.entries)
-    sound = [epoch for epoch in read if facts.anchored[epoch].body["results"]]
-    yield "the first sound epoch", voided(first(sound))
-    yield "the last sound epoch", voided(sound[-1])
-    for phase, end in pace.stretched(facts):
-        yield "one of slow agreements", voided(facts.genesis.epoch_at((phase.done + end) / 2))
+    yield "the first healthy epoch", withheld(facts.anchored)
+    yield "the last healthy epoch", withheld(reversed(facts.anchored))
 
 
 @against(liveness.refused_within_two_seconds)

@@ -171,15 +171,6 @@ class Facts:
         return dict(listings)
 
     @cached_property
-    def void(self) -> set[int]:
-        """The epochs whose batches list claims of their own, and all of those as late."""
-        return {
-            epoch
-            for epoch, entries in self.entries.items()
-            if {e["listing"] for e in entries if e["claim"]["epoch"] == epoch} == {"late"}
-        }
-
-    @cached_property
     def forkers(self) -> dict[int, float]:
         """When an honest validator first served sound evidence against each."""
         return {

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from math import inf
 
+from counting import is_withheld, trouble_of
 from facts import Facts
 from proofs import Claim
 from record import ANCHOR, Exchange, name
@@ -150,7 +151,8 @@ def seen(facts: Facts) -> Counter[str]:
         + [f"{entry['listing']} entries" for entries in facts.entries.values() for entry in entries]
         + ["ties" for result in results if 2 * result["backers"] == result["submitters"]]
         + ["batches" if facts.header(epoch)["digests"] else "gaps" for epoch in facts.anchored]
-        + ["void epochs" for _ in facts.void]
+        + ["troubled epochs" for epoch in facts.anchored if trouble_of(facts.header(epoch))]
+        + ["results withheld" for result in results if is_withheld(result)]
         + ["forks proved" for _ in facts.forkers]
         + ["reads of rot" for _ in reads_of_rot(facts)]
     )
@@ -160,6 +162,7 @@ def the_run_met_every_case(facts: Facts) -> Evidence:
     """Checks that had nothing to judge would pass for nothing."""
     counts = seen(facts)
     cases = ["acked receipts", "listed receipts", "ties", "gaps", "forks proved", "reads of rot"]
+    cases += ["results withheld"]
     cases += [f"refused {code}" for code in ("no_quorum", "bad_signature", "too_early", "too_late")]
     cases += [f"fate {fate}" for fate in ("backed", "outvoted", "no_consensus", "late", "conflict")]
     return (f"never seen: {case}" for case in [*cases, "fate absent"] if not counts[case])

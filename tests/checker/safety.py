@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from functools import cache
 from io import BytesIO
 
+from counting import tally, trouble_of, votes_of
 from encoding import Json, decode, decode_entries, require
 from facts import Facts, flaw_in
 from proofs import Claim, batch_hash, commitment, result_in
@@ -103,8 +104,7 @@ def late_is_marked_late(facts: Facts) -> Evidence:
         for epoch, listing in listings:
             delay = epoch - claim.epoch
             may_list = delay <= facts.genesis.late_window or facts.genesis.is_redeemable(claim)
-            is_late = delay > 0 or epoch in facts.void
-            if delay < 0 or not may_list or is_late != (listing == "late"):
+            if delay < 0 or not may_list or (delay > 0) != (listing == "late"):
                 yield f"{claim} is {listing} in epoch {epoch}"
 
 
@@ -156,16 +156,14 @@ def forgeries_get_nowhere(facts: Facts) -> Evidence:
 
 def results_are_strict_majorities(facts: Facts) -> Evidence:
     for epoch, entries in facts.entries.items():
-        counts = epoch not in facts.void
-        on_time = [entry for entry in entries if counts and entry["claim"]["epoch"] == epoch]
-        votes: dict[int, dict[int, set[str]]] = defaultdict(lambda: defaultdict(set))
-        for claim in (entry["claim"] for entry in on_time):
-            votes[claim["project"]][claim["submitter"]].add(claim["hash"])
+        on_time = [entry for entry in entries if entry["claim"]["epoch"] == epoch]
+        votes = votes_of(Claim(**entry["claim"]) for entry in on_time)
         for entry in on_time:
             hashes = votes[entry["claim"]["project"]][entry["claim"]["submitter"]]
             if (len(hashes) > 1) != (entry["listing"] == "conflict"):
                 yield f"epoch {epoch}: {entry}, whose submitter has {len(hashes)} hashes"
-        expected = [tally(project, votes[project]) for project in sorted(votes)]
+        trouble = trouble_of(facts.header(epoch))
+        expected = [tally(project, votes[project], trouble) for project in sorted(votes)]
         if (given := facts.anchored[epoch].body["results"]) != expected:
             wrong, right = (
                 [r for r in given if r not in expected],
@@ -177,13 +175,6 @@ def results_are_strict_majorities(facts: Facts) -> Evidence:
         totals = {"late": marks["late"], "conflict": marks["conflict"], "no_consensus": undecided}
         if facts.header(epoch)["totals"] != totals:
             yield f"epoch {epoch}: the totals are {facts.header(epoch)['totals']}, not {totals}"
-
-
-def tally(project: int, votes: dict[int, set[str]]) -> Json:
-    backers = Counter(min(hashes) for hashes in votes.values() if len(hashes) == 1)
-    leader, count = max(backers.items(), key=lambda pair: pair[1], default=(None, 0))
-    winner = leader if 2 * count > len(votes) else None
-    return {"project": project, "hash": winner, "backers": count, "submitters": len(votes)}
 
 
 def epochs_come_in_order(facts: Facts) -> Evidence:

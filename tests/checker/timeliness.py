@@ -1,8 +1,10 @@
 """Which votes and epochs may decide a result. Each check yields evidence of a violation."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
+from counting import STOPPED, STRAINED, extra_numbers, is_withheld, tally, trouble_of, votes_of
 from facts import Facts
 from liveness import REFUSAL_BOUND, RESUME_BOUND
 from proofs import Claim
@@ -10,8 +12,15 @@ from record import ANCHOR, Phase
 from safety import CLOCK_SLACK, Evidence
 
 OVERTIME = 1  # seconds after its cutoff, for which a vote may still be taken as timely
-SHARE = 0.25  # of an epoch, for which there must be a quorum if it is to have results
+SHARE = 0.25  # of an epoch: a vote that is sent this long before its cutoff is sent in time
+FAILOVER = 3  # seconds that a client needs to get past faulty validators, however short the epochs
 TRANSIT = 0.1  # seconds for which packets that were sent before a fault may still arrive
+SILENCE = 1.5  # seconds for which a vote may wait without being a sign of overload
+CLOSING = 3.6  # seconds after its cutoff, by which a calm epoch is closed
+UNJUDGED = 1 / 24  # of an epoch, at its end, which the validators' verdicts leave out
+#: The manners of a client that goes on trying, and the refusals after which it may.
+INSISTENT = ("insistent", "fanned")
+PASSING = ("busy", "no_quorum", "recovering", "handed_over", "too_late")
 
 
 def is_overdue(facts: Facts, claim: Claim) -> bool:
@@ -20,11 +29,14 @@ def is_overdue(facts: Facts, claim: Claim) -> bool:
 
 
 def overdue_votes_do_not_count(facts: Facts) -> Evidence:
-    """A liar can backdate a vote in its own lane. So once one runs, only receipts can show this."""
+    """A liar can put one in its own lane, and so have it listed. Its project then gets no hash."""
     for claim, listings in facts.listings.items():
         epoch, listing = listings[0]
-        could_lie = facts.phase_at(facts.anchored[epoch].answered).liars
-        if listing != "late" and is_overdue(facts, claim) and not could_lie:
+        if listing == "late" or not is_overdue(facts, claim):
+            continue
+        line = facts.anchored[epoch]
+        decided = [result["project"] for result in line.body["results"] if result["hash"]]
+        if claim.project in decided or not facts.phase_at(line.answered).liars:
             yield f"{claim} was first sent at {facts.first_sent[claim]:.3f}, and is {listing}"
     for exchange, claim, _, receipt, *_ in facts.receipts:
         if receipt["kind"] == "acked" and is_overdue(facts, claim):
@@ -33,54 +45,148 @@ def overdue_votes_do_not_count(facts: Facts) -> Evidence:
                 yield f"{exchange} shows that the honest lane {lane} took {claim} as timely"
 
 
+def sent_in_time(facts: Facts) -> dict[int, set[Claim]]:
+    """By epoch, the votes of honest clients that had time to get them in, whether or not they did."""
+    refused = {
+        answer.claim
+        for answer in facts.answers
+        if answer.genuine and answer.refusal and facts.honest(answer.exchange)
+        if answer.refusal["code"] not in PASSING
+    }
+    genesis, sent = facts.genesis, defaultdict(set)
+    for exchange, claim, *_ in facts.answers:
+        if exchange.subject["manner"] in INSISTENT and claim.epoch in facts.entries:
+            least = 0 if trouble_of(facts.header(claim.epoch)) else FAILOVER
+            if exchange.asked + max(least, SHARE * genesis.length) <= genesis.cutoff(claim.epoch):
+                sent[claim.epoch].add(claim)
+    return {epoch: claims - refused for epoch, claims in sent.items()}
+
+
+def own_claims(facts: Facts, epoch: int) -> set[Claim]:
+    claims = (Claim(**entry["claim"]) for entry in facts.entries[epoch])
+    return {claim for claim in claims if claim.epoch == epoch}
+
+
+def results_follow_all_that_was_sent(facts: Facts) -> Evidence:
+    """A troubled epoch goes by the size of a lead, and so may by chance give a hash in an exact tie."""
+    sent = sent_in_time(facts)
+    for epoch in facts.entries:
+        votes = votes_of(own_claims(facts, epoch) | sent.get(epoch, set()))
+        for result in facts.anchored[epoch].body["results"]:
+            due = tally(result["project"], votes[result["project"]])
+            is_chance = 2 * due["backers"] == due["submitters"] and trouble_of(facts.header(epoch))
+            if result["hash"] not in (None, due["hash"]) and not is_chance:
+                yield f"epoch {epoch} has {result}, and all that was sent in time makes {due}"
+
+
+def troubled_headers_add_up(facts: Facts) -> Evidence:
+    signatures: dict[Claim, set[str]] = defaultdict(set)
+    for request in (e for e in facts.record.exchanges if e.route == "submit"):
+        for submission in request.subject["submissions"]:
+            signatures[Claim(**submission["claim"])].add(submission["signature"])
+    for epoch in facts.entries:
+        header = facts.header(epoch)
+        if not (trouble := trouble_of(header)):
+            if len(header["schedule"]["handicaps_ms"]) != len(header["schedule"]["order"]):
+                yield f"epoch {epoch}: {extra_numbers(header)} are no trouble"
+            continue
+        covering: dict[int, list[set[str]]] = defaultdict(list)
+        for claim in own_claims(facts, epoch):
+            covering[claim.submitter] += [signatures[claim]] if claim in signatures else []
+        split = sum(not set.intersection(*each) for each in covering.values() if each)
+        is_amended = header["schedule"]["open"][0]["editions"]["registry"]["number"] > 0
+        if not (
+            header["digests"]
+            and trouble.cause in (STRAINED, STOPPED)
+            and trouble.whole + split <= trouble.voters == len(covering) <= trouble.keys
+            and (is_amended or trouble.keys == len(facts.genesis.submitters))
+        ):
+            yield f"epoch {epoch}: {trouble}, with {len(covering)} voters, {split} of them not whole"
+
+
+def outages(facts: Facts) -> list[tuple[float, float]]:
+    """When no quorum could meet, even with the liars' help. A brief silence is no outage."""
+    return [(a, b) for a, b in facts.cut_off_spans(ANCHOR) if b - a > REFUSAL_BOUND]
+
+
 def swallowed_epochs(facts: Facts) -> Iterator[int]:
-    """Those that had a quorum, liars included, for too short a time. A brief silence is no outage."""
-    genesis = facts.genesis
-    outages = [(a + TRANSIT, b) for a, b in facts.cut_off_spans(ANCHOR) if b - a > REFUSAL_BOUND]
+    """Those that had a quorum for less than a quarter of their length."""
+    genesis, spans = facts.genesis, outages(facts)
     for epoch in facts.anchored:
         start, cutoff = genesis.cutoff(epoch - 1), genesis.cutoff(epoch)
-        lost = sum(max(0, min(b, cutoff) - max(a, start)) for a, b in outages)
+        lost = sum(max(0, min(b, cutoff) - max(a + TRANSIT, start)) for a, b in spans)
         if genesis.length - lost < SHARE * genesis.length:
+            yield epoch
+
+
+def interrupted_epochs(facts: Facts) -> Iterator[int]:
+    """Those with a moment at which the validators must have known that they had no quorum."""
+    genesis, spans = facts.genesis, outages(facts)
+    for epoch in facts.anchored:
+        start, end = genesis.cutoff(epoch - 1), genesis.cutoff(epoch) - UNJUDGED * genesis.length
+        if any(max(a + REFUSAL_BOUND, start + CLOCK_SLACK) < min(b, end) for a, b in spans):
             yield epoch
 
 
 def no_result_without_a_quorum(facts: Facts) -> Evidence:
     for epoch in swallowed_epochs(facts):
-        if results := facts.anchored[epoch].body["results"]:
-            yield f"epoch {epoch} had no quorum to speak of, and has the result {results[0]}"
+        trouble = trouble_of(facts.header(epoch))
+        # Clients that wait can all get in during what is left of the epoch.
+        if not trouble or 2 * trouble.voters <= trouble.keys:
+            for result in facts.anchored[epoch].body["results"]:
+                if result["hash"]:
+                    yield f"epoch {epoch} had no quorum to speak of, and has the result {result}"
+    for epoch in interrupted_epochs(facts):
+        if facts.header(epoch)["digests"] and not trouble_of(facts.header(epoch)):
+            yield f"epoch {epoch} had an outage, and its header states no trouble"
 
 
-def troubled(facts: Facts, phase: Phase) -> set[int]:
-    """Those who may have been unable to take votes. Slow links and overloads excuse nobody."""
-    if not facts.has_quorum(phase._replace(slow=[], overloaded=False)):
+def faulty(facts: Facts, phase: Phase) -> set[int]:
+    """Those who may have been unable to take votes."""
+    if not facts.has_quorum(phase._replace(slow=[])):
         return facts.validators
     cut_off = (v for v in facts.validators if facts.cut_off(phase, v))
     return {*phase.silent, *phase.forgetful, *phase.liars, *cut_off}
 
 
-def sound_epochs(facts: Facts) -> Iterator[int]:
-    """Those that opened in time, with a quorum that was sound until half-time and kept its disks."""
+def is_healthy(facts: Facts, epoch: int) -> bool:
+    """Whether it opened in time, at most f validators were faulty, and the others kept nobody waiting."""
     genesis, phases = facts.genesis, facts.record.phases
-    opened: dict[int, float] = {}
-    for exchange, batch, _ in facts.sightings:
-        for epoch in (terms["epoch"] for terms in batch["header"]["schedule"]["open"]):
-            opened[epoch] = min(opened.get(epoch, inf), exchange.answered)
+    start, cutoff = genesis.cutoff(epoch - 1), genesis.cutoff(epoch)
+    openings = (
+        exchange.answered
+        for exchange, batch, _ in facts.sightings
+        if any(terms["epoch"] == epoch for terms in batch["header"]["schedule"]["open"])
+    )
+    if min(openings, default=inf) > start:
+        return False
+
+    # A mesh has two epochs in which to resume, but an honest quorum's new receipt shows that it has.
+    served = (a for a in facts.receipts if a.exchange.answered < start - SILENCE)
+    resumed = [facts.first_sent[a.claim] for a in served if not facts.phase_at(start).liars]
+    since, until = max([start - RESUME_BOUND * genesis.length, *resumed]), cutoff + CLOSING
     ends = [*(phase.done for phase in phases[1:]), inf]
+    during = [p for p, end in zip(phases, ends, strict=True) if p.begun < until and since < end]
+    committee = facts.committee_of(epoch)
+    absent = set().union(*({*p.lost_disks, *faulty(facts, p)} for p in during))
+    return len(committee & absent) <= (len(committee) - 1) // 3 and not any(
+        request.answered - request.asked >= SILENCE
+        for request in facts.record.exchanges
+        if request.route == "submit" and start - SILENCE < request.asked < cutoff
+        if request.server in committee - absent
+    )
+
+
+def healthy_epochs_withhold_nothing(facts: Facts) -> Evidence:
     for epoch, line in facts.anchored.items():
-        start = genesis.cutoff(epoch - 1)
-        since, until = start - RESUME_BOUND * genesis.length, start + genesis.length / 2
-        during = (p for p, end in zip(phases, ends, strict=True) if p.begun < until and since < end)
-        forgot = (p.lost_disks for p in phases if since < p.begun < line.answered)
-        committee = facts.committee_of(epoch)
-        absent = committee & set().union(*forgot, *(troubled(facts, phase) for phase in during))
-        is_in_time = opened.get(epoch, inf) < start + SHARE * genesis.length
-        if is_in_time and len(absent) <= (len(committee) - 1) // 3:
-            yield epoch
+        if any(map(is_withheld, line.body["results"])) and is_healthy(facts, epoch):
+            yield f"epoch {epoch} was healthy, and states {trouble_of(facts.header(epoch))}"
 
 
-def sound_epochs_are_not_void(facts: Facts) -> Evidence:
-    for epoch in facts.void.intersection(sound_epochs(facts)):
-        yield f"epoch {epoch} is void, though a sound quorum could take its votes"
-
-
-CHECKS = [overdue_votes_do_not_count, no_result_without_a_quorum, sound_epochs_are_not_void]
+CHECKS = [
+    overdue_votes_do_not_count,
+    results_follow_all_that_was_sent,
+    troubled_headers_add_up,
+    no_result_without_a_quorum,
+    healthy_epochs_withhold_nothing,
+]
