@@ -146,7 +146,8 @@ def faulty(facts: Facts, phase: Phase) -> set[int]:
     if not facts.has_quorum(phase._replace(slow=[])):
         return facts.validators
     cut_off = (v for v in facts.validators if facts.cut_off(phase, v))
-    return {*phase.silent, *phase.forgetful, *phase.liars, *cut_off}
+    stragglers = phase.slow if len(phase.slow) <= facts.genesis.faults else []
+    return {*stragglers, *phase.silent, *phase.forgetful, *phase.liars, *cut_off}
 
 
 def is_healthy(facts: Facts, epoch: int) -> bool:

@@ -3,7 +3,8 @@
 const fs = require('node:fs');
 const path = require('node:path');
 const { isDeepStrictEqual: same } = require('node:util');
-const { STALE_MS } = require('./client');
+const { HEDGE_MS, STALE_MS } = require('./client');
+const { STOPPED, STRAINED, isWithheld, tally, troubleOf } = require('./counting');
 const {
   Entry, Network, Registry, Result, amendmentHash, attempt, batchHash, claimId, commits, compareClaims, countedFate, decodeBatch, firstEpochOf,
   handoverHash, need, noResult, provenRows, statementOf,
@@ -14,7 +15,7 @@ const KINDS = {
   rival_batches: 'B13', replaced_served: 'B14', unsigned_batch: 'B5', wrong_contents: 'B14',
   invalid_receipt: 'B15', void_receipt: 'B15', receipt_not_honoured: 'B16', receipt_thrown_away: 'B16 B27', never_redeemed: 'D107', wrong_late_mark: 'B16', too_few_digests: 'B6',
   listed_twice: 'B17', never_signed: 'B4', wrong_conflict_mark: 'B17', wrong_result: 'B4 B18', wrong_totals: 'B4',
-  overdue_counted: 'D104', result_without_quorum: 'D105', void_without_cause: 'D106',
+  overdue_counted: 'D104', minority_result: 'D105', result_without_quorum: 'D105', outage_unnoticed: 'D105', wrong_trouble: 'B4 D105', withheld_without_cause: 'D106',
   out_of_order: 'B19', broken_link: 'B19', gap_not_empty: 'B19', early_batch: 'D15', batch_lost: 'B20', history_missing: 'D36', log_rewritten: 'B5 B20', entries_lost: 'B28',
   receipt_without_quorum: 'B21', batch_without_quorum: 'B21', not_refused: 'D9', slow_resume: 'B22', stalled: 'B22',
   stale_answer: 'B24 B26', ready_too_soon: 'B26 D21', wrongly_refused: 'B24 D30', wrong_fate: 'D19', wrong_statement: 'B14 D19 D121', voted_too_soon: 'B25',
@@ -27,7 +28,7 @@ const KINDS = {
   format_misread: 'D50', not_posted: 'D88 D96', wrong_on_chain: 'D95', library_fooled: 'D97', tls_failed: 'D98', ceremony_failed: 'D99',
 };
 /** The kinds that a machine which is too busy can cause. */
-const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon', 'kept_waiting', 'vote_lost', 'void_without_cause'];
+const TIMED = ['slow_resume', 'stalled', 'not_refused', 'slow_recovery', 'stale_answer', 'ready_too_soon', 'kept_waiting', 'vote_lost'];
 /** The faults that take a server's data from it. */
 const LOSSES = ['wipe', 'rollBack', 'rollBackMachines', 'damage'];
 
@@ -43,6 +44,10 @@ const OVERDUE_MS = 160 + TRANSIT_MS;
 const FLIGHT_MS = 1500;
 /** For how long after its cutoff a vote may still be taken as timely. */
 const OVERTIME_MS = 1000;
+/** A vote may wait this long without being a sign of overload. */
+const SILENCE_MS = 1500;
+/** A calm epoch is closed by this long after its cutoff. */
+const CLOSING_MS = 3600;
 /** Packets that were sent before a fault may arrive for this long. */
 const LINK_MS = 300;
 /** All clocks are this machine's, so only rounding and the validators' own corrections can make a batch look early. */
@@ -94,13 +99,13 @@ function findEntry({ entries }, claim) {
 }
 
 /** Recounts one batch from its entries. */
-const recount = remembered((_, whole, firstOwn) => {
+const recount = remembered((_, whole, firstOwn, mayBeVoid) => {
   const { batch: { header }, results, entries } = whole;
   const [found, late, own, projects] = [[], [], [], new Map()];
-  if (whole.hollow) return { found: [['entries_lost', 'nobody gave us its entries']], late, own, totals: {} };
-  // A void epoch lists all its own claims as late. `timeliness` checks that it had a cause.
+  if (whole.hollow) return { found: [['entries_lost', 'nobody gave us its entries']], late, own, projects, totals: {} };
+  // After an outage, an earlier release lists all of an epoch's own claims as late.
   const isTimely = ({ claim }) => claim.epoch === header.epoch;
-  const isVoid = entries.some(isTimely) && entries.every(({ listing }) => listing === 'late');
+  const isVoid = mayBeVoid && entries.some(isTimely) && entries.every(({ listing }) => listing === 'late');
   entries.forEach((entry, i) => {
     const { claim, listing } = entry;
     if (i && compareClaims(entries[i - 1].claim, claim) >= 0) found.push(['listed_twice', claimId(claim)]);
@@ -113,15 +118,11 @@ const recount = remembered((_, whole, firstOwn) => {
 
   let conflict = 0;
   const expected = [...projects].map(([project, votes]) => {
-    const tally = new Map();
     for (const vote of votes.values()) {
-      const { claim } = vote[0];
       if (vote.length > 1) conflict += vote.length;
-      else tally.set(claim.hash, (tally.get(claim.hash) ?? 0) + 1);
-      if (vote.some(({ listing }) => (listing === 'conflict') !== vote.length > 1)) found.push(['wrong_conflict_mark', claimId(claim)]);
+      if (vote.some(({ listing }) => (listing === 'conflict') !== vote.length > 1)) found.push(['wrong_conflict_mark', claimId(vote[0].claim)]);
     }
-    const [hash, backers] = [...tally].reduce((a, b) => (b[1] > a[1] ? b : a), [null, 0]);
-    return { project, hash: 2 * backers > votes.size ? hash : null, backers, submitters: votes.size };
+    return tally(project, [...votes.values()].map((vote) => vote.map(({ claim }) => claim.hash)), troubleOf(header));
   });
   const totals = { late: late.length, conflict, no_consensus: expected.filter(({ hash }) => hash === null).length };
 
@@ -129,7 +130,7 @@ const recount = remembered((_, whole, firstOwn) => {
   if (!same(header.totals, totals)) found.push(['wrong_totals', JSON.stringify(totals)]);
   if (!commits(header.entries, Entry, entries) || !commits(header.results, Result, results)) found.push(['wrong_contents', 'the roots differ']);
   if (!header.digests.length && entries.length + results.length) found.push(['gap_not_empty', `${entries.length} entries`]);
-  return { found, late, own, totals, isVoid };
+  return { found, late, own, projects, totals, isVoid };
 });
 
 /**
@@ -197,6 +198,8 @@ class Audit {
   members = (era) => era.keys.map((key) => this.keys.indexOf(key));
   finalAt = (epoch) => this.#final[epoch] ?? Infinity;
   anchoredAt = (epoch) => this.#anchored[epoch] ?? Infinity;
+  isOfEarlierRelease = (epoch) => this.all('new release').some(({ at }) => this.net.time(epoch) < at);
+  recount = (whole) => recount(this.genesis, whole, this.firstOwn, this.isOfEarlierRelease(whole.batch.header.epoch));
   /** A false answer is a violation, unless it came from a liar: then it only has to be seen through. */
   blame = (source, kind, evidence, at) => (this.honest(source) ? this.flag(kind, evidence, at) : this.count(`from liars, and so allowed: ${kind}`));
 
@@ -451,7 +454,7 @@ class Audit {
     const { net, batches } = this;
     batches.forEach((whole, epoch) => {
       const [{ header }, registry] = [whole.batch, this.#registries[epoch]];
-      const { found, late, own, totals } = recount(this.genesis, whole, this.firstOwn);
+      const { found, late, own, totals } = this.recount(whole);
       for (const [kind, evidence] of found) this.flag(kind, `epoch ${epoch}: ${evidence}`);
       for (const claim of late) {
         if (batches.slice(claim.epoch, epoch).some((earlier) => findEntry(earlier, claim))) this.flag('listed_twice', `${claimId(claim)}, again in epoch ${epoch}`);
@@ -536,37 +539,101 @@ class Audit {
   /** The spans in which no quorum of an era, liars included, could meet at all, or with the validator `of`. */
   outages = (era, of) => this.spans(`outages ${era.number} ${of}`, (state) => !this.quorate(state, era, { of }));
 
-  /** Promise 3: an overdue vote decides nothing, nor does an epoch that had no quorum, and no other epoch is void. */
+  /** Promise 3: an overdue vote decides nothing. */
   timeliness() {
-    const { net, genesis: { epoch_ms: epochMs } } = this;
+    const { net } = this;
     const lateMs = (claim) => this.#sent.get(claimId(claim))?.since - net.time(claim.epoch + 1);
     const overdue = (claim, how) => lateMs(claim) > OVERTIME_MS + CLOCK_MS && this.flag('overdue_counted', `${claimId(claim)}, first sent ${lateMs(claim)} ms after its cutoff, ${how}`);
     for (const { claim, deadline, lane } of this.#receipts.filter(({ acks }) => acks)) {
       const owner = this.members(net.openerOf(deadline))[lane];
       if (deadline === claim.epoch && this.honest(owner)) overdue(claim, `was taken as timely by ${owner}`);
     }
-    const opened = [];
     this.batches.forEach((whole, epoch) => {
-      const [era, start, cutoff] = [net.eraOf(epoch), net.time(epoch), net.time(epoch + 1)];
-      const { own, isVoid } = recount(this.genesis, whole, this.firstOwn);
-      // A liar can backdate a vote in its own lane, and a batch does not say whose lane carried it.
-      if (this.members(era).every(this.honest) && !isVoid) for (const claim of own.filter((one) => one.epoch === epoch)) overdue(claim, 'counted');
+      const { own, isVoid } = this.recount(whole);
+      // A liar can put one in its own lane, and so have it listed. Its project must then get no hash.
+      const weighs = ({ project }) => this.members(net.eraOf(epoch)).every(this.honest) || resultIn(whole, project).hash !== null;
+      for (const claim of own) if (claim.epoch === epoch && !isVoid && lateMs(claim) > 0 && weighs(claim)) overdue(claim, 'counted');
+    });
+  }
 
-      const lostMs = this.outages(era).filter(({ from, to }) => to - from > REFUSE_MS)
-        .reduce((sum, { from, to }) => sum + Math.max(0, Math.min(to, cutoff) - Math.max(from + LINK_MS, start)), 0);
+  /** Promise 3: a hash is also that of all the votes that honest clients sent in time, whether or not they got through. */
+  turnout() {
+    const { net, genesis: { epoch_ms: epochMs } } = this;
+    const insisted = this.all('ask').filter(({ insists }) => insists).flatMap(({ sent, items }) => items.map((item) => ({ ...item, sent })));
+    const sentFor = new Map();
+    for (const { claim, key, sent } of insisted) {
+      const whole = this.batches[claim.epoch];
+      if (!key || !whole || this.#registries[claim.epoch]?.refusal(claim, key)) continue;
+      // However short the epochs are, a calm one owes nothing to a client that has had no time to get past f faulty validators.
+      const failoverMs = troubleOf(whole.batch.header) ? 0 : Math.max(3000, (net.eraOf(claim.epoch).f + 1) * HEDGE_MS);
+      if (sent + Math.max(epochMs / 4, failoverMs) > net.time(claim.epoch + 1)) continue;
+      const name = `${claim.epoch} ${claim.project}`;
+      (sentFor.get(name) ?? sentFor.set(name, []).get(name)).push(claim);
+    }
+    for (const claims of sentFor.values()) {
+      const [{ epoch, project }] = claims;
+      const whole = this.batches[epoch];
+      if (whole.hollow || this.isOfEarlierRelease(epoch)) continue;
+      const counted = [...this.recount(whole).projects.get(project)?.values() ?? []].flat().map(({ claim }) => claim);
+      const ballots = new Map();
+      for (const { submitter, hash } of [...claims, ...counted]) ballots.set(submitter, [...new Set([...ballots.get(submitter) ?? [], hash])]);
+      const [{ hash }, due] = [resultIn(whole, project), tally(project, [...ballots.values()])];
+      this.count('results compared with all that we sent');
+      if (hash === due.hash) continue;
+      if (hash === null) this.count('of them withheld');
+      // A troubled epoch goes by the size of a lead, and so may by chance give a hash in an exact tie.
+      else if (2 * due.backers === due.submitters && troubleOf(whole.batch.header)) this.count('of them given a hash in an exact tie');
+      else this.flag('minority_result', `epoch ${epoch} gives ${hash.slice(0, 8)}, and all that was sent in time makes ${JSON.stringify(due)}`, net.time(epoch + 1));
+    }
+  }
+
+  /** Promise 3: a header states its epoch's trouble truly, an outage's epoch gives no hash, and a healthy one withholds none. */
+  troubles() {
+    const { net, genesis: { epoch_ms: epochMs } } = this;
+    this.batches.forEach((whole, epoch) => {
+      const [{ header }, start, cutoff] = [whole.batch, net.time(epoch), net.time(epoch + 1)];
+      const trouble = troubleOf(header);
+      if (trouble ? !this.fits(trouble, whole) : header.schedule.handicaps_ms.length !== header.schedule.order.length) {
+        this.flag('wrong_trouble', `epoch ${epoch} states ${header.schedule.handicaps_ms.slice(header.schedule.order.length)}`, cutoff);
+      }
+      if (trouble) this.count(trouble.cause === STOPPED ? 'stopped epochs' : 'strained epochs');
+
+      const outages = this.outages(net.eraOf(epoch)).filter(({ from, to }) => to - from > REFUSE_MS);
+      const lostMs = outages.reduce((sum, { from, to }) => sum + Math.max(0, Math.min(to, cutoff) - Math.max(from + LINK_MS, start)), 0);
       if (4 * (epochMs - lostMs) < epochMs) {
-        if (whole.results.length) this.flag('result_without_quorum', `epoch ${epoch} had a quorum for ${epochMs - lostMs} ms, and has ${whole.results.length} results`, cutoff);
+        // Clients that wait can all get in during what is left of the epoch.
+        const hashes = 2 * trouble?.voters > trouble?.keys ? 0 : whole.results.filter(({ hash }) => hash !== null).length;
+        if (hashes) this.flag('result_without_quorum', `epoch ${epoch} had a quorum for ${epochMs - lostMs} ms, and has ${hashes} hashes`, cutoff);
         this.count('epochs that an outage swallowed');
       }
-
-      for (const terms of whole.batch.header.schedule.open) opened[terms.epoch] ??= this.finalAt(epoch);
-      if (!isVoid) return;
-      const isFit = (i) => (state) => state.up.has(i) && this.isSound(state)(i) && this.quorate(state, era, { of: i, fit: this.isSound(state) });
-      const attended = this.members(era).filter((i) => within(this.spans(`fit ${era.number} ${i}`, isFit(i), true), start - 2 * epochMs, start + epochMs / 2)
-        && !this.losses(i).some(({ at }) => start < at && at < this.finalAt(epoch)));
-      if (attended.length >= era.quorum && opened[epoch] < start + epochMs / 4) this.flag('void_without_cause', `epoch ${epoch}, which ${attended} could attend`, cutoff);
-      this.count('void epochs');
+      if (this.isOfEarlierRelease(epoch)) return;
+      // The validators' verdicts leave out an epoch's last 24th.
+      const shown = outages.find(({ from, to }) => Math.max(from + REFUSE_MS, start + CLOCK_MS) < Math.min(to, cutoff - epochMs / 24));
+      if (shown && !trouble && header.digests.length) this.flag('outage_unnoticed', `epoch ${epoch} had no quorum from ${this.when(shown.from)} to ${this.when(shown.to)}`, cutoff);
+      if (whole.results.some(isWithheld) && this.wasHealthy(epoch)) this.flag('withheld_without_cause', `epoch ${epoch} states ${JSON.stringify(trouble)}`, cutoff);
     });
+  }
+
+  /** Whether a troubled header's numbers are those of its entries and its registry. */
+  fits({ cause, keys, voters, whole: wholeVoters }, whole) {
+    const { epoch, digests } = whole.batch.header;
+    const listed = new Set([...this.recount(whole).projects.values()].flatMap((votes) => [...votes.keys()])).size;
+    const registered = this.#registries[epoch]?.submitters.filter(({ key }) => key !== null).length ?? keys;
+    return [STRAINED, STOPPED].includes(cause) && digests.length > 0 && keys === registered && (whole.hollow || voters === listed) && wholeVoters <= voters && voters <= keys;
+  }
+
+  /** Whether an epoch opened in time, a sound quorum was there throughout, and none of those kept us waiting. */
+  wasHealthy(epoch) {
+    const { net, genesis: { epoch_ms: epochMs } } = this;
+    const [era, start, cutoff] = [net.eraOf(epoch), net.time(epoch), net.time(epoch + 1)];
+    const opener = this.batches.findIndex(({ batch }) => batch.header.schedule.open.some((terms) => terms.epoch === epoch));
+    // A mesh has two epochs in which to resume, but an honest quorum's new receipt shows that it has.
+    const served = this.members(era).every(this.honest) ? this.#served.filter(({ at }) => at < start - SILENCE_MS) : [];
+    const since = served.reduce((latest, it) => Math.max(latest, it.since), start - 2 * epochMs);
+    const isFit = (i) => (state) => state.up.has(i) && this.isSound(state)(i) && this.quorate(state, era, { of: i, fit: this.isSound(state) });
+    const fit = this.members(era).filter((i) => within(this.spans(`fit ${era.number} ${i}`, isFit(i), true), since, cutoff + CLOSING_MS));
+    const waited = ({ validator, sent, at }) => fit.includes(validator) && start - SILENCE_MS < sent && sent < cutoff && at - sent >= SILENCE_MS;
+    return fit.length >= era.quorum && this.finalAt(opener) < start && !this.all('ask').some(waited);
   }
 
   /** Promise 5: nothing is both begun and finished without a quorum, liars included, and requests are refused. */
@@ -888,7 +955,7 @@ class Audit {
 
 function check(record) {
   const audit = new Audit(record);
-  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'statements', 'contents', 'timeliness', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
+  for (const part of ['agreement', 'amendments', 'receipts', 'proofs', 'statements', 'contents', 'timeliness', 'turnout', 'troubles', 'order', 'pauses', 'resumes', 'recovery', 'staleness', 'denials', 'caching', 'accusations', 'observers',
     'bundles', 'waitingRoom', 'fleet', 'scores', 'registrars', 'lastAgreed', 'projectLists', 'followers', 'observations', 'hearsay']) audit[part]();
   return audit;
 }

@@ -6,6 +6,7 @@ const { setTimeout: sleep } = require('node:timers/promises');
 const { LAST_SUBMITTER, attempt, batchHash, claimId, receiptOf, sha256, skim } = require('./formats');
 const { random, range, without } = require('./mesh');
 
+/** How long a submitter waits for one validator before it asks the next. */
 const HEDGE_MS = 700;
 const ASK_MS = 5000;
 /** A server may take this long to notice that it has fallen behind: twice the silence after which a peer counts as gone. */
@@ -77,9 +78,9 @@ class Submitter {
   /**
    * Asks one validator once, and notes `{ claim, key, receipt }` or `{ claim, key, code }` for each submission.
    * A forgery has no `key`. Gives the claims that need not be sent again.
-   * `waitMs` is how long we will queue, and `flaw` what we have done to a bundle.
+   * `waitMs` is how long we will queue, `flaw` what we have done to a bundle, and `insists` whether we will go on trying.
    */
-  async ask(validator, submissions, { sole = false, waitMs, flaw } = {}) {
+  async ask(validator, submissions, { sole = false, waitMs, flaw, insists } = {}) {
     const [{ net }, sent, single] = [this.mesh, Date.now(), submissions.length === 1];
     const { status, headers, json } = await (single
       ? this.#post(validator, `/v1/submission?sole=${sole}`, JSON.stringify(submissions[0]), waitMs)
@@ -90,7 +91,7 @@ class Submitter {
       if (code) return { claim, key, code, retryMs };
       return { claim, key, receipt: single ? json : attempt(() => receiptOf(json.outcomes[i], json.parcels, claim)) ?? {} };
     });
-    this.mesh.note('ask', { client: this.name, validator, sent, waitMs, flaw, items });
+    this.mesh.note('ask', { client: this.name, validator, sent, waitMs, flaw, insists, items });
     await keepUp(this.mesh, validator, headers);
     return items.filter(({ claim, receipt, code }) => {
       const deadline = receipt && attempt(() => net.verifyReceipt(receipt, claim));
@@ -110,7 +111,7 @@ class Submitter {
     while (open.size && Date.now() < giveUp) {
       const epoch = net.epochAt(Date.now());
       asked.push(asked.length ? this.draw.one(without(committee(epoch), asked.slice(-net.eraOf(epoch).f))) : first);
-      asks.push(this.ask(asked.at(-1), [...open.values()], { sole: true, waitMs }).then((done) => done.forEach((claim) => open.delete(claimId(claim)))));
+      asks.push(this.ask(asked.at(-1), [...open.values()], { sole: true, waitMs, insists: true }).then((done) => done.forEach((claim) => open.delete(claimId(claim)))));
       await Promise.race([asks.at(-1), sleep(HEDGE_MS)]);
       const retries = asked.length - net.eraOf(epoch).f - 1;
       if (open.size && retries >= 0) await until(Math.min(giveUp, Date.now() + HEDGE_MS * 2 ** retries));
@@ -295,4 +296,4 @@ class Reader {
   }
 }
 
-module.exports = { Reader, STALE_MS, Submitter, poll, request, sleep, until };
+module.exports = { HEDGE_MS, Reader, STALE_MS, Submitter, poll, request, sleep, until };

@@ -2,6 +2,7 @@
 // To try them on a saved record of faults.js, or of a scene whose setting has `doctor`: node doctor.js DIR
 'use strict';
 const { KINDS, check, load } = require('./check');
+const { STRAINED, troubleOf } = require('./counting');
 const { batchHash, compareClaims, parcelHash, secretKey } = require('./formats');
 
 const WRONG = 'ab'.repeat(32);
@@ -11,6 +12,21 @@ const isAcked = ({ items }) => items?.[0].receipt?.kind === 'acked';
 const isBusy = ({ items }) => items?.[0].code === 'busy';
 const inEra = (era) => (event) => isAcked(event) && event.items[0].receipt.parcel.header.epoch >= era.from;
 const isAnchored = (epoch) => (event) => event.source === 'anchor' && event.via === 'stream' && event.epoch === epoch;
+
+/** Lies about counting. `calmBatch` gives a private copy of a healthy epoch's batch. */
+const COUNTING_LIES = [
+  ['wrong_result', ({ calmBatch }) => (calmBatch().results.find(({ hash }) => hash).hash = null)],
+  ['wrong_result', ({ calmBatch, trouble }) => trouble(calmBatch(), [STRAINED, 1e6, 1, 1])],
+  ['wrong_trouble', ({ calmBatch, trouble }) => trouble(calmBatch(), [STRAINED, 1e6, 1, 1])],
+  ['wrong_trouble', ({ calmBatch, trouble }) => trouble(calmBatch(), [STRAINED])],
+  ['withheld_without_cause', ({ calmBatch }) => (calmBatch().results.find(({ hash }) => hash).hash = null)],
+  ['wrong_late_mark', ({ calmBatch }) => {
+    const whole = calmBatch();
+    Object.assign(whole, { results: [], entries: whole.entries.map((entry) => ({ ...entry, listing: 'late' })) });
+  }],
+  ['minority_result', ({ calmBatch, lose }) => lose(calmBatch(), 0)],
+  ['minority_result', ({ calmBatch, lose, trouble }) => lose(trouble(calmBatch(), [STRAINED, 1, 1, 1]), 1)],
+];
 
 /**
  * `event`, `batch` and `entry` give private copies, which a lie then changes. `event` gives only what honest servers
@@ -50,6 +66,8 @@ const LIES = [
   }],
   ['result_without_quorum', ({ batch, outage, net }) => (batch(net.epochAt(outage) + 1).results = batch(0).results)],
   ['result_without_quorum', ({ batch, outage, net }) => (batch(net.epochAt(outage) + 4).results = batch(0).results)],
+  ['outage_unnoticed', ({ batch, outage, net, trouble }) => trouble(batch(net.epochAt(outage) + 1), [])],
+  ...COUNTING_LIES,
   ['out_of_order', ({ event }) => (event(isAnchored(2)).asked = 1)],
   ['broken_link', ({ batch }) => (batch(1).batch.header.previous = WRONG)],
   ['gap_not_empty', ({ batch }) => (batch(0).batch.header.digests = [])],
@@ -103,10 +121,7 @@ const LIES = [
 const RECOVERY_LIES = [
   ['slow_recovery', ({ event, net }) => (event(is('ready')).at += 3 * net.genesis.epoch_ms)],
   ...LIES.filter(([kind]) => ['voted_too_soon', 'never_recovered'].includes(kind)),
-  ['void_without_cause', ({ batch, net, lost }) => {
-    const whole = batch(net.epochAt(lost) + 1);
-    Object.assign(whole, { results: [], entries: whole.entries.map((entry) => ({ ...entry, listing: 'late' })) });
-  }],
+  ...COUNTING_LIES,
   ['overdue_counted', ({ event, net }) => {
     const ask = event((e) => isAcked(e) && e.items[0].claim.project === net.genesis.described.length && e.items[0].receipt.parcel.header.epoch === e.items[0].claim.epoch);
     Object.assign(ask, { sent: net.time(ask.items[0].claim.epoch + 1) + 1100 }).items[0].code = 'no_quorum';
@@ -185,7 +200,8 @@ const LIES_FOR = {
 };
 
 /** The tools of a lie. They change `events` and `batches`, which begin as shallow copies of the record's. */
-function tools(record, { net, figures, sound }, events, batches) {
+function tools(record, findings, events, batches) {
+  const { net, figures, sound } = findings;
   const honest = (item) => !record.liars.includes(item.source ?? item.validator);
   function event(wanted, last = false) {
     const i = events[last ? 'findLastIndex' : 'findIndex']((item) => honest(item) && wanted(item));
@@ -220,6 +236,21 @@ function tools(record, { net, figures, sound }, events, batches) {
       const { entries } = batch(record.batches.findIndex((whole) => whole.entries.some(wanted)));
       const i = entries.findIndex(wanted);
       return (entries[i] = { ...entries[i] });
+    },
+    calmBatch: () => batch(record.batches.findIndex((whole, epoch) => !troubleOf(whole.batch.header) && whole.results.some(({ hash }) => hash) && findings.wasHealthy(epoch))),
+    /** Has a header state these numbers after its handicaps. */
+    trouble(whole, numbers) {
+      const { schedule } = whole.batch.header;
+      schedule.handicaps_ms = [...schedule.handicaps_ms.slice(0, schedule.order.length), ...numbers];
+      return whole;
+    },
+    /** Adds votes that were sent long before the cutoff, and never got through. They tie with one of our hashes, and `more` join them. */
+    lose(whole, more) {
+      const [{ epoch }, { project, backers, submitters }] = [whole.batch.header, whole.results.findLast((it) => it.hash && it.project < record.genesis.projects)];
+      const voters = new Set(whole.entries.filter(({ claim }) => claim.project === project).map(({ claim }) => claim.submitter));
+      const absent = record.genesis.submitters.map((key, submitter) => ({ key, submitter })).filter(({ submitter }) => submitter >= record.firstOwn && !voters.has(submitter));
+      const items = absent.slice(0, 2 * backers - submitters + more).map(({ key, submitter }) => ({ key, code: 'unreachable', claim: { project, epoch, submitter, hash: WRONG } }));
+      events.push({ type: 'ask', insists: true, sent: net.time(epoch + 1) - 60000, at: net.time(epoch + 1) - 60000, items });
     },
     slipIn: (epoch, claim) => batch(epoch).entries.push({ claim, listing: 'counted' }),
     drop({ claim, receipt }) {

@@ -41,6 +41,14 @@ module.exports = (scene) => {
     }
   }
 
+  for (const plan of ['NoAcks', 'NoAcks,Backdate', 'Backdate']) {
+    const about = `one of 4 plays ${plan}, and another is paused six times, so that each quorum needs the liar`;
+    scene(`outage-needs-${plan.replace(',', '-').toLowerCase()}`, about, { liars: [3], plans: [plan] }, async (s) => {
+      await s.wait(2);
+      for (const span of SPANS) await outage(s, span, ...faults.pause(s, [0]));
+    });
+  }
+
   scene('outage-handover', 'both committees lose their quorums where the eras meet, and overdue votes are sent as they return', { newcomers: 2 }, async (s) => {
     await s.wait(1);
     await s.announce(await s.prepareHandover([0, 1, 4, 5]));

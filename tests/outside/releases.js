@@ -31,6 +31,7 @@ async function takeOver(s) {
   if (isFirst) mesh.events = mesh.events.filter(({ type }) => type !== 'cacheable');
 
   Object.assign(mesh.opts, { bin: mesh.opts.latest, waves: true });
+  mesh.note('new release');
   await s.start(['anchor']);
   await reader.readBack('anchor', 'restart');
   await s.start(mesh.servers.filter((server) => server !== 'anchor'));
