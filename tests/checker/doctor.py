@@ -367,8 +367,9 @@ def overdue_votes(facts: Facts) -> Doctored:
     lane = facts.answer(sent, 0).receipt["parcel"]["header"]["lane"]
     among_liars = rephase(facts, liars=[min(others - {lane})]).phases
     yield "among liars", replace(swap(facts, sent, asked=overdue), phases=among_liars)
+    stranger_lies = rephase(facts, liars=[max(facts.validators) + 1]).phases
     unanswered = swap(facts, sent, asked=overdue, status=0)
-    yield "among liars, with no receipt", replace(unanswered, phases=among_liars)
+    yield "among liars, with no receipt", replace(unanswered, phases=stranger_lies)
 
 
 @against(timeliness.results_follow_all_that_was_sent)
@@ -413,8 +414,9 @@ def results_of_an_outage(facts: Facts) -> Doctored:
     swallowed = first(sorted({*timeliness.swallowed_epochs(facts)}.intersection(few_voted)))
     results = calm_line(facts)[0].body["results"]
     yield "a result", edit(facts, facts.anchored[swallowed], "results", lambda _: results)
-    interrupted = first(epoch for epoch in timeliness.interrupted_epochs(facts) if troubles[epoch])
-    yield "an outage called calm", with_trouble(facts, facts.anchored[interrupted], ())
+    interrupted = facts.anchored[first(timeliness.interrupted_epochs(facts))]
+    calm = calm_line(facts)[0].body["batch"]
+    yield "an outage called calm", edit(facts, interrupted, "batch", lambda _: calm)
 
 
 @against(timeliness.healthy_epochs_withhold_nothing)

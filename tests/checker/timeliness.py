@@ -169,7 +169,8 @@ def is_healthy(facts: Facts, epoch: int) -> bool:
     ends = [*(phase.done for phase in phases[1:]), inf]
     during = [p for p, end in zip(phases, ends, strict=True) if p.begun < until and since < end]
     committee = facts.committee_of(epoch)
-    absent = set().union(*({*p.lost_disks, *faulty(facts, p)} for p in during))
+    forgot = (p.lost_disks for p in phases if since < p.begun < facts.anchored[epoch].answered)
+    absent = set().union(*forgot, *(faulty(facts, phase) for phase in during))
     return len(committee & absent) <= (len(committee) - 1) // 3 and not any(
         request.answered - request.asked >= SILENCE
         for request in facts.record.exchanges

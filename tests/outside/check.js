@@ -631,7 +631,8 @@ class Audit {
     const served = this.members(era).every(this.honest) ? this.#served.filter(({ at }) => at < start - SILENCE_MS) : [];
     const since = served.reduce((latest, it) => Math.max(latest, it.since), start - 2 * epochMs);
     const isFit = (i) => (state) => state.up.has(i) && this.isSound(state)(i) && this.quorate(state, era, { of: i, fit: this.isSound(state) });
-    const fit = this.members(era).filter((i) => within(this.spans(`fit ${era.number} ${i}`, isFit(i), true), since, cutoff + CLOSING_MS));
+    const fit = this.members(era).filter((i) => within(this.spans(`fit ${era.number} ${i}`, isFit(i), true), since, cutoff + CLOSING_MS)
+      && !this.losses(i).some(({ at }) => start < at && at < this.finalAt(epoch)));
     const waited = ({ validator, sent, at }) => fit.includes(validator) && start - SILENCE_MS < sent && sent < cutoff && at - sent >= SILENCE_MS;
     return fit.length >= era.quorum && this.finalAt(opener) < start && !this.all('ask').some(waited);
   }
