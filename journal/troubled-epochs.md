@@ -18,7 +18,7 @@ The first design had one verdict for the last 3 s. We changed two things before 
 
 - **A quorum in each slice** is enough, and need not be the same one. With one verdict, two of four validators that restart one after the other would have stopped an epoch in which no vote was ever refused.
 - **The whole epoch is judged,** though only the last call can make it *stopped*. One verdict missed an outage that had healed by then. Our clients would have sent again, but a simple one does not.
-  The price is that the epoch in which an outage ends is always troubled, as is the one in which a network's validators start, if they start late.
+  The price is that the epoch in which an outage ends is always troubled. At first so was the one in which a new network started, and a devnet's first vote got no result. A founder's first start is now excepted.
 
 The state is the (f + 1)-th best of the agreed digests, where the design had the (f + 1)-th worst. They are the same for a bare quorum. With more digests, f liars and one honest validator that had just restarted would have troubled the epoch.
 

@@ -27,6 +27,8 @@ const LINGERING: u64 = SLICES / 8;
 pub(crate) struct Service {
     /// Whether it takes votes, and a quorum acks them.
     pub takes_votes: bool,
+    /// Whether it is a founder that has never taken any. The time before a network's first start is no outage.
+    pub is_founding: bool,
     /// The steady time at which it last turned away a caller or a timely vote, for lack of room.
     pub turned_away_at: Option<u64>,
     /// The steady time at which one was last found to have waited too long.
@@ -92,7 +94,8 @@ impl Attendance {
         });
         if !was_at_work && (is_verdict || self.slice_at(cx, cx.unix_ms).is_some()) {
             let since = last.and_then(|(_, unix_ms, _)| self.slice_at(cx, unix_ms));
-            self.missed |= slices(since.unwrap_or(0).min(now), now);
+            let judged = if service.is_founding { LAST_CALL } else { ALL };
+            self.missed |= slices(since.unwrap_or(0).min(now), now) & judged;
         }
         self.strained |= self.spoilt_by(cx, service.turned_away_at)
             | self.spoilt_by(cx, service.kept_waiting_at) & LAST_CALL;

@@ -58,7 +58,9 @@ impl Reduction {
         } else {
             Ledger::lists_since_rescue
         };
-        let rule = Rule::agreed(&self, genesis.committee(), &redeemed);
+        let rule = Rule::agreed(&self.digests, genesis.committee(), |cause| {
+            trouble::measure(cause, epoch, &self.registry, (&self.parcels, &redeemed))
+        });
         let contents = count(claims, epoch, rule, |claim| is_listed(&self.ledger, claim));
         let forks = self.forks();
         let owners = self

@@ -1,8 +1,11 @@
 //! Decides from the agreed digests by which rule an epoch is counted.
 
-use tidemark_types::{BatchHeader, Cause, Claim, Committee, Trouble};
+use std::sync::Arc;
 
-use super::Reduction;
+use tidemark_types::{BatchHeader, Cause, Claim, Committee, Epoch, Registry, Trouble};
+
+use crate::SignedDigest;
+use crate::check::Authentic;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Rule {
@@ -18,15 +21,19 @@ pub(super) enum Rule {
 impl Rule {
     /// The epoch has the (f + 1)-th least of the causes that its digests name. Those are a quorum's, so
     /// one honest digest names no worse a cause, and one no better.
-    pub fn agreed(reduction: &Reduction, committee: Committee, redeemed: &[Claim]) -> Self {
-        let digests = || reduction.digests.iter().map(|it| &it.digest);
+    pub fn agreed(
+        digests: &[Arc<SignedDigest>],
+        committee: Committee,
+        measure: impl FnOnce(Cause) -> Trouble,
+    ) -> Self {
+        let digests = || digests.iter().map(|it| &it.digest);
         let causes = digests().map(|it| it.cause.max(it.is_missed().then_some(Cause::Stopped)));
         let mut causes = Vec::from_iter(causes);
         causes.sort_unstable();
         match causes[committee.faults()] {
             None => Self::Calm,
             Some(_) if digests().all(|it| it.cause.is_none()) => Self::Void,
-            Some(cause) => Self::Troubled(turnout(reduction, cause, redeemed)),
+            Some(cause) => Self::Troubled(measure(cause)),
         }
     }
 
@@ -47,10 +54,14 @@ impl Rule {
     }
 }
 
-fn turnout(reduction: &Reduction, cause: Cause, redeemed: &[Claim]) -> Trouble {
-    let epoch = reduction.ledger.next_epoch();
-    let parcels = reduction.parcels.iter();
-    let bundles = parcels.flat_map(|it| it.submissions.bundles());
+/// Finds out how many keys voted in a troubled epoch whose batch has these parcels and redeemed claims.
+pub(super) fn measure(
+    cause: Cause,
+    epoch: Epoch,
+    registry: &Registry,
+    (parcels, redeemed): (&[Authentic], &[Claim]),
+) -> Trouble {
+    let bundles = parcels.iter().flat_map(|it| it.submissions.bundles());
     let timely = bundles.filter(|it| it.snapshots().any(|it| it.epoch == epoch));
     let redeemed = redeemed.iter().filter(|it| it.epoch == epoch);
     let requests = (timely.map(|it| (it.submitter(), Some(it.signature()))))
@@ -63,7 +74,7 @@ fn turnout(reduction: &Reduction, cause: Cause, redeemed: &[Claim]) -> Trouble {
     }
     Trouble {
         cause,
-        keys: reduction.registry.key_count(),
+        keys: registry.key_count(),
         voters: voters.len() as u32,
         whole: voters.values().flatten().count() as u32,
     }

@@ -86,6 +86,24 @@ fn an_outage_at_any_second_lets_no_early_vote_decide_and_calls_none_late() {
 }
 
 #[test]
+fn the_time_before_a_networks_first_start_is_no_outage() {
+    for (epoch, percent, outcome) in [
+        (0, 40, (None, Some(GOOD))),
+        (9, 40, (None, Some(GOOD))),
+        (0, 80, (Some(Stopped), None)),
+    ] {
+        let mut mesh = Mesh::new(4, EPOCH_MS);
+        mesh.stop(0..4);
+        mesh.run_to(epoch, percent);
+        mesh.start(0..4);
+        mesh.run_to(epoch, percent + 15);
+        mesh.vote(0, 0, epoch);
+        mesh.run_to(epoch + 2, 0);
+        assert_eq!(mesh.outcome(epoch), outcome);
+    }
+}
+
+#[test]
 fn a_pause_or_a_cut_that_is_shorter_than_a_silence_costs_no_result() {
     for harm in &HARMS[2..] {
         assert_eq!(outcome_of_outage(80, 8, *harm), (None, Some(BAD)));

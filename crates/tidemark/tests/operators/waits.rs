@@ -76,7 +76,7 @@ fn a_fleet_waits_for_a_fate_through_an_outage_of_every_server() {
         .replace("--epoch-ms 2000", "--epoch-ms 10000");
     let network = network.found();
     let (desk, servers) = (&network.outsider, network.start());
-    // The outage must begin before the cutoff, but leave over a quarter of the epoch, or that is void.
+    // The outage must begin before the cutoff. The one vote then counts, but decides nothing.
     let genesis = read_genesis(&desk.folder.join("genesis.json")).unwrap();
     let middle_ms = genesis.cutoff_ms(genesis.epoch_at(unix_ms())) + 4000;
     std::thread::sleep(Duration::from_millis(middle_ms.saturating_sub(unix_ms())));
@@ -88,7 +88,7 @@ fn a_fleet_waits_for_a_fate_through_an_outage_of_every_server() {
     let _servers = network.start();
     assert!(fleet.ends().success(), "{}", fleet.printed());
     assert!(
-        fleet.printed().ends_with(": backed\n"),
+        fleet.printed().ends_with(": no_consensus\n"),
         "{}",
         fleet.printed()
     );

@@ -213,7 +213,9 @@ async fn the_network_goes_on_and_honours_every_receipt(release: Release) {
 
     for index in 0..3 {
         let verdict = release.run(&format!("verify open/vote-{index}.json --wait"));
-        assert_eq!(verdict["fate"], "backed", "{verdict}");
+        // They count, but the stop cut their epoch short, and most keys had not voted.
+        assert_eq!(verdict["fate"], "no_consensus", "{verdict}");
+        assert_eq!(verdict["epoch"], verdict["claim"]["epoch"], "{verdict}");
     }
     for (file, old) in verdicts {
         let new = release.run(&format!("verify {file}"));

@@ -115,6 +115,21 @@ impl Schedule {
     pub fn newest(&self) -> &Terms {
         self.open.last().expect("some epoch is always open")
     }
+
+    /// The trouble of the epoch in whose header this is, if it had any. It follows the handicaps, where
+    /// every release's readers accept more numbers.
+    pub fn trouble(&self) -> Option<Trouble> {
+        let numbers = self.handicaps_ms.get(self.order.len()..)?;
+        numbers.try_into().ok().map(Trouble::from_numbers)
+    }
+
+    /// The same schedule, for the header of an epoch that had this trouble, or none.
+    #[must_use]
+    pub fn with_trouble(mut self, trouble: Option<Trouble>) -> Self {
+        self.handicaps_ms.truncate(self.order.len());
+        (self.handicaps_ms).extend(trouble.into_iter().flat_map(Trouble::to_numbers));
+        self
+    }
 }
 
 impl Terms {

@@ -7,8 +7,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Schedule;
-
 /// A lead must be this many standard deviations above what random losses would make of a tie.
 const DEVIATIONS: u128 = 3;
 
@@ -48,35 +46,23 @@ impl Trouble {
         let doubt = DEVIATIONS.pow(2) * submitters * keys.saturating_sub(whole);
         2 * backers > keys || is_sample && margin.pow(2) * keys > doubt
     }
-}
 
-/// The trouble follows the validators' handicaps, where every release's readers accept more numbers.
-impl Schedule {
-    /// The trouble of the epoch in whose header this is, if it had any.
-    pub fn trouble(&self) -> Option<Trouble> {
-        let &[cause, keys, voters, whole] = self.handicaps_ms.get(self.order.len()..)? else {
-            return None;
+    /// The numbers that stand for it in a header.
+    pub(super) fn to_numbers(self) -> [u32; 4] {
+        [self.cause as u32 + 1, self.keys, self.voters, self.whole]
+    }
+
+    pub(super) fn from_numbers([cause, keys, voters, whole]: [u32; 4]) -> Self {
+        let cause = match cause {
+            1 => Cause::Strained,
+            _ => Cause::Stopped,
         };
-        Some(Trouble {
-            cause: if cause == 1 {
-                Cause::Strained
-            } else {
-                Cause::Stopped
-            },
+        Self {
+            cause,
             keys,
             voters,
             whole,
-        })
-    }
-
-    /// The same schedule, for the header of an epoch that had this trouble, or none.
-    #[must_use]
-    pub fn with_trouble(mut self, trouble: Option<Trouble>) -> Self {
-        self.handicaps_ms.truncate(self.order.len());
-        let numbers = |it: Trouble| [it.cause as u32 + 1, it.keys, it.voters, it.whole];
-        self.handicaps_ms
-            .extend(trouble.into_iter().flat_map(numbers));
-        self
+        }
     }
 }
 
@@ -87,7 +73,7 @@ mod tests {
 
     use super::Cause::{Stopped, Strained};
     use super::*;
-    use crate::ValidatorId;
+    use crate::{Schedule, ValidatorId};
 
     fn among_1000(cause: Cause, voters: u32, whole: u32) -> Trouble {
         let keys = 1000;
