@@ -347,6 +347,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_a_shared_connections_wait_for_its_turns_is_a_sign_of_strain() {
+        use tokio::time::{advance, pause, resume};
+        let long = Duration::from_millis(tidemark_admission::LONG_WAIT_MS);
+        for (sharers, is_our_doing, is_sign) in
+            [(16, true, true), (15, true, false), (16, false, false)]
+        {
+            let read = async |mut socket: Paced, backlog: Arc<Backlog>| {
+                let client = socket.client.clone();
+                (client.sharers).add((0..99).map(|it| tidemark_types::SubmitterId(it % sharers)));
+                pause();
+                for _ in 0..2 {
+                    backlog.asked.store(REQUESTS_A_TURN, Ordering::Relaxed);
+                    if is_our_doing {
+                        assert!(socket.read(&mut [0; 10]).now_or_never().is_none());
+                    }
+                    advance(long / 2 + long / 10).await;
+                    socket.read_exact(&mut [0; 10]).await.unwrap();
+                }
+                assert_eq!(client.table().strain.last()[0].is_some(), is_sign);
+                resume();
+            };
+            times_queued(&[0; 100], read).await;
+        }
+    }
+
+    #[tokio::test]
     async fn frames_that_begin_no_request_queue_too_unless_they_are_a_body_in_large_pieces() {
         let (data, continuation) = (0, 9);
         for (kind, length, count, times) in [

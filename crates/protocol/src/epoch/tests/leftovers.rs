@@ -24,7 +24,7 @@ impl Scene {
     }
 
     /// Our lane has a lead of four, which submitters 0 and 1 have used up.
-    fn out_of_lead() -> Self {
+    pub(super) fn out_of_lead() -> Self {
         let mut scene = Self::idle(Limits {
             parcel_submissions: 4,
             lead_submissions: 4,

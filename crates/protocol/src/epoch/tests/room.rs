@@ -6,8 +6,8 @@ use tidemark_types::{Claim, RefusalCode};
 use super::*;
 
 /// The narrowest window's width. As many are answered each second.
-const WINDOW: usize = 256;
-const PATIENT: Option<u64> = Some(60_000);
+pub(super) const WINDOW: usize = 256;
+pub(super) const PATIENT: Option<u64> = Some(60_000);
 
 impl Scene {
     /// It is the start of an epoch of 12 s, in a mesh of four.
@@ -27,7 +27,7 @@ impl Scene {
     }
 
     /// The same, but the window is full.
-    fn overloaded() -> Self {
+    pub(super) fn overloaded() -> Self {
         let mut scene = Self::idle(Limits {
             submitter_quota: 10_000,
             ..Limits::for_submitters(400_000)
@@ -86,7 +86,7 @@ impl Scene {
         self.cx.out.replies.pop()?.answers[0].as_ref().err()?.busy
     }
 
-    fn fill_with_forgeries(&mut self, wait_ms: Option<u64>) {
+    pub(super) fn fill_with_forgeries(&mut self, wait_ms: Option<u64>) {
         let mut flood = self.votes(2, 4 * WINDOW, wait_ms);
         flood
             .submissions

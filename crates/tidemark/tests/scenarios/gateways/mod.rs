@@ -7,6 +7,7 @@ mod outages;
 mod outcomes;
 mod reading;
 mod strangers;
+mod strain;
 mod submitting;
 
 use std::time::Duration;
