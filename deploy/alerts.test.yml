@@ -335,6 +335,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tidemark_troubled_epochs_total{instance="ash",cause="strained"}', values: 0x19 1+1x40 }
+      - { series: 'tidemark_troubled_epochs_total{instance="ash",cause="stopped"}', values: 0x9 1x50 }
+    alert_rule_test:
+      - { alertname: TidemarkEpochsTroubled, eval_time: 19m }
+      - alertname: TidemarkEpochsTroubled
+        eval_time: 24m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "According to ash, outages or overloads keep troubling epochs, so results without a clear lead are withheld."
+
+  - interval: 1m
+    input_series:
       - { series: 'tidemark_results_total{instance="ash"}', values: 0+1000x60 }
       - { series: 'tidemark_no_consensus_results_total{instance="ash"}', values: 0+10x19 690+500x40 }
     alert_rule_test:

@@ -145,6 +145,13 @@ groups:
         annotations:
           summary: "According to {{ $labels.instance }}, many epochs end with no result for any project."
 
+      - alert: TidemarkEpochsTroubled
+        expr: sum without (cause) (increase(tidemark_troubled_epochs_total[15m])) > 2
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "According to {{ $labels.instance }}, outages or overloads keep troubling epochs, so results without a clear lead are withheld."
+
       - alert: TidemarkNoConsensus
         expr: increase(tidemark_no_consensus_results_total[5m]) / increase(tidemark_results_total[5m]) > 0.25
         for: 5m

@@ -9,6 +9,7 @@ import { checkEpoch } from "./input.js";
 import { newestEpoch } from "./latest.js";
 import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import { checkReal, isSettled, settle } from "./settled.js";
+import { isWithheld } from "./trouble.js";
 import type { ProvedResult } from "./types.js";
 
 export interface AgreedOptions extends ReadOptions {
@@ -22,12 +23,14 @@ export interface LastAgreed {
   /** The verified result, or null if there is none. */
   agreed: (ProvedResult & { hash: string }) | null;
   /**
-   * Whether no server can have withheld a later one. It is false if that needs the word of f + 1 validators, and
+   * Whether no server can have hidden a later one. It is false if that needs the word of f + 1 validators, and
    * either the client was given no `validators`, or too few keep such old batches. It is also false if no server
    * shows the batch of the last epoch that has ended, which only `maxLagMs` allows, or if a later hash is in a batch
    * that is not settled yet.
    */
   confirmed: boolean;
+  /** The last result after that whose hash had enough backers, but was withheld. It is left out if there is none. */
+  withheld?: ProvedResult;
 }
 
 /** Reads the project's result in a final batch, settled or not. */
@@ -35,7 +38,8 @@ type Read = (epoch: number | "latest", options: ReadOptions) => Promise<ProvedRe
 
 /** If the hash is in a batch that is not settled, the batch before usually has one, though not the last. If not, we must wait. */
 export async function lastAgreed(mesh: Mesh, read: Read, options: AgreedOptions): Promise<LastAgreed> {
-  const { agreed, confirmed } = await lastFinal(mesh, read, options);
+  const last = await lastFinal(mesh, read, options);
+  const { agreed } = last;
   if (agreed && agreed.epoch > (options.from ?? 0) && !(await isSettled(mesh, agreed.batch, options.signal))) {
     const { hash, ...before } = await read(agreed.epoch - 1, options);
     await settle(mesh, before.batch, options);
@@ -43,7 +47,7 @@ export async function lastAgreed(mesh: Mesh, read: Read, options: AgreedOptions)
     if (willDo) return { agreed: { ...before, hash }, confirmed: false };
   }
   if (agreed) await settle(mesh, agreed.batch, options);
-  return { agreed, confirmed };
+  return last;
 }
 
 async function lastFinal(
@@ -65,16 +69,33 @@ async function lastFinal(
   if (newest && newest.epoch > latest.epoch) latest = await read(newest.epoch, options);
   const isLatest = newest && !newest.doubt;
   let agreed = (willDo(latest) ? latest : null) as LastAgreed["agreed"];
-  if (isLatest && (agreed || from >= latest.epoch)) return { agreed, confirmed: true };
+  let withheld: ProvedResult | undefined;
+  const noteWithheld = (it: ProvedResult) => {
+    if (isWithheld(it) && it.backers >= backers && it.epoch >= (withheld?.epoch ?? from)) withheld = it;
+  };
+  const found = (confirmed: boolean): LastAgreed => ({
+    agreed,
+    confirmed,
+    ...(withheld && withheld.epoch > (agreed?.epoch ?? -1) && { withheld }),
+  });
+  noteWithheld(latest);
+  if (isLatest && (agreed || from >= latest.epoch)) return found(true);
 
   const [{ network }, { project }] = [mesh, latest];
-  const route = `projects/${project}/agreed?backers=${backers}&from=${from}&seen=${latest.epoch}`;
+  const route = (first: number) => `projects/${project}/agreed?backers=${backers}&from=${first}&seen=${latest.epoch}`;
   const [answered, pruned] = [new Set<string>(), new Set<string>()];
   const isAllThereIs = () => answered.size > 0 && (!mesh.hasValidators || mesh.areEnough(pruned));
 
+  const hearWithheld = async (url: string, signal: AbortSignal) => {
+    const first = Math.max(from, (agreed?.epoch ?? -1) + 1, (withheld?.epoch ?? -1) + 1);
+    if (first >= latest.epoch) return;
+    const result = network.verifyResult(project, await mesh.get(url, `${route(first)}&withheld=true`, signal));
+    await checkReal(mesh, result.batch.header, signal);
+    noteWithheld(result);
+  };
   const hear = async (url: string, signal: AbortSignal) => {
     try {
-      const json = await mesh.get(url, route, signal);
+      const json = await mesh.get(url, route(from), signal);
       // Most servers name the same epoch, and it need be proved only once.
       if (agreed === null || field(field(field(json, "batch"), "header"), "epoch") !== agreed.epoch) {
         const result = network.verifyResult(project, json);
@@ -87,6 +108,8 @@ async function lastFinal(
       if (code === "not_kept") pruned.add(url);
       if (code !== "not_agreed") throw error;
     }
+    // Most servers have none to show, and those of the first release do not know the question.
+    await hearWithheld(url, signal).catch(() => signal.throwIfAborted());
     answered.add(url);
   };
   const askUntil = (isDone: () => boolean, more = {}) => {
@@ -107,5 +130,5 @@ async function lastFinal(
   await mesh.hearNews();
   // A rescue may have replaced what was verified, or a handover the validators who answered.
   if (eras !== network.eras) return lastFinal(mesh, read, { backers, from, ...options });
-  return { agreed, confirmed: isLatest && mesh.areEnough(answered) };
+  return found(isLatest && mesh.areEnough(answered));
 }

@@ -2,7 +2,7 @@
 
 export type Claim = { project: number; epoch: number; submitter: number; hash: string };
 export type Submission = { claim: Claim; signature: string };
-/** `hash` is null if no hash had a majority, or if nobody submitted. */
+/** `hash` is null if no hash had a majority, if nobody submitted, or if the hash is withheld, which `isWithheld` tells. */
 export type ProjectResult = { project: number; hash: string | null; backers: number; submitters: number };
 export type Entry = { claim: Claim; listing: "counted" | "late" | "conflict" };
 export type Page<T> = { index: number; items: T[]; path: string[] };

@@ -67,7 +67,7 @@ export class History {
   add(results: T.ProjectResult[], handover: T.Council | null = null, reopens?: number, late: T.Claim[] = []): this {
     const [epoch, { newest }] = [this.batches.length, this.network.eras];
     const entries = results.map(({ project, hash }) => ({
-      claim: { project, epoch, submitter: 0, hash },
+      claim: { project, epoch, submitter: 0, hash: hash ?? HASH },
       listing: "counted",
     }));
     entries.unshift(...late.map((claim) => ({ claim, listing: "late" })));

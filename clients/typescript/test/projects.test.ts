@@ -1,7 +1,7 @@
 // The list of projects, and a project's last agreed hash among servers that withhold it.
 
 import { expect, test } from "vitest";
-import { Client } from "../src/index.js";
+import { Client, isTroubled, isWithheld } from "../src/index.js";
 import { charter, HASH, History, OTHER, onePage } from "./forge.js";
 import { down, type Handler, refusing, serveAll, telling, urls } from "./servers.js";
 
@@ -35,6 +35,24 @@ test.each([
   const client = await clientOf(liar, liar, ...Array(3).fill(naming(1, { ms: 50 })));
   const found = await client.lastAgreed("eth-usdc", { backers: 2 });
   expect(found).toMatchObject({ agreed: { epoch: 1, hash: HASH, backers: 2 }, confirmed: true });
+});
+
+test("a later result that was withheld is shown too, although the log and the quickest validator hide it", async () => {
+  const withheld = { project: 1, hash: null, backers: 2, submitters: 3 };
+  const told = new History(genesis).add(result(HASH, 2)).add([withheld]).add([]).add([]).add([]).add([]);
+  const honest: Handler = (request, response) =>
+    naming(request.path.includes("withheld=true") ? 1 : 0, { told, ms: 50 })(request, response);
+  const client = await clientOf(naming(0, { told }), naming(0, { told }), honest, honest, honest);
+  expect(await client.lastAgreed(1)).toMatchObject({ agreed: { epoch: 0 }, confirmed: true, withheld: { epoch: 1 } });
+});
+
+test("a withheld result is told from a tie, and a troubled header from a calm one", () => {
+  const results = [0, 3, 4].map((submitters) => ({ project: 1, hash: null, backers: submitters && 2, submitters }));
+  expect([...results, ...result(HASH, 2)].map(isWithheld)).toEqual([false, true, false, false]);
+  const { header } = history.batches[0].batch;
+  const schedule = (handicaps_ms: number[]) => ({ ...header.schedule, order: [0, 1, 2, 3], handicaps_ms });
+  expect(isTroubled({ ...header, schedule: schedule([9, 9, 9, 9]) })).toBe(false);
+  expect(isTroubled({ ...header, schedule: schedule([9, 9, 9, 9, 2, 100, 10, 10]) })).toBe(true);
 });
 
 test("the word of the log and f validators is not enough while the others may come back", async () => {

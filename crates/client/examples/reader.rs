@@ -25,7 +25,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
         .last_agreed(project, backers.parse()?, Epoch(0))
         .await?;
     if !last.confirmed {
-        return Err("a later hash may have been withheld".into());
+        return Err("a server may have hidden a later hash".into());
+    }
+    if let Some(later) = &last.withheld {
+        eprintln!(
+            "the hash of epoch {} was withheld",
+            later.batch.header.epoch
+        );
     }
     let agreed = last.agreed.ok_or("no hash has had so many backers")?;
     let hash = agreed.result.hash.expect("an agreed result has one");

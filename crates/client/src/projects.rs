@@ -17,11 +17,14 @@ use crate::{Client, Error, Server};
 pub struct LastAgreed {
     /// The verified result, with its batch's header and its proof. `None` if there is none.
     pub agreed: Option<ResultReply>,
-    /// Whether no server can have withheld a later one, up to the [latest](Client::latest) batch. It is
+    /// Whether no server can have hidden a later one, up to the [latest](Client::latest) batch. It is
     /// false if that needs the word of f + 1 validators, and fewer keep such old batches or have URLs of
     /// their own, or one validator gave us all the URLs. It is also false if a later one is in a batch that
     /// is not [settled](Client::is_settled) yet.
     pub confirmed: bool,
+    /// The last result after that whose hash had enough backers, but was
+    /// [withheld](tidemark_types::ProjectResult::is_withheld).
+    pub withheld: Option<ResultReply>,
 }
 
 impl Client {
@@ -69,6 +72,7 @@ impl Client {
             found = LastAgreed {
                 agreed: Some(before.ok_or(Error::NotFinal(epoch))?),
                 confirmed: false,
+                withheld: None,
             };
         }
         Ok(found)
@@ -82,15 +86,20 @@ impl Client {
     ) -> Result<LastAgreed, Error> {
         let will_do =
             |it: &ResultReply| it.result.is_agreed_by(backers) && it.batch.header.epoch >= from;
-        let certain = |agreed| {
+        let is_withheld = |it: &ResultReply| {
+            it.result.is_withheld() && it.result.backers >= backers && it.batch.header.epoch >= from
+        };
+        let last_of = |mut proved: Vec<ResultReply>, confirmed| {
+            proved.sort_by_key(|it| it.batch.header.epoch);
             Ok(LastAgreed {
-                agreed,
-                confirmed: true,
+                agreed: proved.iter().rfind(|it| will_do(it)).cloned(),
+                confirmed,
+                withheld: (proved.pop_if(|it| is_withheld(it))),
             })
         };
         let now = self.furthest_epoch();
         let Some(mut first) = self.result_at(None, project, Needs::Final).await? else {
-            return certain(None);
+            return last_of(Vec::new(), true);
         };
         let seen = self.latest_epoch(first.batch.header.epoch, now).await?;
         if first.batch.header.epoch < seen
@@ -99,14 +108,16 @@ impl Client {
             first = later;
         }
         if first.batch.header.epoch == seen && (will_do(&first) || from >= seen) {
-            return certain(Some(first).filter(will_do));
+            return last_of(vec![first], true);
         }
 
-        let route = &format!("projects/{project}/agreed?backers={backers}&from={from}&seen={seen}");
-        let (proved, pruners) = (&Mutex::new(Vec::new()), &AtomicUsize::new(0));
+        let route =
+            |from| format!("projects/{project}/agreed?backers={backers}&from={from}&seen={seen}");
+        let proved = &Mutex::new(Vec::from_iter(Some(first).filter(is_withheld)));
+        let pruners = &AtomicUsize::new(0);
         // Each good answer counts as that server's word that it has nothing later.
         let ask = |server: Server| async move {
-            match server.get_json::<ResultReply>(route).await {
+            match server.get_json::<ResultReply>(&route(from)).await {
                 Ok(reply) if will_do(&reply) => {
                     self.verify_result(&reply, project).await?;
                     proved.lock().push(reply);
@@ -118,6 +129,16 @@ impl Client {
                     pruners.fetch_add(has_pruned.into(), Relaxed);
                     return Err(error);
                 }
+            }
+            let known = proved.lock().iter().map(|it| it.batch.header.epoch).max();
+            let after = known.map_or(from, Epoch::next);
+            // Most servers have none to show, and those of the first release do not know the question.
+            if after < seen
+                && let Ok(reply) = server.get_json(&(route(after) + "&withheld=true")).await
+                && is_withheld(&reply)
+            {
+                self.verify_result(&reply, project).await?;
+                proved.lock().push(reply);
             }
             Ok(None::<()>)
         };
@@ -136,10 +157,6 @@ impl Client {
             Err(Error::Unconfirmed(why)) => return Err(*why),
             Err(error) => return Err(error),
         };
-        let agreed = proved
-            .lock()
-            .drain(..)
-            .max_by_key(|it| it.batch.header.epoch);
-        Ok(LastAgreed { agreed, confirmed })
+        last_of(std::mem::take(&mut proved.lock()), confirmed)
     }
 }

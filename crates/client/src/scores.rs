@@ -22,6 +22,8 @@ pub struct Score {
     pub outvoted: u64,
     /// No hash is.
     pub no_consensus: u64,
+    /// Those of `no_consensus` whose project had a majority, which a troubled epoch withheld.
+    pub withheld: u64,
     /// It signed two hashes or more, each of which counts here.
     pub conflict: u64,
     /// A later batch than its own lists it.
@@ -115,8 +117,9 @@ impl Client {
     }
 }
 
-/// A listed vote: its submitter's place among the keys, its claim, and its fate.
-type Listed = (usize, Claim, Fate);
+/// A listed vote: its submitter's place among the keys, its claim, its fate, and whether its project's
+/// result is withheld.
+type Listed = (usize, Claim, Fate, bool);
 
 /// For each submitter's number, its first place among the keys that are being scored.
 struct Places(Vec<Option<u32>>);
@@ -141,8 +144,14 @@ impl Places {
         let listed = batch.entries.iter().filter_map(|entry| {
             let (claim, place) = (entry.claim, self.of(entry.claim.submitter)?);
             let result = (batch.results).binary_search_by_key(&claim.project, |it| it.project);
-            let result = result.ok().and_then(|at| batch.results[at].hash);
-            Some((place, claim, Fate::of(&entry, result)))
+            let result = result.ok().map(|at| batch.results[at]);
+            let fate = Fate::of(&entry, result.and_then(|it| it.hash));
+            Some((
+                place,
+                claim,
+                fate,
+                result.is_some_and(|it| it.is_withheld()),
+            ))
         });
         listed.collect()
     }
@@ -202,13 +211,16 @@ impl Tally {
 
     fn add_epoch(&mut self, votes: Vec<Listed>) {
         let mut has_voted = vec![false; self.scores.len()];
-        for (place, _, fate) in votes {
+        for (place, _, fate, is_withheld) in votes {
             let score = &mut self.scores[place];
             has_voted[place] = true;
             match fate {
                 Fate::Backed => score.backed += 1,
                 Fate::Outvoted => score.outvoted += 1,
-                Fate::NoConsensus => score.no_consensus += 1,
+                Fate::NoConsensus => {
+                    score.no_consensus += 1;
+                    score.withheld += u64::from(is_withheld);
+                }
                 Fate::Conflict => score.conflict += 1,
                 Fate::Late => score.late += 1,
                 Fate::Pending | Fate::Absent | Fate::Redeemable | Fate::Unknown => {
@@ -226,7 +238,7 @@ impl Tally {
 fn each_once(mut votes: Vec<Listed>) -> Vec<Listed> {
     let late = votes.extract_if(.., |it| it.2 == Fate::Late);
     let mut late = BTreeMap::from_iter(late.map(|it| (it.1, it)));
-    for (_, claim, _) in &votes {
+    for (_, claim, ..) in &votes {
         late.remove(claim);
     }
     votes.extend(late.into_values());

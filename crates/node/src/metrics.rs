@@ -10,7 +10,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tidemark_http::Uplink;
 pub use tidemark_http::metrics::labelled;
 use tidemark_http::metrics::{ByLabel, render};
-use tidemark_types::{BatchHeader, Era};
+use tidemark_types::{Cause, Era, FinalBatch};
 
 type Seconds = Gauge<f64, std::sync::atomic::AtomicU64>;
 
@@ -43,8 +43,12 @@ tidemark_http::declare_metrics! {
     late_entries: Counter,
     /// Projects' results in those batches.
     results: Counter,
-    /// Those of them that have no consensus.
+    /// Those of them in which no hash has a majority.
     no_consensus_results: Counter,
+    /// Those of them whose majority is withheld, since too many votes may be missing.
+    withheld_results: Counter,
+    /// Those batches whose epochs may have lost votes, by cause.
+    troubled_epochs: ByLabel<Counter>,
     /// Those batches that have no result at all: gaps, void epochs, and epochs with no timely vote.
     batches_without_results: Counter,
 
@@ -158,12 +162,20 @@ impl Metrics {
     }
 
     /// Counts what became of an epoch's votes.
-    pub fn count_batch(&self, header: &BatchHeader) {
+    pub fn count_batch(&self, batch: &FinalBatch) {
+        let header = batch.header();
+        let withheld = batch.results.iter().filter(|it| it.is_withheld()).count() as u64;
+        self.withheld_results.inc_by(withheld);
+        // An alert on a counter's increase misses the first event unless it has seen the zero.
+        for (cause, name) in [(Cause::Strained, "strained"), (Cause::Stopped, "stopped")] {
+            let is_it = header.trouble().is_some_and(|it| it.cause == cause);
+            labelled(&self.troubled_epochs, "cause", name).inc_by(is_it.into());
+        }
         let (results, totals) = (header.results.count, header.totals);
         self.entries.inc_by(header.entries.count.into());
         self.late_entries.inc_by(totals.late.into());
         self.results.inc_by(results.into());
-        self.no_consensus_results.inc_by(totals.no_consensus.into());
+        (self.no_consensus_results).inc_by(u64::from(totals.no_consensus).saturating_sub(withheld));
         self.batches_without_results.inc_by((results == 0).into());
     }
 

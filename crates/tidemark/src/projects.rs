@@ -47,7 +47,9 @@ impl ProjectsCommand {
 
 /// Show a project's last agreed hash and its epoch, after checking its proof.
 ///
-/// Exits with 1 if there is none, and with 3 if it cannot tell, or if too few validators can confirm that there is no later one.
+/// It also says if a later epoch's hash was withheld, because too many votes may be missing.
+///
+/// Exits with 1 if there is none, and with 3 if it cannot tell, if the only one was withheld, or if too few validators can confirm that there is no later one.
 #[derive(clap::Args)]
 pub struct AgreedCommand {
     /// The project's name or number.
@@ -74,17 +76,30 @@ impl AgreedCommand {
         } = &self;
         let client = self.mesh.light_client().await?;
         let number = client.existing_project(project).await?;
-        let LastAgreed { agreed, confirmed } =
-            client.last_agreed(number, backers.get(), *from).await?;
+        let LastAgreed {
+            agreed,
+            confirmed,
+            withheld,
+        } = client.last_agreed(number, backers.get(), *from).await?;
         match &agreed {
             Some(it) => {
-                let (epoch, result) = (it.batch.header.epoch, batch::result(&it.result));
+                let (epoch, result) = (
+                    it.batch.header.epoch,
+                    batch::result(&it.result, &it.batch.header),
+                );
                 self.output.show(it, format!("Epoch {epoch}, {result}"))?;
             }
             None if !confirmed => eprintln!("No server that answers shows such a hash."),
             None => eprintln!(
                 "Project {project} has no hash with {backers} or more backers from epoch {from} on."
             ),
+        }
+        if let Some(it) = &withheld {
+            let (epoch, result) = (
+                it.batch.header.epoch,
+                batch::result(&it.result, &it.batch.header),
+            );
+            eprintln!("But in epoch {epoch}, {result}.");
         }
         if !confirmed {
             let cause = match client.urls_are_hearsay() {
@@ -94,9 +109,13 @@ impl AgreedCommand {
                      batches or have URLs of their own"
                 }
             };
-            eprintln!("A later hash may have been withheld, since {cause}.");
+            eprintln!("A later hash may have been withheld by a server, since {cause}.");
             return Ok(PENDING.into());
         }
-        Ok(agreed.map_or(ExitCode::FAILURE, |_| ExitCode::SUCCESS))
+        Ok(match (agreed, withheld) {
+            (Some(_), _) => ExitCode::SUCCESS,
+            (None, Some(_)) => PENDING.into(),
+            (None, None) => ExitCode::FAILURE,
+        })
     }
 }

@@ -74,8 +74,12 @@ impl ScoreCommand {
                 None => None,
             };
             let words = score.map_or("not in the registry".into(), |it| {
+                let withheld = match it.withheld {
+                    0 => String::new(),
+                    count => format!(" ({count} of them withheld)"),
+                };
                 format!(
-                    "{} backed, {} outvoted, {} with no consensus, {} in conflict, {} late; missed {} of epochs {from} to {to}",
+                    "{} backed, {} outvoted, {} with no consensus{withheld}, {} in conflict, {} late; missed {} of epochs {from} to {to}",
                     it.backed, it.outvoted, it.no_consensus, it.conflict, it.late, it.missed
                 )
             });

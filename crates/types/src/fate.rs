@@ -27,7 +27,7 @@ pub enum Fate {
     Backed,
     /// It counted, and another hash won the majority.
     Outvoted,
-    /// It counted, and no hash won a majority.
+    /// It counted, but its project has no hash: none won a majority, or a troubled epoch withheld it.
     NoConsensus,
     /// It is listed in a later batch than its own, or its epoch was void. It changed no result.
     Late,

@@ -32,3 +32,5 @@ class LastAgreed:
 
     agreed: ProvedResult | None
     confirmed: bool
+    # The last result after that whose hash had enough backers, but was withheld.
+    withheld: ProvedResult | None = None

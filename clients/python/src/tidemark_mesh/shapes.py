@@ -141,16 +141,23 @@ class Score:
     late: int
     missed: int
     counted_with: int | None = None
+    # Those of `no_consensus` whose project had a majority, which a troubled epoch withheld.
+    withheld: int = 0
 
 
 @dataclass(frozen=True)
 class ProjectResult:
-    """The outcome of one project's vote in one epoch. No hash means no-consensus."""
+    """The outcome of one project's vote in one epoch. It may have no hash."""
 
     project: U32
     hash: Bytes32 | None
     backers: U32
     submitters: U32
+
+    @property
+    def withheld(self) -> bool:
+        """Whether one hash had a majority, but too many votes may be missing to publish it."""
+        return self.hash is None and 2 * self.backers > self.submitters
 
 
 @dataclass(frozen=True)
@@ -242,6 +249,11 @@ class BatchHeader:
     schedule: Schedule
     handover: Council | None
 
+    @property
+    def troubled(self) -> bool:
+        """Whether the epoch may have lost votes, so that a result with no hash proves nothing."""
+        return len(self.schedule.handicaps_ms) == len(self.schedule.order) + 4
+
 
 @dataclass(frozen=True)
 class SignedHeader:
@@ -305,6 +317,10 @@ class Batch:
     def epoch(self) -> int:
         return self.batch.header.epoch
 
+    @property
+    def troubled(self) -> bool:
+        return self.batch.header.troubled
+
 
 @dataclass(frozen=True)
 class AckedReceipt:
@@ -357,6 +373,7 @@ class Fate(StrEnum):
 
     BACKED = auto()
     OUTVOTED = auto()
+    # Its project has no hash. The project's result says whether one was withheld.
     NO_CONSENSUS = auto()
     LATE = auto()
     CONFLICT = auto()

@@ -25,7 +25,7 @@ const STATES = {
 const FATES = {
   backed: ["good", "It counted, and its hash is the project’s result."],
   outvoted: ["warn", "It counted, and another hash won the majority."],
-  no_consensus: ["warn", "It counted, and no hash won a majority."],
+  no_consensus: ["warn", "It counted, but its project has no hash. Look up the project to see whether one was withheld."],
   late: ["warn", "It is listed in a later batch than its own, and changed no result."],
   conflict: ["bad", "Its submitter also signed another hash, so it backed neither."],
   pending: ["", "No batch lists it yet, but one still may."],
@@ -44,6 +44,9 @@ const duration = (ms) => (ms == null ? "–" : ms < 1000 ? `${ms} ms` : `${+(ms 
 const note = (text) => make("span.note", text);
 const pill = (tone, text) => make(`span.pill.${tone}`, text);
 const hash = (hex, digits) => Object.assign(make("code", hex.slice(0, digits)), { title: hex });
+const isWithheld = ({ hash, backers, submitters }) => !hash && 2 * backers > submitters;
+const isTroubled = ({ schedule }) => schedule.handicaps_ms.length > schedule.order.length;
+const TROUBLED = "An outage or an overload may have cost this epoch votes, so a hash needed a clear lead.";
 const emptyRow = (text) => make("tr", Object.assign(make("td", note(text)), { colSpan: 7 }));
 
 /** An element from a "tag.class.class" description. */
@@ -140,12 +143,12 @@ function drawChart() {
 }
 
 function drawEpochs() {
-  const row = ({ epoch, entries, results, totals, digests, lag_ms, hash: hex }) =>
+  const row = ({ epoch, entries, results, totals, digests, lag_ms, troubled, hash: hex }) =>
     make(
       epoch === shownEpoch() ? "tr.chosen" : "tr",
       make("td", chooser(epoch, epoch)),
       make("td", digests.length ? count(entries) : note("gap")),
-      make("td", count(results)),
+      make("td", count(results), troubled ? Object.assign(make("span.warn", " troubled"), { title: TROUBLED }) : ""),
       make("td.extra", count(totals.no_consensus)),
       make("td.extra", count(totals.late)),
       make("td", duration(lag_ms)),
@@ -206,12 +209,12 @@ function drawResults() {
     make(
       "tr",
       make("td", result.project),
-      make("td", result.hash ? hash(result.hash, 16) : make("span.warn", "no consensus")),
+      make("td", result.hash ? hash(result.hash, 16) : make("span.warn", isWithheld(result) ? "withheld" : "no consensus")),
       make("td", `${count(result.backers)} of ${count(result.submitters)}`),
     ),
   );
   $("batch-title").textContent = `Results of epoch ${epoch}`;
-  $("batch-note").replaceChildren("batch ", hash(hex, 12));
+  $("batch-note").replaceChildren("batch ", hash(hex, 12), isTroubled(view.batch.batch.header) ? `. ${TROUBLED}` : "");
   $("results").replaceChildren(...(rows.length ? rows : [emptyRow("None.")]));
   $("range").textContent = rows.length ? `${first + 1}–${first + rows.length} of ${count(matching.length)}` : "";
   $("previous").disabled = view.page === 0;
@@ -287,9 +290,11 @@ async function lookUpResult(project, epoch) {
   const result = await view.client.result(project, epoch, AT_ONCE);
   const counts = `${count(result.backers)} of ${count(result.submitters)} submitters`;
   const proof = verified(`v1/batches/${epoch}/results/${project}`);
-  return result.hash
-    ? [pill("good", "result"), `In epoch ${epoch}, ${counts} backed `, hash(result.hash, 64), proof]
-    : [pill("warn", "no consensus"), `In epoch ${epoch}, no hash had more than ${counts}.`, proof];
+  if (result.hash) return [pill("good", "result"), `In epoch ${epoch}, ${counts} backed `, hash(result.hash, 64), proof];
+  const doubt = isTroubled(result.batch.header) ? ` ${TROUBLED}` : "";
+  return isWithheld(result)
+    ? [pill("warn", "withheld"), `In epoch ${epoch}, ${counts} backed one hash.${doubt}`, proof]
+    : [pill("warn", "no consensus"), `In epoch ${epoch}, no hash had more than ${counts}.${doubt}`, proof];
 }
 
 async function lookUpFate(asked) {

@@ -16,6 +16,7 @@ const MIXED: Score = Score {
     backed: 2,
     outvoted: 1,
     no_consensus: 1,
+    withheld: 0,
     conflict: 2,
     late: 1,
     missed: 1,

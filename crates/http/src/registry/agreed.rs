@@ -97,6 +97,8 @@ struct AgreedQuery {
     /// An epoch that the reader knows to be final. The server then answers if it has that batch, even
     /// if it cannot tell whether its own last one is the latest.
     seen: Option<Epoch>,
+    /// Whether to look for the last result whose hash was withheld, in place of the last that has one.
+    withheld: Option<bool>,
 }
 
 /// A project's last result that has a hash and enough backers.
@@ -120,6 +122,7 @@ async fn agreed(
         backers,
         from,
         seen,
+        withheld,
     }): Query<AgreedQuery>,
 ) -> Result<Json> {
     let project = reader.project_number(&account, project).await?;
@@ -138,10 +141,16 @@ async fn agreed(
         project,
         backers,
         epochs,
+        withheld: withheld == Some(true),
     };
     let Some(epoch) = searcher.search(&account, &question, read).await? else {
+        let verb = if question.withheld {
+            "withholds"
+        } else {
+            "has"
+        };
         let advice = format!(
-            "No batch from epoch {from} on has a hash for that project with {backers} or more backers."
+            "No batch from epoch {from} on {verb} a hash for that project with {backers} or more backers."
         );
         return Err(Problem::new(RequestCode::NotAgreed, advice).into());
     };

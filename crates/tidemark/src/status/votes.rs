@@ -8,7 +8,7 @@ const BATCHES: usize = 5;
 /// Sums up the latest batches, given each validator's account of them. It goes by the newest account
 /// that over `faults` validators give, since liars can say anything.
 pub fn summary(accounts: &[&[EpochSummary]], faults: usize) -> Vec<String> {
-    let figures = |it: &EpochSummary| (it.epoch, it.entries, it.results, it.totals);
+    let figures = |it: &EpochSummary| (it.epoch, it.entries, it.results, it.totals, it.troubled);
     let is_vouched_for = |batch: &&EpochSummary| {
         let agrees =
             |account: &&&[EpochSummary]| account.iter().any(|it| figures(it) == figures(batch));
@@ -33,6 +33,12 @@ pub fn summary(accounts: &[&[EpochSummary]], faults: usize) -> Vec<String> {
         "Epochs {} to {} listed {entries} votes, {late} of them late, and gave {results} results, {split} of them no-consensus.",
         first.epoch, last.epoch
     )];
+    if let troubled @ 1.. = sum(|it| it.troubled.into()) {
+        lines.push(format!(
+            "WARNING: {troubled} of those epochs may have lost votes, so some of the no-consensus results may be \
+             withheld. See TidemarkEpochsTroubled in docs/operators.md."
+        ));
+    }
     if 10 * late > entries {
         lines.push(
             "WARNING: over a tenth of the votes were late, and did not count. See TidemarkVotesLate \
@@ -59,10 +65,20 @@ mod tests {
                 late,
                 ..Totals::default()
             },
+            troubled: false,
             digests: ValidatorSet::EMPTY,
             lag_ms: None,
         };
         epochs.map(batch).collect()
+    }
+
+    #[test]
+    fn troubled_epochs_are_warned_of_unless_only_a_liar_names_them() {
+        let (calm, mut troubled) = (account(0..5, 0), account(0..5, 0));
+        troubled[3].troubled = true;
+        let said = summary(&[&calm, &troubled, &troubled], 1);
+        assert!(said[1].starts_with("WARNING: 1 of those epochs may have lost votes"));
+        assert_eq!(summary(&[&troubled, &calm, &calm], 1).len(), 1);
     }
 
     #[test]

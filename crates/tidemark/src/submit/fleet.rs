@@ -202,6 +202,14 @@ impl FleetRun<'_> {
         loop {
             let claims = Vec::from_iter(votes.iter().map(|it| it.1));
             let (fates, mut trouble) = (self.fleet.each_fate(&claims).await, None);
+            // If no server gives the batch, the fates only say less.
+            let batch = match fates.iter().any(|it| matches!(it, Ok(Fate::NoConsensus))) {
+                true => self.client.batch(claims[0].epoch).await.ok().flatten(),
+                false => None,
+            };
+            let results = batch.into_iter().flat_map(|it| it.results).flatten();
+            let withheld =
+                HashMap::<_, _>::from_iter(results.map(|it| (it.project, it.is_withheld())));
             for ((vote, claim), fate) in std::mem::take(&mut votes).into_iter().zip(fates) {
                 match fate {
                     // A validator that has waited long for a slow batch answers with proofs that stop short of it.
@@ -211,6 +219,16 @@ impl FleetRun<'_> {
                     {
                         votes.push((vote, claim));
                         trouble = Some(why);
+                    }
+                    Ok(Fate::NoConsensus) if withheld.get(&claim.project) == Some(&true) => {
+                        let mut subject = self.subject(&vote, claim.epoch);
+                        subject.0["withheld"] = json!(true);
+                        self.say(
+                            subject,
+                            "fate",
+                            json!(Fate::NoConsensus),
+                            "no_consensus (withheld)",
+                        )?
                     }
                     fate => self.report_fate(self.subject(&vote, claim.epoch), fate)?,
                 }

@@ -167,8 +167,11 @@ json! {
         pub entries: u32,
         /// How many projects it has a result for.
         pub results: u32,
-        /// How many of its entries are late or in conflict, and how many results have no consensus.
+        /// How many of its entries are late or in conflict, and how many results have no hash.
         pub totals: Totals,
+        /// Whether the epoch may have lost votes, so that results without a clear lead are withheld.
+        #[serde(default)]
+        pub troubled: bool,
         /// The validators whose digests the batch was built from. Empty if the epoch is a gap.
         pub digests: ValidatorSet,
         /// The time from the epoch's cutoff until the batch was final at this validator. Null if
@@ -228,6 +231,7 @@ impl EpochSummary {
             entries: header.entries.count,
             results: header.results.count,
             totals: header.totals,
+            troubled: header.trouble().is_some(),
             digests: header.digests,
             lag_ms,
         }

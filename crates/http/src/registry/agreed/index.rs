@@ -15,8 +15,9 @@ const MOST_RUNS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Index {
-    /// Each project's epochs and backers, with the epochs rising and the backers falling.
-    kept: HashMap<ProjectId, Vec<(Epoch, u32)>>,
+    /// Each project's epochs and backers, with the epochs rising and the backers falling. Its withheld
+    /// results are kept apart, under `true`.
+    kept: HashMap<(ProjectId, bool), Vec<(Epoch, u32)>>,
     /// The epochs that have been added, in order. No two runs touch.
     read: Vec<Range<Epoch>>,
 }
@@ -34,9 +35,10 @@ impl Index {
             project,
             backers,
             epochs,
+            withheld,
         }: &Question,
     ) -> Lookup {
-        let mut kept = self.kept.get(project).into_iter().flatten();
+        let mut kept = self.kept.get(&(*project, *withheld)).into_iter().flatten();
         let last = kept
             .rfind(|it| it.1 >= *backers && it.0 >= epochs.start)
             .map(|it| it.0);
@@ -53,8 +55,14 @@ impl Index {
 
     /// Adds a batch that a lookup needs.
     pub fn add(&mut self, epoch: Epoch, results: &[ProjectResult]) {
-        for result in results.iter().filter(|it| it.hash.is_some()) {
-            let kept = self.kept.entry(result.project).or_default();
+        for result in results
+            .iter()
+            .filter(|it| it.hash.is_some() || it.is_withheld())
+        {
+            let kept = self
+                .kept
+                .entry((result.project, result.is_withheld()))
+                .or_default();
             let later = kept.partition_point(|it| it.0 < epoch);
             if kept.get(later).is_none_or(|it| it.1 < result.backers) {
                 let outdone = kept.partition_point(|it| it.1 > result.backers);
@@ -84,4 +92,5 @@ pub struct Question {
     pub project: ProjectId,
     pub backers: u32,
     pub epochs: Range<Epoch>,
+    pub withheld: bool,
 }

@@ -30,6 +30,15 @@ impl Archive {
         backers: u32,
         epochs: Range<u64>,
     ) -> std::result::Result<Option<u64>, Problem> {
+        self.last_of((project, false), backers, epochs).await
+    }
+
+    async fn last_of(
+        &self,
+        (project, withheld): (u32, bool),
+        backers: u32,
+        epochs: Range<u64>,
+    ) -> std::result::Result<Option<u64>, Problem> {
         let (project, epochs) = (ProjectId(project), Epoch(epochs.start)..Epoch(epochs.end));
         let (contents, reads) = (self.contents, self.reads.clone());
         let read = move |epoch| {
@@ -41,6 +50,7 @@ impl Archive {
             project,
             backers,
             epochs,
+            withheld,
         };
         let found = self.searcher.search(&account, &question, read).await;
         found.map(|last| last.map(|it| it.0)).map_err(|it| it.0)
@@ -109,6 +119,23 @@ async fn quiet_epochs_are_read_once_for_all_questions_and_only_if_one_needs_them
     ] {
         let found = archive.last(project, backers, epochs).await;
         assert_eq!((found, archive.take_reads()), (Ok(last), reads));
+    }
+}
+
+#[tokio::test]
+async fn withheld_results_are_found_apart_and_by_the_same_reads() {
+    let archive = Archive::new(|Epoch(epoch)| {
+        let mut result = result(0, 5, epoch == 2 || epoch == 6);
+        result.hash.take_if(|_| epoch == 6);
+        Ok((vec![result], 0))
+    });
+    assert_eq!(
+        (archive.last(0, 1, 0..9).await, archive.take_reads()),
+        (Ok(Some(2)), 7)
+    );
+    for (backers, epochs, last) in [(5, 3..9, Some(6)), (6, 3..9, None), (1, 7..9, None)] {
+        let found = archive.last_of((0, true), backers, epochs).await;
+        assert_eq!((found, archive.take_reads()), (Ok(last), 0));
     }
 }
 
