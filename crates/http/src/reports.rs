@@ -8,22 +8,21 @@
 //! - a key among the validator's `gateways` has signed it; or
 //! - a server at the validator's own public URL has given it as its own.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::iter::zip;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue};
-use serde::{Deserialize, Serialize};
 use tidemark_admission::Sign;
+use tidemark_types::api::GatewayReport;
 use tidemark_types::{Domain, Genesis, Hash, PublicKey, SecretKey, Signature};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::clients::{OpenConnection, Order};
 use crate::{Account, Strain};
 
 /// In a request for `/livez`: a gateway's report, in JSON. In the reply: whether it was believed.
@@ -32,15 +31,6 @@ pub const STRAIN_HEADER: &str = "tidemark-strain";
 pub const NAME_HEADER: &str = "tidemark-gateway-name";
 /// How many of the names that were found at the public URL are remembered.
 const MOST_FOUND: usize = 1024;
-
-#[derive(Serialize, Deserialize)]
-struct Report {
-    secret: Hash,
-    /// How long ago it last kept someone waiting, and last turned someone away.
-    ms_ago: [Option<u32>; 2],
-    /// Its key, and that key's signature of its name.
-    signed: Option<(PublicKey, Signature)>,
-}
 
 fn name_of(secret: &Hash) -> Hash {
     Hash::tagged("tidemark/v1/gateway-secret", secret)
@@ -84,7 +74,7 @@ impl Reporter {
     /// The value of its next [`STRAIN_HEADER`].
     pub fn report(&self) -> HeaderValue {
         let ms_ago = |last: Option<(Instant, _)>| last?.0.elapsed().as_millis().try_into().ok();
-        let report = Report {
+        let report = GatewayReport {
             secret: self.secret,
             ms_ago: self.strain.last().map(ms_ago),
             signed: self.signed,
@@ -132,7 +122,7 @@ impl Hearing {
 
     /// Takes in a report, and returns whether it is believed.
     pub(crate) fn hear(&self, report: &HeaderValue, account: &Account) -> bool {
-        let Ok(report) = serde_json::from_slice::<Report>(report.as_bytes()) else {
+        let Ok(report) = serde_json::from_slice::<GatewayReport>(report.as_bytes()) else {
             return false;
         };
         let (name, now) = (name_of(&report.secret), Instant::now());
@@ -141,7 +131,7 @@ impl Hearing {
             self.has_stranger.notify_one();
             return false;
         }
-        let heard = (now, Arc::downgrade(&account.client));
+        let heard = (now, Arc::downgrade(&account.client) as _);
         let mut watched = self.strain.gateways.lock();
         watched.heard.insert(name, heard);
         watched.deserted_since = None;
@@ -160,31 +150,5 @@ impl Hearing {
             self.keys.contains(&key) && key.verify(&self.genesis, Domain::Gateway, name, &signature)
         };
         self.found.lock().contains(name) || is_local().is_ok() || signed.is_some_and(is_ours)
-    }
-}
-
-/// The gateways that a validator expects to hear from.
-#[derive(Default)]
-pub(crate) struct Watched {
-    /// When each last reported, and on which connection. One that has hung up has stopped, and its clients
-    /// go to the others. One that is only silent is starved or frozen, and its clients wait.
-    heard: HashMap<Hash, (Instant, Weak<OpenConnection>)>,
-    /// When the last of them stopped, unless a vote has since shown that clients have another way in.
-    pub deserted_since: Option<Instant>,
-}
-
-impl Watched {
-    /// The time since which a report has been missing for longest.
-    pub fn silent_since(&mut self) -> Option<Instant> {
-        let is_open =
-            |it: &Weak<OpenConnection>| it.upgrade().is_some_and(|it| !it.must(Order::Evict));
-        let stopped = self.heard.extract_if(|_, (_, it)| !is_open(it));
-        if let Some(at) = stopped.map(|(_, (at, _))| at).max()
-            && self.heard.is_empty()
-        {
-            self.deserted_since = Some(at);
-        }
-        let reports = self.heard.values().map(|(at, _)| *at);
-        reports.chain(self.deserted_since).min()
     }
 }

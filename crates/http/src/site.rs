@@ -12,9 +12,9 @@ use tidemark_types::{Hash, PublicKey, SecretKey};
 use tokio::sync::watch;
 use tower_service::Service;
 
+use crate::reports::{Hearing, NAME_HEADER, STRAIN_HEADER};
 use crate::tls::{KeyProof, Vouching};
 use crate::uplink::Uplink;
-use crate::watched::{Hearing, NAME_HEADER, STRAIN_HEADER};
 use crate::{BatchReader, Strain, conventions};
 
 /// In a reply from `/livez`: how many milliseconds the admitted submissions will take to clear.

@@ -1,16 +1,16 @@
 //! Collects the [signs](Sign) that a server may be keeping honest votes out, which the protocol cannot see.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_admission::{LONG_WAIT_MS, Sign};
-use tidemark_types::SubmitterId;
+use tidemark_types::{Hash, SubmitterId};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::timers::STRAIN_POLL;
-use crate::watched::Watched;
 
 /// A connection that has had receipts for this many submitters is *shared*. One with fewer has no honest
 /// reason to send more than is read at once, so its backlog is its own excess.
@@ -65,6 +65,30 @@ impl Strain {
             // wait longest.
             _ = spawn_blocking(|| ()).await;
         }
+    }
+}
+
+/// The gateways that a validator expects to hear from.
+#[derive(Default)]
+pub(crate) struct Watched {
+    /// When each last reported, and on which connection. One that has hung up has stopped, and its clients
+    /// go to the others. One that is only silent is starved or frozen, and its clients wait.
+    pub heard: HashMap<Hash, (Instant, Weak<dyn Send + Sync>)>,
+    /// When the last of them stopped, unless a vote has since shown that clients have another way in.
+    pub deserted_since: Option<Instant>,
+}
+
+impl Watched {
+    /// The time since which a report has been missing for longest.
+    fn silent_since(&mut self) -> Option<Instant> {
+        let stopped = self.heard.extract_if(|_, (_, it)| it.strong_count() == 0);
+        if let Some(at) = stopped.map(|(_, (at, _))| at).max()
+            && self.heard.is_empty()
+        {
+            self.deserted_since = Some(at);
+        }
+        let reports = self.heard.values().map(|(at, _)| *at);
+        reports.chain(self.deserted_since).min()
     }
 }
 

@@ -4,8 +4,6 @@
 //! The desk goes by what happens to [ordinary](is_ordinary) votes, and by how long its own work takes. It
 //! never goes by a wait for another lane, which a liar could draw out.
 
-use std::collections::BTreeMap;
-
 use tidemark_admission::{Class, Entry, LONG_WAIT_MS, Sign};
 use tidemark_types::{BusyReason, Height, Refusal};
 
@@ -13,14 +11,6 @@ use super::{Desk, Waiter};
 use crate::context::Context;
 use crate::event::Event;
 use crate::peers::Peers;
-
-#[derive(Default)]
-pub(super) struct Strain {
-    /// For each sign, the last steady time at which it showed.
-    signs: BTreeMap<Sign, u64>,
-    /// When the oldest ordinary vote came that the last beat left in the queue.
-    queued_since: Option<u64>,
-}
 
 /// Whether this is one of its submitter's first few votes for the epoch in progress, and is no replay.
 fn is_ordinary(cx: &Context, entry: &Entry<Waiter>) -> bool {
@@ -45,17 +35,17 @@ impl Desk {
     }
 
     fn last_sign(&self, turns_away: bool) -> Option<u64> {
-        let signs = self.strain.signs.iter();
+        let signs = self.signs.iter();
         (signs.filter_map(|(sign, at)| (sign.turns_away() == turns_away).then_some(*at))).max()
     }
 
     /// Notes a sign that showed at this steady time. It is reported once for each second in which it shows.
     pub fn note_strain(&mut self, cx: &mut Context, sign: Sign, at: u64) {
-        let last = self.strain.signs.get(&sign).copied();
+        let last = self.signs.get(&sign).copied();
         if last.is_none_or(|it| it / 1000 < at / 1000) {
             cx.report(Event::Strained(sign));
         }
-        self.strain.signs.insert(sign, at.max(last.unwrap_or(0)));
+        self.signs.insert(sign, at.max(last.unwrap_or(0)));
     }
 
     /// Looks for long waits. Whatever an overdue check or parcel holds, each new vote must wait behind it.
@@ -67,7 +57,7 @@ impl Desk {
             (Sign::Threads, self.checking.values().next().map(|it| it.0)),
             (
                 Sign::Queue,
-                self.strain.queued_since.filter(|_| !self.queues.is_empty()),
+                self.queued_since.filter(|_| !self.queues.is_empty()),
             ),
             // The round trip is no wait, or a mesh with slow links would always be strained.
             (
@@ -87,7 +77,7 @@ impl Desk {
         let queue = self.queues.get(&cx.genesis.epoch_at(cx.unix_ms));
         let first = |class| queue?.iter(class).find(|it| is_ordinary(cx, it));
         let firsts = [Class::Unstated, Class::Stated].map(first);
-        self.strain.queued_since = firsts.into_iter().flatten().map(|it| it.item.since).min();
+        self.queued_since = firsts.into_iter().flatten().map(|it| it.item.since).min();
     }
 
     /// Notes that a vote which was not impatient has been refused on arrival. It may be a forgery, and so
@@ -95,7 +85,7 @@ impl Desk {
     /// epoch's last moments never has room for all, and is no sign.
     pub(super) fn note_no_room(&mut self, cx: &mut Context, to_cutoff_ms: u64) {
         let is_early = (2 * cx.tuning.slack_ms..=cx.epoch_ms()).contains(&to_cutoff_ms);
-        if is_early && self.strain.queued_since.is_some() {
+        if is_early && self.queued_since.is_some() {
             self.note_strain(cx, Sign::Full, cx.now);
         }
     }

@@ -44,7 +44,7 @@ pub use status::{
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 pub use url::Url;
 pub(crate) use url::without_passwords;
-pub use voucher::Voucher;
+pub use voucher::{GatewayReport, Voucher};
 
 /// The header in which a request for receipts names all the validators that it is sent to at once,
 /// as in `0,3,7`. It is not a query parameter, because older validators refuse unknown ones.

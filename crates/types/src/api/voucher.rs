@@ -21,6 +21,17 @@ pub struct Voucher {
     pub signature: Signature,
 }
 
+/// What a gateway tells its validator in each request for `/livez`, in JSON.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// It makes this up when it starts. The hash of it is its name.
+    pub secret: crate::Hash,
+    /// How long ago it last kept someone waiting, and last turned someone away.
+    pub ms_ago: [Option<u32>; 2],
+    /// Its key, and that key's signature of its name.
+    pub signed: Option<(PublicKey, Signature)>,
+}
+
 impl Voucher {
     /// The bytes that the validator signs. They begin with 64 spaces, like those that it signs in a
     /// handshake, and so like no vote. The words that follow differ from any handshake's.

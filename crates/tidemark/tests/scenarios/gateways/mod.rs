@@ -6,8 +6,8 @@ mod handshakes;
 mod outages;
 mod outcomes;
 mod reading;
-mod strangers;
 mod strain;
+mod strangers;
 mod submitting;
 
 use std::time::Duration;
