@@ -88,7 +88,7 @@ fn a_fleet_waits_for_a_fate_through_an_outage_of_every_server() {
     let _servers = network.start();
     assert!(fleet.ends().success(), "{}", fleet.printed());
     assert!(
-        fleet.printed().ends_with(": no_consensus\n"),
+        fleet.printed().ends_with(": no_consensus (withheld)\n"),
         "{}",
         fleet.printed()
     );

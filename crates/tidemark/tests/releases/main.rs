@@ -215,7 +215,7 @@ async fn the_network_goes_on_and_honours_every_receipt(release: Release) {
         let verdict = release.run(&format!("verify open/vote-{index}.json --wait"));
         // They count, but the stop cut their epoch short, and most keys had not voted.
         assert_eq!(verdict["fate"], "no_consensus", "{verdict}");
-        assert_eq!(verdict["epoch"], verdict["claim"]["epoch"], "{verdict}");
+        assert_eq!(verdict["withheld"], true, "{verdict}");
     }
     for (file, old) in verdicts {
         let new = release.run(&format!("verify {file}"));
