@@ -8,6 +8,7 @@ use std::time::Instant;
 use std::{fmt, thread};
 
 use parking_lot::Mutex;
+use tidemark_lab::audit::ResultFigures;
 use tidemark_protocol::Mark;
 
 use crate::{BrokenRule, RescueCount, Rule, RunOutcome, Scenario, Situation};
@@ -25,6 +26,10 @@ pub struct Sweep {
     pub situations: BTreeMap<Situation, u64>,
     /// How many receipts there were in all.
     pub receipts: usize,
+    /// How the results compare with the votes that were sent, in the runs whose clients go on trying.
+    pub results: ResultFigures,
+    /// For each length of time after the cutoff, how many results were won by a vote that liars signed so late.
+    pub backdated: BTreeMap<u64, usize>,
     /// How many batches there were in all.
     pub batches: usize,
     /// How many of them changed the committee.
@@ -99,6 +104,10 @@ impl Sweep {
             *self.situations.entry(situation).or_default() += 1;
         }
         self.receipts += outcome.receipts;
+        self.results = [self.results, outcome.results].into_iter().sum();
+        for (late_ms, hashes) in outcome.backdated {
+            *self.backdated.entry(late_ms).or_default() += hashes;
+        }
         self.batches += outcome.batches;
         self.handovers += outcome.handovers;
         self.rescues.add(outcome.rescues);
@@ -129,6 +138,19 @@ impl fmt::Display for Sweep {
             f,
             "{all:>9} rescues, of which {of_batches} replaced a batch and {of_handovers} a handover"
         )?;
+        if self.results.results_due > 0 {
+            writeln!(
+                f,
+                "{:>9} results were due: {:?}",
+                self.results.results_due, self.results
+            )?;
+        }
+        for (late_ms, hashes) in &self.backdated {
+            writeln!(
+                f,
+                "{hashes:>9} results were won by a vote that was signed {late_ms} ms late"
+            )?;
+        }
         for (mark, runs) in &self.marks {
             writeln!(f, "{runs:>9} runs reached {mark:?}")?;
         }

@@ -72,6 +72,11 @@ pub fn stalls_that_ended(record: &RunRecord) -> Vec<Violation> {
     findings.into_violations()
 }
 
+/// Only those of the [`figures`] that compare the results with the votes that were sent.
+pub fn results(record: &RunRecord) -> ResultFigures {
+    turnout::by_epoch(record).into_values().sum()
+}
+
 /// The benchmark's figures, as far as clients and readers can see them.
 pub fn figures(record: &RunRecord) -> Figures {
     Figures::of(record, &Timeline::of(record))
