@@ -10,7 +10,7 @@ and 15 projects got a dissenter's hash, "1 of 1". Every audit passed, since it r
 ## What we do
 
 [The protocol](../docs/protocol.md#troubled-epochs) has the rule. Validators say only whether there was trouble, and the absent keys bound how much. It replaces attendance, its records in the write-ahead log, and its wait for echoes.
-[signs-of-strain.md](signs-of-strain.md) says how an overload is noticed.
+[overload.md](../docs/overload.md) says how an overload is noticed.
 
 ### Slices, in place of one verdict
 
@@ -83,12 +83,13 @@ None of those was built. The bytes of an honest late lane and of a backdated one
 
 ## What it costs
 
-- 17 bytes in each heartbeat for each open epoch, of which few change, and one more heartbeat in each epoch. Two records of the write-ahead log for each epoch are gone.
+- 18 bytes in each heartbeat for each open epoch, of which few change, and one more heartbeat in each epoch. Two records of the write-ahead log for each epoch are gone.
 - A healthy epoch waits for nothing. A troubled one can wait 1.5 s for a reachable peer that gives no verdict.
-- Verdicts are not stored. So a power cut between the last call and the digests stops an epoch that had lost nothing, and so does a rescue.
+- Verdicts are not stored. So a power cut between the last call and the digests stops an epoch that had lost nothing, and so does a rescue. More than f restarts within one epoch can trouble it even if they come in turn, since those validators forget what the others had said.
 - A flood that strains f + 1 validators, or one beside f faulty, takes the small projects' results from a sparse epoch: see the table's last row.
 
 ## Wrong guesses
 
-- *A digest that is sealed without a quorum of closed lanes shows an outage.* With epochs of 100 ms it was sealed after 50 ms, which any hiccup outlasts. That wait is now at least 3.6 s.
+- *A digest that is sealed without a quorum of closed lanes shows an outage.* With epochs of 100 ms it was sealed after 50 ms, which any hiccup outlasts. That wait is now at least 3.6 s, if the validator saw no outage.
+- *Restarts in turn always leave a quorum in each slice.* Not among four, if the next is stopped as soon as the last is ready: one has not told of its last moments, and the other claims only whole slices. A test of the registry showed it. We first overlooked the start of every absence, which also hid a partition that began 3 s before the cutoff. Now a heartbeat vouches for the time until the next, which can take that back.
 - *Strain just after a cutoff belongs to the next epoch.* It is the last epoch's rush, so a sign in the first slice is ignored.

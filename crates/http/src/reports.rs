@@ -33,7 +33,7 @@ pub const NAME_HEADER: &str = "tidemark-gateway-name";
 const MOST_FOUND: usize = 1024;
 
 fn name_of(secret: &Hash) -> Hash {
-    Hash::tagged("tidemark/v1/gateway-secret", secret)
+    Hash::tagged("tidemark/gateway-secret", secret)
 }
 
 fn local_address(name: &Hash) -> io::Result<SocketAddr> {

@@ -50,6 +50,7 @@ impl Attendance {
     pub fn new(cx: &Context, epoch: Epoch) -> Self {
         let nothing = Attended {
             epoch,
+            first: 0,
             took: 0,
             clear: 0,
             is_verdict: false,
@@ -67,12 +68,19 @@ impl Attendance {
         self.said[cx.me.index()]
     }
 
-    /// Adds to what a peer has said. One that has restarted says less than before.
+    pub fn took_last_call(&self, cx: &Context) -> bool {
+        self.ours(cx).took & LAST_CALL == LAST_CALL
+    }
+
+    /// Takes a peer's latest word. What it said before a restart holds for the slices before that.
     pub fn hear(&mut self, from: ValidatorId, news: Attended) {
         let said = &mut self.said[from.index()];
-        said.took |= news.took;
-        said.clear |= news.clear & news.took;
-        said.is_verdict |= news.is_verdict;
+        if !said.is_verdict {
+            let earlier = !slices(JUDGED.min(news.first.into()), JUDGED);
+            said.took = news.took | said.took & earlier;
+            said.clear = news.clear & news.took | said.clear & earlier;
+            said.is_verdict = news.is_verdict;
+        }
     }
 
     /// Accounts for the time since the last step. Returns whether that gave our *verdict*, or last word.
@@ -100,9 +108,15 @@ impl Attendance {
         self.strained |= self.spoilt_by(cx, service.turned_away_at)
             | self.spoilt_by(cx, service.kept_waiting_at) & LAST_CALL;
 
-        let took = !slices(now, JUDGED) & ALL & !self.missed;
+        // We also vouch for the time until our next heartbeat, which can take that back. Otherwise a
+        // validator that restarts just as another is ready again would leave a slice without a quorum.
+        let next = self.slice_at(cx, cx.unix_ms + cx.tuning.heartbeat_ms);
+        let until = next.filter(|_| service.takes_votes);
+        let ended = !slices(now, JUDGED) & ALL;
+        let took = (ended | until.map_or(0, |it| slices(0, it))) & !self.missed;
         self.said[cx.me.index()] = Attended {
             epoch: self.epoch,
+            first: last.map_or(now as u8, |_| self.ours(cx).first),
             took,
             clear: took & !self.strained,
             is_verdict,

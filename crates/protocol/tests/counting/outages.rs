@@ -1,6 +1,6 @@
 //! Epochs that an outage swallows, wholly or in part.
 
-use tidemark_protocol::Message;
+use tidemark_protocol::{Message, Phase};
 use tidemark_types::Cause::{Stopped, Strained};
 use tidemark_types::{Cause, Claim, Epoch, Hash, Listing};
 
@@ -146,6 +146,24 @@ fn validators_that_fail_one_after_another_cost_no_result() {
         mesh.start([host]);
     }
     assert_eq!(mesh.outcome(1), (None, Some(GOOD)));
+}
+
+#[test]
+fn nor_does_a_restart_of_each_as_soon_as_the_last_is_ready() {
+    for epoch_ms in [EPOCH_MS, 1000] {
+        let mut mesh = Mesh::new(4, epoch_ms);
+        mesh.run_to(3, 0);
+        for (turn, host) in (1..4).cycle().take(12).enumerate() {
+            mesh.stop([host]);
+            (0..epoch_ms as usize / 10 + turn * 17).for_each(|_| mesh.tick());
+            mesh.start([host]);
+            while mesh.status(host).is_stalled || mesh.status(host).phase != Phase::Serving {
+                mesh.tick();
+            }
+        }
+        let mut later = mesh.hosts[0].data.archive.range(Epoch(3)..);
+        assert!(later.clone().count() > 2 && later.all(|it| it.1.header().trouble().is_none()));
+    }
 }
 
 #[test]

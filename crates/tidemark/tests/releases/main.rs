@@ -213,9 +213,10 @@ async fn the_network_goes_on_and_honours_every_receipt(release: Release) {
 
     for index in 0..3 {
         let verdict = release.run(&format!("verify open/vote-{index}.json --wait"));
-        // They count, but the stop cut their epoch short, and most keys had not voted.
-        assert_eq!(verdict["fate"], "no_consensus", "{verdict}");
-        assert_eq!(verdict["withheld"], true, "{verdict}");
+        // The stop cut their epoch short, so the last one, which is its project's only vote, decides nothing.
+        let (fate, is_withheld) = [("backed", false), ("no_consensus", true)][index / 2];
+        assert_eq!(verdict["fate"], fate, "{verdict}");
+        assert_eq!(verdict["withheld"] == true, is_withheld, "{verdict}");
     }
     for (file, old) in verdicts {
         let new = release.run(&format!("verify {file}"));
