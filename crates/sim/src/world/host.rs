@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidemark_admission::Sign;
 use tidemark_protocol::{
     Event, Freshness, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Pulse, Query,
     Request, Seats, Server, ShellInput, Step, Unsynced, Validator, Writes,
@@ -158,6 +159,8 @@ pub(super) struct Syncing {
 pub(super) enum Local {
     /// A client's request has been read.
     Request(Request),
+    /// Its API has shown a sign of strain.
+    Strained(Sign),
     /// It is time to look at the requests that the rate limit holds.
     Release,
     Input(Arrival),
