@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub now: u64,
     /// The time of day, by the [mesh's clock](crate::clock).
     pub unix_ms: u64,
+    /// How far behind that may be after a short sleep: the lead of our wall clock, up to that of a leap.
+    pub behind_ms: u64,
     pub out: Effects,
 }
 

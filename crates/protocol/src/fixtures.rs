@@ -109,6 +109,7 @@ impl Network {
             tuning,
             now: 0,
             unix_ms: 0,
+            behind_ms: 0,
             out,
         }
     }

@@ -14,3 +14,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Votes with timely receipts were listed as late](timely-votes-are-called-late.md) | an independent test of the core |
 | [An idle mesh with epochs of 150 ms refused half of its votes](short-epochs-refuse-votes.md) | an independent test of the core |
 | [Overdue votes counted after the machines had slept, if they woke unevenly](uneven-waking-takes-overdue-votes.md) | an independent test of the core |
+| [After a sleep of under a second, a vote that was over 1 s late counted](short-sleep-takes-an-overdue-vote.md) | the simulator |

@@ -127,7 +127,9 @@ impl Desk {
                     waits_until: (class != Class::Promised)
                         .then(|| cx.now.saturating_add(patience.left_ms())),
                     is_timely: cx.unix_ms <= cutoff_ms,
-                    is_overdue: cx.unix_ms.saturating_sub(LONGEST_OVERTIME_MS) > cutoff_ms,
+                    is_overdue: (cx.unix_ms.saturating_add(cx.behind_ms))
+                        .saturating_sub(LONGEST_OVERTIME_MS)
+                        > cutoff_ms,
                     class,
                     is_repeat: false,
                     is_unjudged: ticket != Ticket::UNATTENDED,

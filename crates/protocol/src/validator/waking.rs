@@ -6,7 +6,7 @@
 
 use crate::clock::difference;
 use crate::machine::Now;
-use crate::timers::WRONG_CLOCK_MS;
+use crate::timers::{DRIFT_MS, WRONG_CLOCK_MS};
 
 #[derive(Default)]
 pub(super) struct Waking {
@@ -30,7 +30,7 @@ impl Waking {
     pub fn look(&mut self, now: Now, unix_ms: u64) -> bool {
         let wall_ms = difference(now.unix_ms, now.steady_ms);
         let before_ms = self.wall_ms.replace(wall_ms).unwrap_or(wall_ms);
-        let has_leapt = wall_ms.saturating_sub(before_ms) > WRONG_CLOCK_MS as i64
+        let has_leapt = wall_ms.saturating_sub(before_ms) > DRIFT_MS as i64
             && now.unix_ms > unix_ms.saturating_add(WRONG_CLOCK_MS);
         if has_leapt {
             let at = now.steady_ms;

@@ -286,3 +286,21 @@ fn no_overdue_vote_counts_if_one_machine_wakes_late_and_another_with_its_old_tim
     });
     assert_eq!(counted, 0);
 }
+
+#[test]
+fn nor_after_sleeps_that_are_each_too_short_to_be_a_leap() {
+    let mut mesh = Mesh::new(4, EPOCH_MS);
+    mesh.run_to(1, 98);
+    let timely = mesh.vote(0, 0, 1);
+    mesh.run_to(1, 99);
+    for _ in 0..2 {
+        mesh.suspended_ms += 600;
+        mesh.now_ms += 600;
+        mesh.tick();
+    }
+    assert!(mesh.now_ms > mesh.genesis.cutoff_ms(Epoch(1)) + 1000);
+    let overdue = mesh.vote(0, 1, 1);
+    mesh.run_to(4, 0);
+    assert_eq!(mesh.listing(timely), Some((1, Listing::Counted)));
+    assert_ne!(mesh.listing(overdue), Some((1, Listing::Counted)));
+}
