@@ -1,5 +1,7 @@
 # A copy knows that it is a copy
 
+This design lost, and is last in `428e5a6f`. [Explicit moves](moves.md) replaced it.
+
 ## The problem
 
 Four validators were backed up with `cp -a`, ran on, and were restored while the anchor log was down. They signed a second batch for an anchored epoch.

@@ -27,7 +27,7 @@ and [signers who had only fetched what they vouched for](bugs/rescues/started-di
 
 ## Restored machines
 
-A backup of files does not look like a power cut, since its files are newly born. We once overlooked that, and now [a copy knows that it is one](copies.md).
+A backup of files does not look like a power cut, since its files are newly born. We once overlooked that, and now [a copy counts as a lost disk](moves.md).
 The snapshots below are those of whole volumes, which keep even that.
 
 | | the run in which it must act | the run that looks the same |
@@ -35,7 +35,6 @@ The snapshots below are those of whole volumes, which keep even that.
 | A restored quorum makes second batches and void receipts. | All lose power at noon. A quorum is back at one, with the log still down, and must resume. | The mesh went on. At one that quorum is put back to its snapshots of noon, and cut off from the rest. |
 | [Snapshots revive an era that is over.](bugs/disks/snapshots-revive-an-era.md) | The same. | The same, and the mesh has changed its committee meanwhile. |
 | One rescue happens twice. | The mesh has been stopped since noon, and is rescued at one. | It was rescued earlier. At one the log and a quorum are put back to noon, and cut off from the rest. |
-| A quorum's backups lose what was never anchored. | All are moved at noon, and are level with the log. | The mesh went on while the log was down, and that quorum is restored from files of noon. |
 | [Retired keys fill a log that has heard of no handover.](bugs/handovers/retired-keys-answer-the-roll-call.md) | The log has been cut off since the genesis. The founders, still in office, now reach it, and it must anchor their batches. | They have retired meanwhile. A thief sends the same bytes, and the present committee's are delayed. |
 
 **The true condition** for the first two is a quorum of one committee, each of whom is restored with its key folder, or has been down since, or lies. Of 25, that can be

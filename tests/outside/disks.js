@@ -12,7 +12,7 @@ const mounts = [];
 process.on('exit', () => [mounts.forEach((dir) => sh('umount', ['-l', dir])), fs.rmSync(slowDir, { recursive: true })]);
 
 /** Moves a stopped server's whole folder, keys and data, to a small file system of its own. */
-function smallDisk(s, server, kind) {
+async function smallDisk(s, server, kind) {
   const dir = path.join(slowDir, `mount-${server}`);
   fs.mkdirSync(dir);
   if (kind === 'ext4') sh('mkfs.ext4', ['-q', '-m', '0', '-b', '4096', `${dir}.img`, '96M']);
@@ -20,6 +20,11 @@ function smallDisk(s, server, kind) {
   mounts.push(dir);
   const folder = s.mesh.folder(server);
   sh('cp', ['-a', folder, s.mesh.genesisFile, dir]);
+  if (server !== 'anchor') {
+    const move = async (at, ...flags) => JSON.parse((await s.mesh.tidemark(['move', '--json', '--config', path.join(at, 'validator.toml'), ...flags])).stdout);
+    const copy = path.join(dir, path.basename(folder));
+    await move(copy, '--take-over', (await move(folder, '--seal', (await move(copy)).ticket)).grant);
+  }
   fs.rmSync(folder, { recursive: true });
   fs.symlinkSync(path.join(dir, path.basename(folder)), folder);
   return path.join(dir, 'ballast');
@@ -35,13 +40,8 @@ module.exports = (scene) => {
         const { mesh } = s;
         await s.wait(1.5);
         await s.act('kill', victims);
-        const ballast = victims.map((server) => smallDisk(s, server, kind));
+        const ballast = await Promise.all(victims.map((server) => smallDisk(s, server, kind)));
         await s.start(victims);
-        // operators.md: when everything has been copied, it waits for the word that this was a move and no restore.
-        if (name === 'all') {
-          await s.expect('the log', 2, () => s.reader.isUp('anchor'));
-          await mesh.vouch((await s.reader.get('anchor', '/v1/status')).json.roll_call, '--moved');
-        }
         await s.resumed();
         /** D39: a failed write ends the process with status 1. Any other end stays `died_unasked`. */
         const excuse = (begun) => mesh.events.filter((e) => e.type === 'died' && e.status === 1 && victims.includes(e.server)).forEach((e) => {

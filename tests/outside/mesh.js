@@ -369,10 +369,18 @@ class Mesh {
   }
 
   /** Gives the anchor log its operator's word, for this roll call. */
-  vouch = (rollCall, ...flags) => run(this.opts.bin, ['vouch', rollCall, ...flags, '--data-dir', this.disk('anchor')]);
+  vouch = (rollCall) => run(this.opts.bin, ['vouch', rollCall, '--data-dir', this.disk('anchor')]);
 
-  /** Puts back disks that were only mislaid: the backup was taken when the server had stopped. */
-  findDisks = (servers) => this.rollBack(servers);
+  /** Takes stopped servers' very data folders away, as if their volumes were not mounted. */
+  mislayDisks(servers) {
+    for (const server of servers) fs.renameSync(this.disk(server), `${this.folder(server)}.mislaid`);
+  }
+
+  /** Puts those back. */
+  async findDisks(servers) {
+    await this.wipe(servers);
+    for (const server of servers) fs.renameSync(`${this.folder(server)}.mislaid`, this.disk(server));
+  }
 
   /** Restores key folders as the guide says, by copying the backup over what is there. */
   copyKeysOver(servers) {

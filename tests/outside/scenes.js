@@ -154,7 +154,7 @@ scene('disks-found', 'two of 4 start without their disks by mistake, and then ge
   await s.wait(3);
   await s.moment();
   await s.act('kill', [2, 3]);
-  await s.act('backUp', [2, 3]);
+  await s.act('mislayDisks', [2, 3]);
   await s.lose('wipe', [2, 3]);
   await s.start([2, 3]);
   await s.wait(2);

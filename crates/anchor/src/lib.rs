@@ -12,7 +12,7 @@
 //! The validators reach agreement without the log. If it loses its disk, they fill it again. So
 //! at each start it holds a *roll call* before it takes a batch, or says that one is missing. It
 //! keeps *spare handovers* apart from that disk, so that it still knows whose answers count. If it
-//! has lost those too, it waits for its operator's [`Word`].
+//! has lost those too, it waits for its operator's [word](vouch).
 
 mod awaited;
 mod batches;
@@ -37,6 +37,7 @@ mod timers;
 mod word;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use config::Config;
 pub use log::FORMAT;
@@ -45,7 +46,7 @@ use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::files::read_whole_genesis;
 use tokio::sync::mpsc;
-pub use word::Word;
+pub use word::give as vouch;
 
 use crate::log::{Log, Rejection};
 use crate::timers::{WAIT_FOR_VALIDATORS, WORD_POLL};
@@ -70,10 +71,26 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     let router = routes::router(log.clone(), busy.clone(), failure);
     let count_busy = move |reason: BusyReason| *busy.lock().entry(reason.name()).or_default() += 1;
     tokio::select! {
+        error = keep_the_stamp_fresh(&log) => Err(error.into()),
         () = tidemark_http::serve(ports, router, limits, count_busy, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
         Err(Rejection::Disk(error)) = hear_operator(log.clone()) => Err(error.into()),
-        Err(Rejection::Disk(error)) = end_wait(log) => Err(error.into()),
+        Err(Rejection::Disk(error)) = end_wait(log.clone()) => Err(error.into()),
+    }
+}
+
+/// Renews the stamp in every epoch, so that a backup of a running log shows too. It returns only if the
+/// disk fails.
+async fn keep_the_stamp_fresh(log: &Log) -> tidemark_store::Error {
+    loop {
+        tokio::time::sleep(Duration::from_millis(
+            log.genesis().charter().epoch_ms.into(),
+        ))
+        .await;
+        let stamp = log.stamp.latest.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || stamp.refresh()).await {
+            return error;
+        }
     }
 }
 
@@ -84,12 +101,12 @@ async fn end_wait(log: Arc<Log>) -> Result<(), Rejection> {
     ended.unwrap_or(Ok(()))
 }
 
-/// Takes each word that is given for this start. It returns only if the disk fails.
+/// Takes the word if it is given for this start. It returns only if the disk fails.
 async fn hear_operator(log: Arc<Log>) -> Result<(), Rejection> {
     loop {
         tokio::time::sleep(WORD_POLL).await;
         let log = log.clone();
-        let look = move || word::answer(log.folder.path(), log.roll_call, |it| log.take_word(it));
+        let look = move || word::answer(log.folder.path(), log.roll_call, || log.take_word());
         tokio::task::spawn_blocking(look).await.unwrap_or(Ok(()))?;
     }
 }

@@ -1,18 +1,21 @@
 //! Tells the folder on which the log was last ready from a copy of it, such as a restored backup.
 //!
 //! The log's *stamp* records the [`Birth`] of its file of batches, and when its label last changed.
-//! A snapshot of the whole volume keeps both, so the log also holds a roll call at every start.
+//! A backup that is written into the same files may keep both, which the [store's stamp](tidemark_store::Stamp)
+//! shows. A snapshot of the whole volume keeps all three, so the log also holds a roll call at every start.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tidemark_store::{Birth, Continued, Folder, Result};
+use tidemark_store::{Birth, Continued, Folder, Provenance, Result};
 
 pub struct Stamp {
     /// The last record counts. An empty one says that the log has yet to be ready on this folder.
     records: Continued,
     folder: PathBuf,
+    /// It is renewed at every start, and in every epoch.
+    pub latest: tidemark_store::Stamp,
 }
 
 /// The stamp that was due before a folder was opened, which may raise its label.
@@ -22,10 +25,6 @@ impl Unopened {
     pub fn look_at(folder: &Path) -> Self {
         Self(due(folder))
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_none()
-    }
 }
 
 impl Stamp {
@@ -34,14 +33,17 @@ impl Stamp {
         let stamp = Self {
             records: Continued::open(folder, "stamps")?,
             folder: folder.path().to_owned(),
+            latest: tidemark_store::Stamp::at(folder.path().join("last-stamp")),
         };
         // A stored record may have a note after the stamp.
-        let is_own = (stamp.last().zip(found)).is_some_and(|(last, it)| last.starts_with(&it));
+        let is_own = (stamp.last().zip(found)).is_some_and(|(last, it)| last.starts_with(&it))
+            && stamp.latest.provenance()? != Provenance::Copy;
         // The label may just have been raised.
         match is_own {
             true => stamp.renew()?,
             false => stamp.void()?,
         }
+        stamp.latest.renew()?;
         Ok((stamp, is_own))
     }
 

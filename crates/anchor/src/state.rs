@@ -6,7 +6,6 @@
 use tidemark_types::Epoch;
 use tidemark_types::api::AnchorState;
 
-use crate::Word;
 use crate::roll_call::Count;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,31 +35,20 @@ pub struct Footing {
     pub is_own: bool,
     /// No batch had to be cut off its end.
     pub is_whole: bool,
-    /// The folder was empty or missing.
-    pub was_empty: bool,
     /// The operator has named saved handovers. They may be from before a rescue.
     pub has_saved: bool,
     /// Nothing shows that the founders are still in office, so their answers might be a thief's.
     pub is_blank: bool,
-    /// The operator has given [`Word::Current`].
+    /// The operator has given [the word](crate::vouch).
     pub is_current: bool,
-    /// The operator has given [`Word::Moved`].
-    pub is_moved: bool,
 }
 
 impl Footing {
     /// Takes the operator's word, unless the files show that it cannot be true.
-    pub fn take(&mut self, word: Word) -> bool {
-        match word {
-            Word::Current if self.is_own || self.has_saved || self.is_blank || self.is_current => {
-                (self.is_current, self.is_blank) = (true, false)
-            }
-            Word::Moved if self.is_whole && !self.was_empty && !self.is_blank => {
-                self.is_moved = true
-            }
-            _ => return false,
-        }
-        true
+    pub fn take_word(&mut self) -> bool {
+        self.is_current |= self.is_own || self.has_saved || self.is_blank;
+        self.is_blank = false;
+        self.is_current
     }
 
     pub fn trust(self) -> Trust {
@@ -73,7 +61,7 @@ impl Footing {
 
     /// Whether the folder is a copy, empty or cut short, and so may lack what was once anchored.
     pub fn is_copy(self) -> bool {
-        !(self.is_moved || self.is_own && self.is_whole)
+        !(self.is_own && self.is_whole)
     }
 }
 

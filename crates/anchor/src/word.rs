@@ -14,72 +14,47 @@ use tidemark_types::Hash;
 
 use crate::timers::{WORD_PATIENCE, WORD_POLL};
 
-/// What the operator vouches for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Word {
-    /// The log knows of every change of committee and every rescue. If it is on its own folder, that is
-    /// no snapshot.
-    Current,
-    /// The folder is a copy, but no server has run since it was made.
-    Moved,
+/// The names of the file when it is given, once it is taken, and once it is refused.
+fn files(folder: &Path, roll_call: Hash) -> [PathBuf; 3] {
+    ["given", "taken", "refused"].map(|it| folder.join(format!("current-{roll_call}.{it}")))
 }
 
-impl Word {
-    /// The names of the file when it is given, once it is taken, and once it is refused.
-    fn files(self, folder: &Path, roll_call: Hash) -> [PathBuf; 3] {
-        let word = match self {
-            Self::Current => "current",
-            Self::Moved => "moved",
-        };
-        ["given", "taken", "refused"].map(|it| folder.join(format!("{word}-{roll_call}.{it}")))
+/// Tells the log that runs on this folder, and holds this roll call, that it knows of every change of
+/// committee and every rescue, and that its folder is no snapshot. It blocks until the log has taken that.
+pub fn give(folder: &Path, roll_call: Hash) -> anyhow::Result<()> {
+    let ([given, taken, refused], shown) = (files(folder, roll_call), folder.display());
+    fs::File::create_new(&given).with_context(|| {
+        format!("cannot write in {shown}: run this as the log's user, with the log's settings")
+    })?;
+    let deadline = Instant::now() + WORD_PATIENCE;
+    while given.exists() && Instant::now() < deadline {
+        thread::sleep(WORD_POLL / 10);
     }
-
-    /// Gives the word to the log that runs on this folder and holds this roll call. It blocks until the
-    /// log has taken it.
-    pub fn give(self, folder: &Path, roll_call: Hash) -> anyhow::Result<()> {
-        let ([given, taken, refused], shown) = (self.files(folder, roll_call), folder.display());
-        fs::File::create_new(&given).with_context(|| {
-            format!("cannot write in {shown}: run this as the log's user, with the log's settings")
-        })?;
-        let deadline = Instant::now() + WORD_PATIENCE;
-        while given.exists() && Instant::now() < deadline {
-            thread::sleep(WORD_POLL / 10);
-        }
-        if fs::remove_file(&given).is_err() && fs::remove_file(taken).is_ok() {
-            return Ok(());
-        }
-        ensure!(
-            fs::remove_file(refused).is_ok(),
-            "no anchor log on {shown} has answered to that roll call: check that it is running, and \
-             take the number from `tidemark status`, since it is new at every start"
-        );
-        match self {
-            Self::Current => bail!(
-                "{shown} is not the folder that the log left, so it needs a quorum of validators. If \
-                 none can reach it, start it with --handovers, and vouch again. If every server has \
-                 only been moved, add --moved"
-            ),
-            Self::Moved => bail!(
-                "{shown} is empty or has lost batches, so it is no whole copy: copy the old folder \
-                 again, or see \"Moving and restoring\" in docs/operators.md"
-            ),
-        }
+    if fs::remove_file(&given).is_err() && fs::remove_file(taken).is_ok() {
+        return Ok(());
     }
+    ensure!(
+        fs::remove_file(refused).is_ok(),
+        "no anchor log on {shown} has answered to that roll call: check that it is running, and \
+         take the number from `tidemark status`, since it is new at every start"
+    );
+    bail!(
+        "{shown} is not the folder that the log left, so it needs a quorum of validators. If none can \
+         reach it, start it with --handovers, and vouch again"
+    )
 }
 
-/// Passes each word that has been given for this roll call to `take`, and answers as that says.
+/// Calls `take` if the word has been given for this roll call, and answers as that says.
 pub fn answer<E>(
     folder: &Path,
     roll_call: Hash,
-    take: impl Fn(Word) -> Result<bool, E>,
+    take: impl Fn() -> Result<bool, E>,
 ) -> Result<(), E> {
-    for word in [Word::Current, Word::Moved] {
-        let [given, taken, refused] = word.files(folder, roll_call);
-        if given.exists() {
-            let answer = if take(word)? { taken } else { refused };
-            if let Err(error) = fs::rename(&given, answer).map_err(failed("rename", &given)) {
-                tracing::warn!(%error, "cannot answer the operator's word");
-            }
+    let [given, taken, refused] = files(folder, roll_call);
+    if given.exists() {
+        let answer = if take()? { taken } else { refused };
+        if let Err(error) = fs::rename(&given, answer).map_err(failed("rename", &given)) {
+            tracing::warn!(%error, "cannot answer the operator's word");
         }
     }
     Ok(())

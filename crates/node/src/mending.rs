@@ -76,7 +76,7 @@ pub async fn open_for_a_signer(
         _ => find_copy(history, &founders, epoch).await,
     };
     let open = move || {
-        disk::open_mending(&config, &genesis, key, &|history, epoch| {
+        disk::open(&config, &genesis, key, &|history, epoch| {
             Handle::current().block_on(find(history, epoch))
         })
     };

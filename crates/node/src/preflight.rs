@@ -7,6 +7,7 @@ use tidemark_client::{Directory, Server};
 use tidemark_http::{Handovers, TlsSettings};
 
 use crate::identity::Identity;
+use crate::stamp::Stamps;
 use crate::{Config, disk};
 
 /// What the settings name, once read and found sound.
@@ -20,6 +21,7 @@ pub struct Checked {
 pub fn for_start(config: &Config) -> Result<Checked> {
     let directory = config.directory.as_deref().map(Directory::load);
     let (identity, directory) = (Identity::read(config)?, directory.transpose()?);
+    Stamps::new(config, &identity).refuse_a_sealed_folder()?;
     let log = Server::at(&config.anchor)?;
     config.tls.as_ref().map(TlsSettings::read).transpose()?;
     disk::check_keep_epochs(config.keep_epochs)?;

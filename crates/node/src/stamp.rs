@@ -1,87 +1,197 @@
-//! Tells a validator that its key folder is a copy: a restored backup, or one from another machine.
+//! Finds out, whenever a validator's folders are opened, whether they are as it last left them.
 //!
-//! The key folder remembers how far the chain has been final, and a copy may remember too little. The
-//! protocol decides [when a copy may act](tidemark_protocol::Origin). This module reads and renews the
-//! [`Stamp`], and keeps a copy from reassuring an anchor log that is a copy too.
+//! Nothing on a copy shows what the key has signed since the copy was made. So a copy counts as a lost disk,
+//! unless it was [moved](crate::moving). Each folder has a [`Stamp`], which is renewed at every start and in
+//! every epoch. What the stamps show is written down before they are renewed:
+//!
+//! - If the data folder is a copy, or the key folder has been replaced by one, the write-ahead log gets
+//!   the mark of a validator that has forgotten. The protocol needs to know no more.
+//! - If the key folder is a copy, or has only had a backup written over it, it may remember too few final
+//!   batches. It is then *doubted* until the key votes again: it is no witness of a rescue, and does not
+//!   reassure an anchor log that is a copy too. Its [`BirthRecord`] is void meanwhile.
+//!
+//! The release before this one has only birth records. It heeds both the mark and the void record.
 
-use std::time::Instant;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidemark_store::Stamp;
+use tidemark_client::unix_ms;
+use tidemark_history::History;
+use tidemark_protocol::Record;
+use tidemark_store::{BirthRecord, Folder, Provenance, Stamp, Wal};
+use tidemark_types::Epoch;
 use tidemark_types::api::{AnchorState, AnchorStatus};
-use tidemark_types::{Epoch, Hash};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::timers::{COPY_POLL, COPY_REMINDER, COPY_TOLERANCE};
+use crate::disk::{self, Writer};
+use crate::identity::Identity;
+use crate::keys::KeyFolder;
+use crate::upgrade::programs::Shelf;
 use crate::{Config, Handle};
 
 #[derive(Clone)]
 pub struct Stamps {
+    key_folder: Arc<KeyFolder>,
+    start_ms: u64,
     beside_key: Stamp,
-    /// It shows only that the key folder has had a stamp. A key folder with none is then a backup from
-    /// before its first start.
     in_data: Stamp,
+    key_birth: BirthRecord,
+    /// It shows only that the key folder has had one. A key folder with none is then a backup from
+    /// before that.
+    data_birth: BirthRecord,
+    /// The note that the data folder has moved away.
+    pub seal: PathBuf,
+}
+
+/// What the stamps show, and has yet to be written down.
+#[derive(Default, PartialEq)]
+struct Findings {
+    has_forgotten: bool,
+    is_doubted: bool,
 }
 
 impl Stamps {
-    pub fn new(config: &Config, genesis: Hash) -> Self {
-        let name = format!("network-{}.stamp", &genesis.to_string()[..8]);
+    pub fn new(config: &Config, identity: &Identity) -> Self {
+        let (network, key) = (identity.genesis.hash(), identity.key.public());
+        let name = format!("network-{network:.8}.stamp");
+        let (beside_key, data) = (|it| config.key.with_file_name(it), &config.data_dir);
         Self {
-            beside_key: Stamp(config.key.with_file_name(name)),
-            in_data: Stamp(config.data_dir.join("stamp")),
+            key_folder: identity.key_folder.clone(),
+            start_ms: identity.genesis.charter().start_ms,
+            beside_key: Stamp::at(beside_key(format!("{name}-{:.8}", key.to_string()))),
+            in_data: Stamp::with_companion(data.join("last-stamp"), Wal::end_mark_in(data)),
+            key_birth: BirthRecord(beside_key(name)),
+            data_birth: BirthRecord(data.join("stamp")),
+            seal: data.join("MOVED"),
         }
     }
 
-    pub fn is_copy(&self) -> bool {
-        (self.beside_key.is_copy()).unwrap_or_else(|| self.in_data.0.exists())
+    fn findings(&self) -> tidemark_store::Result<Findings> {
+        use Provenance::{Copy, Own, Unstamped, Void};
+        let (key, data) = (self.beside_key.provenance()?, self.in_data.provenance()?);
+        let is_replaced = match self.key_birth.provenance()? {
+            Own | Void => false,
+            Copy => true,
+            Unstamped => self.data_birth.0.exists(),
+        };
+        // The data folder is stamped first, so it is from a backup if only the key folder has a stamp.
+        let is_own = data == Own || data == Unstamped && key == Unstamped;
+        Ok(Findings {
+            has_forgotten: is_replaced || !is_own,
+            is_doubted: is_replaced || !matches!(key, Own | Unstamped),
+        })
     }
 
-    /// Writes the stamps that are missing at a start, unless that would hide a copy.
-    pub fn complete(&self) -> tidemark_store::Result<()> {
-        if self.is_copy() {
-            return Ok(());
-        }
-        let stamps = [&self.beside_key, &self.in_data].into_iter();
-        stamps
-            .filter(|it| !it.0.exists())
-            .try_for_each(Stamp::renew)
+    /// Whether both folders are as the validator last left them.
+    pub fn are_own(&self) -> Result<bool> {
+        Ok(self.findings()? == Findings::default())
     }
 
-    /// Says why a copy waits, and stamps it once the protocol has found that it lacks nothing.
-    pub async fn renew_once_checked(self, handle: Handle) {
-        info!("the key folder is a copy: checking it against the anchor log and the peers");
-        let mut warn_at = Instant::now() + COPY_TOLERANCE;
-        while handle.report.is_copy() {
-            if Instant::now() >= warn_at {
-                warn_at += COPY_REMINDER;
+    /// Whether the key folder may remember too little, by what has been written down.
+    pub fn is_doubted(&self) -> tidemark_store::Result<bool> {
+        Ok(self.key_birth.provenance()? == Provenance::Void)
+    }
+
+    pub fn refuse_a_sealed_folder(&self) -> Result<()> {
+        ensure!(
+            !self.seal.exists(),
+            "this validator has moved, and runs elsewhere: see {}",
+            self.seal.display()
+        );
+        Ok(())
+    }
+
+    /// Writes down what the stamps show, and renews them. It must come before the key signs anything.
+    /// The `history` is opened only if it is needed.
+    pub fn settle(
+        &self,
+        folder: &Folder,
+        history: impl FnOnce() -> Result<Arc<History>>,
+    ) -> Result<()> {
+        self.refuse_a_sealed_folder()?;
+        let mut found = self.findings()?;
+        let is_blank = !self.key_birth.0.exists() && !self.key_folder.has_started();
+        if found.has_forgotten || is_blank {
+            let (mut writer, records) = Writer::open(folder, history()?)?;
+            // A key folder with no trace of `init` or of a start is a backup from just after the ceremony.
+            found.is_doubted |= is_blank && records.is_empty();
+            // No backup can lack anything before the network has begun.
+            if records == [Record::first_start()] && unix_ms() < self.start_ms {
+                return Ok(self.renew(false)?);
+            }
+            if found.has_forgotten && !records.is_empty() {
+                writer.forget(&records)?;
                 warn!(
-                    "the key folder is a copy, and may be old, so this validator signs nothing. It \
-                     waits for a quorum of peers that are no copies, or until it is level with an anchor \
-                     log that is none. See \"Moving and restoring\" in docs/operators.md"
+                    "the data folder or the key folder is a copy, which may be old: it counts as a lost \
+                     disk. See \"Moving and restoring\" in docs/operators.md"
                 );
             }
-            sleep(COPY_POLL).await;
         }
-        let renew = move || self.beside_key.renew().and_then(|()| self.complete());
-        match spawn_blocking(renew).await {
-            Ok(Ok(())) => {
-                info!("the copy has been checked, and is now this validator's own folder")
-            }
-            Ok(Err(error)) => {
-                warn!(%error, "the key folder will count as a copy at the next start")
-            }
-            // The task is cancelled only when the process is stopping.
-            Err(_) => {}
+        Ok(self.renew(found.is_doubted || self.is_doubted()?)?)
+    }
+
+    /// Takes both folders for the validator's own.
+    pub fn renew(&self, is_doubted: bool) -> tidemark_store::Result<()> {
+        // A birth record from before the first stamp is written again too, since a backup may have it.
+        let is_stamped = self.beside_key.provenance()? != Provenance::Unstamped;
+        match (is_doubted, self.key_birth.provenance()?) {
+            (true, Provenance::Void) => {}
+            (true, _) => self.key_birth.void()?,
+            (false, Provenance::Own) if is_stamped => {}
+            (false, _) => self.key_birth.renew()?,
         }
+        if !self.data_birth.0.exists() {
+            self.data_birth.renew()?;
+        }
+        self.in_data.renew()?;
+        self.beside_key.renew()
+    }
+
+    /// Makes the data folder count as a copy for good.
+    pub fn disown_the_data(&self) -> tidemark_store::Result<()> {
+        self.in_data.void()
+    }
+
+    /// Renews the stamps in every epoch, so that a backup of a running validator shows too. It returns only
+    /// if the disk fails.
+    pub async fn keep_fresh(self, handle: Handle) -> tidemark_store::Error {
+        let epoch = Duration::from_millis(handle.history.genesis().charter().epoch_ms.into());
+        loop {
+            sleep(epoch).await;
+            let this = self.clone();
+            match spawn_blocking(move || this.refresh()).await {
+                Ok(Ok(is_doubted)) => handle.report.set_is_copy(is_doubted),
+                Ok(Err(error)) => return error,
+                // The task is cancelled only when the process is stopping.
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Returns whether the key folder is still doubted.
+    fn refresh(&self) -> tidemark_store::Result<bool> {
+        if !self.in_data.refresh()? {
+            warn!(
+                "the data folder has been replaced or written over, and will count as a lost disk: restart the validator"
+            );
+        }
+        self.beside_key.refresh()?;
+        if self.key_folder.has_voted_in_this_run() && self.is_doubted()? {
+            self.key_birth.renew()?;
+            info!("the key has voted, so its folder no longer counts as a copy");
+        }
+        self.is_doubted()
     }
 
     /// Whether a rescue's signer may answer this log's roll call. Two copies may be from one backup, so
     /// neither shows that the other lacks nothing, unless the operator `gives_up` whatever came later.
     /// It fails if the log could get no further without the answer.
     pub fn may_answer(&self, log: &AnchorStatus, gives_up: bool) -> Result<bool> {
-        let may_answer = gives_up || !(log.is_copy && self.is_copy());
+        let may_answer = gives_up || !(log.is_copy && self.is_doubted()?);
         ensure!(
             may_answer || log.state == AnchorState::Behind,
             "nothing was signed: this key folder is a copy, and the anchor log's folder is a copy or \
@@ -92,4 +202,16 @@ impl Stamps {
         );
         Ok(may_answer)
     }
+}
+
+/// Settles the stamps before the process may be handed to a release that would not look at them.
+pub fn settle_for_an_earlier_release(config: &Config) -> Result<()> {
+    // A new disk has no copy of that release, and a start that is refused must leave it untouched.
+    if disk::earlier_format(config)?.is_none() || !Shelf::of(config).has_copies() {
+        return Ok(());
+    }
+    let identity = Identity::read(config)?;
+    let folder = disk::claim(config, &identity.genesis, identity.key.public())?;
+    let history = || disk::history_in(&folder, config, &identity.genesis);
+    Stamps::new(config, &identity).settle(&folder, history)
 }

@@ -184,13 +184,3 @@ const _: () = {
     // We offer no faster than a validator takes offers.
     assert!(outlasts(OFFER_RETRY, 1, OFFER_GAP));
 };
-
-/// How soon a copy of a key folder is stamped once it has been checked. After a crash before that, it is
-/// checked again.
-pub const COPY_POLL: Duration = Duration::from_millis(20);
-
-/// How long that check may take before the operator is warned. After a move it takes a round trip.
-pub const COPY_TOLERANCE: Duration = Duration::from_secs(5);
-
-/// How often that warning is repeated.
-pub const COPY_REMINDER: Duration = Duration::from_secs(60);

@@ -87,7 +87,7 @@ pub use digest::{Digest, SignedDigest, Tip};
 pub use doze::Doze;
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use follower::Freshness;
-pub use horizon::{Horizon, Origin};
+pub use horizon::Horizon;
 pub use job::{Done, Job};
 pub use machine::{
     Disk, Envelope, Erasure, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Queues,

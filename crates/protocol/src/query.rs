@@ -25,8 +25,6 @@ pub struct HistorySetup {
     pub final_before: Epoch,
     /// The archive's batches before this epoch were seen in the anchor log, before this start.
     pub anchored_before: Epoch,
-    /// Whether the key folder is [a copy](crate::Origin), so that `final_before` may be too low.
-    pub is_copy: bool,
 }
 
 /// A place from which batches can be had.

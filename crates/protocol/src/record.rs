@@ -1,13 +1,14 @@
 //! The records in a validator's write-ahead log. They hold everything that the validator needs,
 //! after a restart, to avoid contradicting what it has already said.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{Epoch, Evidence, Hash, Parcel, SignedAmendment, ValidatorId};
 
 use crate::subset::Note;
-use crate::{RestartState, SignedDigest, SignedPosition, Tip};
+use crate::{Archived, RestartState, SignedDigest, SignedPosition, Tip};
 
 /// One entry in the write-ahead log.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -77,6 +78,19 @@ pub enum ForkNote {
 }
 
 impl Record {
+    /// The last restart state of each era in a write-ahead log, changed to say that the validator has
+    /// forgotten something. They are added to a log that is damaged, or is a copy.
+    pub fn marks_of_forgetting(records: &[Self]) -> Vec<Self> {
+        let mut last = BTreeMap::new();
+        for (era, record) in records.iter().cloned().map(Self::split_era) {
+            if let Self::RestartState(mut state) = record {
+                state.archived = Archived::Forgotten;
+                last.insert(era, Self::RestartState(state).in_era(era));
+            }
+        }
+        last.into_values().collect()
+    }
+
     /// The record that `tidemark init` writes, and that an operator who signs a rescue writes for
     /// its eras. It is all that distinguishes a first start from a lost disk.
     pub fn first_start() -> Self {

@@ -7,7 +7,7 @@
 //! - A [`Continued`] archive goes on in a new file if its end cannot be read.
 //! - [`Volumes`] joins several archives into one that can be filled out of order, and can delete
 //!   its oldest records.
-//! - A [`Stamp`] tells a folder from a copy of it.
+//! - A [`Stamp`] tells a folder from a copy of it, and from an earlier state of it.
 //!
 //! All records on disk are made of checksummed [`frame`]s.
 //!
@@ -33,6 +33,6 @@ pub use continued::Continued;
 pub use error::{Error, Result, failed};
 pub use folder::{Folder, Label};
 pub use sectors::BadSectors;
-pub use stamp::{Birth, Stamp};
+pub use stamp::{Birth, BirthRecord, Provenance, Stamp};
 pub use volumes::Volumes;
 pub use wal::Wal;

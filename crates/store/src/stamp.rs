@@ -1,14 +1,19 @@
-//! Tells a folder from a copy of it, such as a restored backup.
+//! Tells a folder, as its owner last left it, from every copy of it and every earlier state of it.
 //!
-//! A *stamp* records what no copy of files can keep: the number and the time that the file system gave
-//! a file when it made it. A crash, a power cut, a new owner and a rename all keep those. So does a
-//! snapshot of the whole volume, which no stamp can show.
+//! No copy of a file can keep its [`Birth`], while a crash, a power cut, a new owner and a rename all do.
+//! So a *stamp* is a small file that records the birth of an empty file beside it, its *token*. To renew
+//! the stamp is to record a second token, and to destroy the first. A backup then names a token that
+//! exists nowhere, even if it is written over the very files from which it was made.
+//!
+//! A snapshot of the whole volume keeps births too, so no stamp can show one.
 
 use std::fs::{self, Metadata};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Result, failed};
 use crate::file::{self, File};
@@ -32,71 +37,219 @@ impl Birth {
             unix_ns: age.as_nanos(),
         }
     }
+
+    /// A file system that keeps no times of birth may also number its files anew at each mount.
+    fn lasting(file: &Metadata) -> Option<(u64, u128)> {
+        let Self { inode, unix_ns } = Self::of(file);
+        (unix_ns > 0).then_some((inode, unix_ns))
+    }
 }
 
-/// A small file that records its own [`Birth`].
+/// What a stamp, or a [`BirthRecord`], shows of its folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// There is none.
+    Unstamped,
+    /// It is the very one that was last written.
+    Own,
+    /// It is a copy, or damaged.
+    Copy,
+    /// It has been voided.
+    Void,
+}
+
+/// The length of a stamp's line. It has one for each token.
+const LINE: usize = 17;
+/// What is written to void a stamp. It is as long as what it replaces.
+const VOID: &str = "this has been made void on purpose";
+
+const _: () = assert!(VOID.len() == 2 * LINE);
+
+/// A folder's stamp. Its file is overwritten in place, and its tokens keep their names, so that renewing
+/// it takes no room, and makes no file vanish under a backup that is being made.
 #[derive(Clone, Debug)]
-pub struct Stamp(pub PathBuf);
+pub struct Stamp {
+    file: PathBuf,
+    /// A file whose birth is recorded too.
+    companion: Option<PathBuf>,
+}
 
 impl Stamp {
-    /// Whether the file is a copy of the one that was written, or `None` if there is no file. One that
-    /// is damaged or unreadable counts as a copy.
-    pub fn is_copy(&self) -> Option<bool> {
-        match (fs::read(&self.0), due(&self.0)) {
-            (Err(error), _) if error.kind() == ErrorKind::NotFound => None,
-            (Ok(found), Ok(due)) => Some(found != due.as_bytes()),
-            _ => Some(true),
-        }
+    /// The stamp in this file.
+    pub fn at(file: PathBuf) -> Self {
+        let companion = None;
+        Self { file, companion }
     }
 
-    /// Writes the file afresh, and syncs it. A crash leaves the old stamp or the new one.
+    /// The same, but it also records the birth of a file that is written far more often than the stamp
+    /// is renewed. A tool that replaces only the files that have changed will replace that one.
+    pub fn with_companion(file: PathBuf, companion: PathBuf) -> Self {
+        let companion = Some(companion);
+        Self { file, companion }
+    }
+
+    /// What the stamp shows.
+    pub fn provenance(&self) -> Result<Provenance> {
+        Ok(match self.text()?.as_str() {
+            // The first stamp may have been cut short.
+            text if text.len() < 2 * LINE => Provenance::Unstamped,
+            VOID => Provenance::Void,
+            _ if self.live()?.contains(&true) => Provenance::Own,
+            _ => Provenance::Copy,
+        })
+    }
+
+    /// A number that the stamp never has again once it is renewed, nor anywhere else.
+    pub fn number(&self) -> Result<u64> {
+        Ok(xxh3_64(self.text()?.as_bytes()))
+    }
+
+    /// Makes the folder count as its own, and every copy that has been made of it as a copy. After a crash
+    /// or an error, either that is done, or the stamp shows what it did before.
     pub fn renew(&self) -> Result<()> {
+        let (tokens, live) = (self.tokens(), self.live()?);
+        if live == [true; 2] {
+            // The last renewal was cut short, so either line may be only in the kernel's cache.
+            self.write(&self.text()?)?;
+        }
+        let new = usize::from(live[0]);
+        remake(&tokens[new])?;
+        if let Some(missing) = self.companion.as_ref().filter(|it| !it.exists()) {
+            remake(missing)?;
+        }
+        // The line of the token in use stays as it is, so a torn write does no harm.
+        let file = self.write(&(self.line(0)? + &self.line(1)?))?;
+        // A backup of hard links keeps the spent token alive, but it shares this file.
+        file.write(((1 - new) * LINE) as u64, &[b'-'; LINE - 1])?;
+        remake(&tokens[1 - new])
+    }
+
+    /// Renews the stamp, unless a copy has taken the folder's place meanwhile. Returns whether it did.
+    pub fn refresh(&self) -> Result<bool> {
+        let is_own = self.provenance()? == Provenance::Own;
+        if is_own {
+            self.renew()?;
+        }
+        Ok(is_own)
+    }
+
+    /// Makes the folder count as a copy, until the stamp is renewed.
+    pub fn void(&self) -> Result<()> {
+        self.write(VOID).map(drop)
+    }
+
+    /// Deletes the stamp and its tokens.
+    pub fn remove(&self) -> Result<()> {
+        let files = [self.file.clone()].into_iter().chain(self.tokens());
+        (files.filter(|it| it.exists())).try_for_each(|it| file::remove(&it))
+    }
+
+    fn text(&self) -> Result<String> {
+        Ok(read(&self.file)?.unwrap_or_default())
+    }
+
+    fn write(&self, text: &str) -> Result<File> {
+        // This syncs the folder, and so the tokens' names, before the stamp relies on them.
+        let file = File::open(self.file.clone())?;
+        file.write(0, text.as_bytes())?;
+        file.sync().map(|()| file)
+    }
+
+    fn tokens(&self) -> [PathBuf; 2] {
+        ["a", "b"].map(|it| self.file.with_added_extension(it))
+    }
+
+    /// Which of the tokens are there, and are the ones that the stamp names.
+    fn live(&self) -> Result<[bool; 2]> {
+        let (text, tokens) = (self.text()?, self.tokens());
+        let is_live = |index: usize| {
+            let named = text.get(index * LINE..(index + 1) * LINE);
+            Ok(tokens[index].exists() && named == Some(&self.line(index)?))
+        };
+        Ok([is_live(0)?, is_live(1)?])
+    }
+
+    /// The line that names a token.
+    fn line(&self, index: usize) -> Result<String> {
+        let about = |path: &Path| unless_missing(fs::metadata(path), path);
+        // No copy can keep the time of the last change either. But a new owner or mode does not keep it,
+        // so it is used only where there is nothing better.
+        let changed = |it: &Metadata| (it.ctime() as u64, it.ctime_nsec() as u128);
+        let token = about(&self.tokens()[index])?;
+        let mut births =
+            Vec::from_iter(token.map(|it| Birth::lasting(&it).unwrap_or(changed(&it))));
+        // A copy can be made of hard links, but no folder can be linked.
+        for path in [Some(file::parent(&self.file)), self.companion.as_deref()]
+            .into_iter()
+            .flatten()
+        {
+            births.extend(about(path)?.as_ref().and_then(Birth::lasting));
+        }
+        let mut bytes = Vec::new();
+        for (number, time) in births {
+            bytes.extend(number.to_le_bytes().into_iter().chain(time.to_le_bytes()));
+        }
+        Ok(format!("{:016x}\n", xxh3_64(&bytes)))
+    }
+}
+
+/// Replaces an empty file with a new one.
+fn remake(path: &Path) -> Result<()> {
+    unless_missing(fs::remove_file(path), path)?;
+    fs::File::create(path).map_err(failed("create", path))?;
+    Ok(())
+}
+
+/// A small file that records its own [`Birth`]. It shows that a folder has been replaced by a copy. Unlike a
+/// [`Stamp`], it does not show that one was written over it, and it shows nothing without times of birth.
+#[derive(Clone, Debug)]
+pub struct BirthRecord(pub PathBuf);
+
+impl BirthRecord {
+    /// What the record shows.
+    pub fn provenance(&self) -> Result<Provenance> {
+        Ok(match read(&self.0)? {
+            None => Provenance::Unstamped,
+            Some(text) if text == VOID => Provenance::Void,
+            Some(text) if text == Self::due(&self.0)? => Provenance::Own,
+            Some(_) => Provenance::Copy,
+        })
+    }
+
+    /// Writes the file afresh. A crash leaves the old one or the new one.
+    pub fn renew(&self) -> Result<()> {
+        self.replace(Self::due)
+    }
+
+    /// The same, but it then records no birth.
+    pub fn void(&self) -> Result<()> {
+        self.replace(|_| Ok(VOID.into()))
+    }
+
+    fn replace(&self, text: impl Fn(&Path) -> Result<String>) -> Result<()> {
         let new = File::open(self.0.with_added_extension("new"))?;
         new.cut(0)?;
-        new.append(0, due(&new.path)?.as_bytes())?;
+        new.append(0, text(&new.path)?.as_bytes())?;
         file::rename(&new.path, &self.0)
+    }
+
+    fn due(file: &Path) -> Result<String> {
+        let metadata = fs::metadata(file).map_err(failed("read", file))?;
+        Ok(match Birth::lasting(&metadata) {
+            None => "no time of birth\n".into(),
+            Some((inode, unix_ns)) => format!("inode {inode}, born {unix_ns}\n"),
+        })
     }
 }
 
-/// What a stamp in this file must say. A file system that keeps no times of birth may number its files
-/// anew at each mount, and a restart must never pass for a copy. So nothing is recorded there.
-fn due(file: &Path) -> Result<String> {
-    let metadata = fs::metadata(file).map_err(failed("read", file))?;
-    Ok(match Birth::of(&metadata) {
-        Birth { unix_ns: 0, .. } => "no time of birth\n".into(),
-        Birth { inode, unix_ns } => format!("inode {inode}, born {unix_ns}\n"),
-    })
+fn read(path: &Path) -> Result<Option<String>> {
+    let bytes = unless_missing(fs::read(path), path)?;
+    Ok(bytes.map(|it| String::from_utf8_lossy(&it).into()))
 }
 
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::PermissionsExt;
-    use std::process::Command;
-
-    use super::*;
-
-    #[test]
-    fn a_copy_is_noticed_but_a_rename_or_a_new_mode_is_not() {
-        let root = tempfile::TempDir::new().unwrap();
-        let [first, renamed, copied] = ["a", "b", "c"].map(|it| root.path().join(it));
-        let stamp = |folder: &Path| Stamp(folder.join("stamp"));
-        fs::create_dir(&first).unwrap();
-        assert_eq!(stamp(&first).is_copy(), None);
-        stamp(&first).renew().unwrap();
-
-        fs::rename(&first, &renamed).unwrap();
-        fs::set_permissions(stamp(&renamed).0, fs::Permissions::from_mode(0o400)).unwrap();
-        let copy = Command::new("cp")
-            .arg("-a")
-            .args([&renamed, &copied])
-            .status();
-        assert!(copy.unwrap().success());
-        assert_eq!(stamp(&renamed).is_copy(), Some(false));
-        assert_eq!(stamp(&copied).is_copy(), Some(true));
-
-        stamp(&copied).renew().unwrap();
-        assert_eq!(stamp(&copied).is_copy(), Some(false));
-        fs::write(stamp(&copied).0, []).unwrap();
-        assert_eq!(stamp(&copied).is_copy(), Some(true));
+fn unless_missing<T>(outcome: io::Result<T>, path: &Path) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some).map_err(failed("read", path)),
     }
 }

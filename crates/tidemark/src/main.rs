@@ -14,6 +14,7 @@ mod config;
 mod found;
 mod keys;
 mod mesh;
+mod moving;
 mod output;
 mod projects;
 mod reading;
@@ -78,6 +79,7 @@ enum Command {
     Validator(serve::ValidatorCommand),
     Gateway(serve::Gateway),
     Upgrade(upgrade::Upgrade),
+    Move(moving::MoveCommand),
     Observer(serve::ObserverCommand),
     Anchor(serve::Anchor),
     Vouch(vouch::Vouch),
@@ -119,6 +121,7 @@ impl Command {
             Self::Validator(args) => args.run().map(success),
             Self::Gateway(args) => args.run().map(success),
             Self::Upgrade(args) => args.run().map(success),
+            Self::Move(args) => args.run().map(success),
             Self::Observer(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
             Self::Vouch(args) => args.run().map(success),

@@ -127,8 +127,8 @@ impl StatusCommand {
                 lines.extend(duplicate_key_warning(name, status, members));
                 lines.extend(status.is_copy.then(|| {
                     printable(&format!(
-                        "WARNING: the key folder of {name} is a copy. It waits for a quorum of peers, or \
-                         to be level with the anchor log, and heeds no other copy. See \"Moving and \
+                        "WARNING: the key folder of {name} is a copy, which may be old. Until it votes again, \
+                         it is no witness of a rescue, and heeds no log that is a copy too. See \"Moving and \
                          restoring\" in docs/operators.md."
                     ))
                 }));

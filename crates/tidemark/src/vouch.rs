@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use serde_json::json;
-use tidemark_anchor::Word;
 use tidemark_types::Hash;
 
 use crate::config::AnchorFolder;
@@ -17,10 +16,6 @@ use crate::output::OutputArgs;
 pub struct Vouch {
     /// The number of the log's present roll call, which it logs, and `tidemark status` shows.
     roll_call: Hash,
-    /// Say instead that the log's folder is a copy which lacks nothing, since no server has run after it
-    /// was made. Validators that were moved too then go on. Never say this of a backup.
-    #[arg(long)]
-    moved: bool,
     #[command(flatten)]
     folder: AnchorFolder,
     #[command(flatten)]
@@ -29,14 +24,9 @@ pub struct Vouch {
 
 impl Vouch {
     pub fn run(self) -> Result<()> {
-        let word = if self.moved {
-            Word::Moved
-        } else {
-            Word::Current
-        };
-        word.give(&self.folder.resolve()?.1.data_dir, self.roll_call)?;
+        tidemark_anchor::vouch(&self.folder.resolve()?.1.data_dir, self.roll_call)?;
         self.output.show(
-            &json!({ "roll_call": self.roll_call, "moved": self.moved }),
+            &json!({ "roll_call": self.roll_call }),
             "The anchor log has taken your word, for this start only.",
         )
     }

@@ -38,6 +38,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rebuilt index let the next start cut sound batches off](rebuilt-index-cuts-sound-batches.md) | a tester on real processes |
 | [A second run published a secret that was not on disk](rerun-trusts-an-unsynced-secret.md) | a tester on real processes |
 | [A restart made a validator with a damaged archive say that it was ready](restart-forgets-damage.md) | a review |
+| [A restored quorum passed for intact, lost receipts and signed second batches](restored-quorum-passes-for-intact.md) | a tester on real processes |
 | [A folder that was copied in two passes had its sound write-ahead log deleted](second-copy-pass-erases-the-wal.md) | a tester on real processes |
 | [A key backup that was copied over the key folder could stop a rescued mesh for good](second-final-record.md) | a tester on real processes |
 | [A validator that keeps little could not restart after a long outage of the anchor log](too-many-open-files.md) | a review |

@@ -49,6 +49,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A process with no seat could not follow validators that ran `30db6329`](seatless-cannot-follow-the-last-release.md) | a tester on real processes |
 | [A setting at the end of the file was ignored](setting-below-peers.md) | a tester on real processes |
 | [Settings that could never work were taken, and ordinary ones were not](settings-that-never-work.md) | a tester on real processes |
+| [`30db6329` could give an upgrade up just after another validator had completed it](old-rule-gives-up.md) | the rule's model |
+| [A rescue or a restore during an unfinished upgrade stopped the mesh, or made second batches](disaster-during-an-upgrade.md) | a tester on real processes |
 | [SIGHUP killed a validator that was replacing its program](sighup-during-a-switch.md) | a tester on real processes |
 | [A process that started afresh after a rescue could die of SIGPIPE](sigpipe-on-starting-afresh.md) | the independent checker, on a busy machine |
 | [A SIGTERM can be lost in the instant that a process starts afresh after a rescue](sigterm-lost-at-the-last-instant.md) | a tester on real processes |

@@ -93,7 +93,7 @@ pub struct Log {
     footing: Mutex<Footing>,
     /// The number of this start's roll call.
     pub roll_call: Hash,
-    stamp: Stamp,
+    pub stamp: Stamp,
     pub folder: Folder,
 }
 

@@ -36,7 +36,6 @@ impl Log {
             key: None,
         };
         let unopened = Unopened::look_at(path);
-        let was_empty = unopened.is_empty();
         let folder = Folder::upgrade(path, label, &["anchor log 3", "anchor log 4"])?;
         let found = std::fs::metadata(path.join("batches.records")).map_or(0, |it| it.len());
         let batches = Batches::open(&folder)?;
@@ -73,11 +72,9 @@ impl Log {
         let footing = Footing {
             is_own,
             is_whole,
-            was_empty,
             has_saved: saved.is_some(),
             is_blank,
             is_current: false,
-            is_moved: false,
         };
         let mut log = Self {
             state: watch::Sender::new(state),

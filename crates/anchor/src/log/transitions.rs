@@ -5,7 +5,6 @@ use tidemark_types::api::RollCallAnswer;
 use tidemark_types::{Epoch, Genesis, decode, encode};
 
 use super::{Log, LogWriter, Rejection};
-use crate::Word;
 use crate::batches::OURS;
 use crate::pins::Pins;
 use crate::roll_call::{Answer, RollCall};
@@ -42,15 +41,15 @@ impl Log {
     }
 
     /// Acts on the operator's word, and says whether it could.
-    pub fn take_word(&self, word: Word) -> Result<bool, Rejection> {
+    pub fn take_word(&self) -> Result<bool, Rejection> {
         self.write(|writer| {
             if self.state() == State::Ready {
                 return Ok(true);
             }
-            if !self.footing.lock().take(word) {
+            if !self.footing.lock().take_word() {
                 return Ok(false);
             }
-            tracing::info!(?word, "took the operator's word");
+            tracing::info!("took the operator's word");
             self.eras.spares.begin()?;
             match self.state() {
                 State::Starting => self.take_stock(writer)?,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
-use tidemark_anchor::{Config, Word};
+use tidemark_anchor::Config;
 use tidemark_types::api::{
     AnchorHeadersReply, AnchorReply, AnchorState, AnchorStatus, Offer, Problem, Progress,
     RollCallAnswer,
@@ -214,20 +214,19 @@ impl Network {
     /// The same, with the operator's word that the folder is as the log left it. The log may refuse that.
     pub async fn start_trusting_the_folder(&self) -> (Client, Running) {
         let (log, running) = self.start_alone().await;
-        if let Err(error) = self.vouch(&log, Word::Current).await {
+        if let Err(error) = self.vouch(&log).await {
             assert!(error.to_string().contains("not the folder"), "{error}");
         }
         (log, running)
     }
 
-    pub async fn vouch(&self, log: &Client, word: Word) -> anyhow::Result<()> {
-        self.vouch_for(log.status().await.roll_call.unwrap(), word)
-            .await
+    pub async fn vouch(&self, log: &Client) -> anyhow::Result<()> {
+        self.vouch_for(log.status().await.roll_call.unwrap()).await
     }
 
-    pub async fn vouch_for(&self, roll_call: Hash, word: Word) -> anyhow::Result<()> {
+    pub async fn vouch_for(&self, roll_call: Hash) -> anyhow::Result<()> {
         let folder = self.config.data_dir.clone();
-        tokio::task::spawn_blocking(move || word.give(&folder, roll_call)).await?
+        tokio::task::spawn_blocking(move || tidemark_anchor::vouch(&folder, roll_call)).await?
     }
 
     /// A client, once the log answers and has been told that it lacks nothing.

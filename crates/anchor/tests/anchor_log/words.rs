@@ -2,9 +2,6 @@
 
 use std::fs;
 
-use tidemark_anchor::Word;
-use tidemark_types::api::AnchorState;
-
 use crate::fixture::Network;
 use crate::roll_calls::copy;
 
@@ -20,8 +17,7 @@ async fn a_log_that_has_lost_both_folders_waits_for_its_operator_however_often_i
     assert!(log.status().await.awaits_operator);
     let refusal = log.offer(&chain).await.unwrap_err();
     assert!(refusal.message.contains("tidemark vouch"), "{refusal}");
-    network.vouch(&log, Word::Moved).await.unwrap_err();
-    network.vouch(&log, Word::Current).await.unwrap();
+    network.vouch(&log).await.unwrap();
     assert_eq!(log.offer(&chain).await, Ok(3));
     running.stop().await;
 
@@ -37,13 +33,13 @@ async fn the_word_for_an_empty_log_does_not_spare_it_the_roll_call() {
     network.start().await.1.stop().await;
     network.lose_both_folders();
     let (log, _running) = network.start_alone().await;
-    network.vouch(&log, Word::Current).await.unwrap();
+    network.vouch(&log).await.unwrap();
     log.offer(&network.chain(3, 1)).await.unwrap_err();
     assert!(log.status().await.is_copy);
 }
 
 #[tokio::test]
-async fn a_log_says_that_it_is_a_copy_until_its_operator_says_that_it_was_only_moved() {
+async fn a_log_says_that_it_is_a_copy_until_a_quorum_has_answered() {
     let mut network = Network::new(4);
     let (log, running) = network.start().await;
     log.offer(&network.chain(3, 1)).await.unwrap();
@@ -56,14 +52,34 @@ async fn a_log_says_that_it_is_a_copy_until_its_operator_says_that_it_was_only_m
     copy(&network.config.data_dir, &moved);
     network.config.data_dir = moved;
     let (log, _running) = network.start_alone().await;
-    network.vouch(&log, Word::Current).await.unwrap_err();
+    network.vouch(&log).await.unwrap_err();
     assert!(log.status().await.is_copy);
-    network.vouch(&log, Word::Moved).await.unwrap();
+    network.client().await;
+    assert!(!log.status().await.is_copy);
+}
+
+/// `rsync --inplace` leaves the label alone, and writes into the files that have changed.
+#[tokio::test]
+async fn so_does_one_whose_backup_has_been_written_into_its_own_files() {
+    let network = Network::new(4);
+    let (chain, data) = (network.chain(6, 1), &network.config.data_dir);
+    let (log, running) = network.start().await;
+    log.offer(&chain[..3]).await.unwrap();
+    running.stop().await;
+    let files = fs::read_dir(data).unwrap().map(|it| it.unwrap().path());
+    let backup = Vec::from_iter(files.filter_map(|it| Some((fs::read(&it).ok()?, it))));
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+
+    for (bytes, file) in backup {
+        if fs::read(&file).unwrap() != bytes {
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    let (log, _running) = network.start_alone().await;
     let status = log.status().await;
-    assert_eq!(
-        (status.is_copy, status.state),
-        (false, AnchorState::Recovering)
-    );
+    assert!(status.is_copy && status.next.0 == 3, "{status:?}");
 }
 
 #[tokio::test]
@@ -91,8 +107,8 @@ async fn assert_is_not_taken_again(is_put_back: bool) {
         fs::write(stamps, snapshot).unwrap();
     }
     let (log, _running) = network.start_alone().await;
-    network.vouch_for(earlier, Word::Current).await.unwrap_err();
+    network.vouch_for(earlier).await.unwrap_err();
     log.offer(&chain).await.expect_err("it took the word again");
-    network.vouch(&log, Word::Current).await.unwrap();
+    network.vouch(&log).await.unwrap();
     assert_eq!(log.offer(&chain).await, Ok(3));
 }

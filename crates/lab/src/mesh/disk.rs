@@ -40,6 +40,12 @@ impl DataFolder {
         Ok(Self(backup))
     }
 
+    /// Takes the very folder away, as if its volume were not mounted.
+    pub fn take_away(&self, name: &str) -> io::Result<Self> {
+        let away = self.0.with_extension(name);
+        fs::rename(&self.0, &away).map(|()| Self(away))
+    }
+
     /// Puts a backup in its place.
     pub fn restore(&self, backup: &Self) -> io::Result<()> {
         self.wipe()?;

@@ -3,8 +3,8 @@
 use tidemark_types::{Epoch, Invalid, News, SignedHeader, Teller};
 
 use super::Follower;
+use crate::Now;
 use crate::query::{Asked, Source};
-use crate::{Now, Origin};
 
 impl Follower {
     /// Takes in a source's news, or a stranger's if there is no source. Returns the epoch after its
@@ -45,13 +45,6 @@ impl Follower {
         self.sources.note_warning(from, warns);
         self.sources.note_running(now.steady_ms, from);
         self.note_news(now, from, None, asked.at);
-    }
-
-    /// Takes in the news of an anchor log that takes batches, and whose folder is no copy.
-    pub fn on_whole_log(&mut self, news: &News) {
-        if self.horizon.origin == Origin::Copy && self.take_news(news, true).is_ok() {
-            self.horizon.origin = Origin::Compared;
-        }
     }
 
     /// Takes in a header of the anchor log's that is not the archive's for that epoch. Retired keys

@@ -23,9 +23,6 @@ pub enum ShellInput {
     News(Option<Asked>, News),
     /// The answer of a server that may be behind, with the last header that it has.
     DoubtfulNews(Asked, News),
-    /// The anchor log's news once more, if it takes batches and is no copy. [A copy](crate::Origin) of a key
-    /// folder is compared with that.
-    WholeLog(News),
     /// A server's answer to [`Query::IsFinal`](crate::Query::IsFinal): this epoch has no batch, and ends in
     /// so many milliseconds by its clock. If it has one, the answer is news from no server in particular.
     NotFinal(Asked, Epoch, u64),
@@ -167,7 +164,6 @@ impl<M: Machine> Seats<M> {
             ShellInput::NotFinal(asked, epoch, due_in_ms) => {
                 self.follower.on_denial(now, asked, epoch, due_in_ms)
             }
-            ShellInput::WholeLog(news) => self.follower.on_whole_log(&news),
             ShellInput::Strained(sign, at) => self.give_all(now, || Input::Strained(sign, at)),
             ShellInput::ReadWaiting => self.follower.on_read_waiting(now),
             ShellInput::Batches(from, first, run) => {

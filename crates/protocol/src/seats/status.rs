@@ -9,7 +9,7 @@ use super::Seats;
 use super::setup::SeatObstacle;
 use crate::follower::Seating;
 use crate::query::Source;
-use crate::{Freshness, Machine, MachineStatus, Now, Origin, Phase};
+use crate::{Freshness, Machine, MachineStatus, Now, Phase};
 
 /// The state of a process, across all its seats.
 #[derive(Clone, Debug)]
@@ -24,8 +24,6 @@ pub struct ProcessStatus {
     pub answered: ValidatorSet,
     /// Whether a seat in the next era would have to sit out, because the disk was lost.
     pub has_forgotten: bool,
-    /// Whether its key folder still counts as [a copy](Origin). Once it does not, the shell stamps it.
-    pub is_copy: bool,
     /// Whether it has lost its disk, and has yet to fetch a batch that at most f peers hold. It votes,
     /// but must not say that it has recovered, or the last copy might be on the next disk to go.
     pub lacks_scarce_batch: bool,
@@ -105,7 +103,6 @@ impl<M: Machine> Seats<M> {
             freshness,
             answered: self.follower.answered(now),
             has_forgotten,
-            is_copy: self.follower.horizon().origin != Origin::Own,
             lacks_scarce_batch: self.follower.lacks_scarce_batch(now.steady_ms),
             has_sat_out,
             plentiful_from: (has_sat_out || is_rescued).then(|| self.follower.plentiful_from()),

@@ -44,7 +44,7 @@ impl Validator {
                 // must be written first.
                 self.witness.write_moved(cx);
                 let (positions, latest) = (self.witness.of(from), self.ledger.latest());
-                let forgotten = !self.recovery.can_vouch(&self.ledger);
+                let forgotten = self.recovery.has_forgotten(&self.ledger);
                 let answer = Recalled {
                     nonce,
                     positions,

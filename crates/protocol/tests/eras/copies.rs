@@ -1,13 +1,17 @@
-//! Validators whose stamps show that their key folders are copies: restored backups, or honest moves.
+//! Validators whose stamps show that their folders are copies, and which were not moved.
 
-use tidemark_protocol::{Message, Phase};
+use tidemark_protocol::{Message, Phase, Record};
 
 use crate::backups::{assert_makes_no_batch, roll_back};
 use crate::world::{FOUNDERS, World};
 
+/// Does what a start does on a copy.
 pub fn mark_as_copies(world: &mut World, hosts: &[usize]) {
     world.stop(hosts);
-    (hosts.iter()).for_each(|it| world.hosts[*it].secrets.is_copy = true);
+    for host in hosts {
+        let wal = &mut world.hosts[*host].data.wal;
+        wal.extend(Record::marks_of_forgetting(wal));
+    }
 }
 
 #[test]
@@ -44,7 +48,6 @@ fn nor_with_a_log_from_the_same_backup() {
     let next = roll_back(&mut world, 3, true);
     mark_as_copies(&mut world, &FOUNDERS);
     world.log.archive.split_off(&next);
-    world.log_is_copy = true;
     assert_makes_no_batch(&mut world, next);
 }
 
@@ -60,9 +63,8 @@ fn nor_after_a_restart_without_the_log_that_has_shown_them_to_be_old() {
     }
 }
 
-/// A limit of the fault model. They are level with the log, so this is what a move looks like.
+/// They are level with the log, so only their stamps tell this from a power cut.
 #[test]
-#[should_panic(expected = "it made a rival")]
 fn nor_if_the_log_has_been_down_since_their_backups() {
     let mut world = World::new();
     world.log_is_up = false;
@@ -72,77 +74,38 @@ fn nor_if_the_log_has_been_down_since_their_backups() {
     assert_makes_no_batch(&mut world, next);
 }
 
-/// Moves these machines, and checks that they are afterwards as good as any in a power cut.
-fn assert_moves(hosts: &[usize], running: &[usize], log_is_up: bool) {
+/// An observer, say, has given them the batches. But the receipts of the open epochs are on no disk.
+#[test]
+fn nor_do_they_vote_once_they_have_fetched_the_batches_that_they_lack() {
     let mut world = World::new();
-    world.run_for(3);
-    world.stop(&FOUNDERS);
-    mark_as_copies(&mut world, hosts);
-    for log_is_up in [log_is_up, false] {
-        world.log_is_up = log_is_up;
-        world.start(running);
-        let epoch = world.epoch();
-        world.run_for(2);
-        for host in running {
-            assert!(world.hosts[*host].data.next() > epoch);
-            assert!(!world.hosts[*host].secrets.is_copy);
-        }
-    }
-}
-
-#[test]
-fn a_moved_validator_needs_no_log_if_a_quorum_of_others_is_there() {
-    assert_moves(&[0], &FOUNDERS, false);
-}
-
-#[test]
-fn a_moved_validator_completes_a_bare_quorum_if_it_hears_the_log() {
-    assert_moves(&[0], &FOUNDERS[..3], true);
-}
-
-#[test]
-fn every_validator_can_move_at_once_if_the_log_stays() {
-    assert_moves(&FOUNDERS, &FOUNDERS, true);
-}
-
-#[test]
-fn moved_validators_resume_within_two_epochs_of_the_logs_return() {
-    let mut world = World::new();
-    world.run_for(3);
+    let next = roll_back(&mut world, 3, true);
     mark_as_copies(&mut world, &FOUNDERS);
-    world.log_is_up = false;
+    for host in FOUNDERS {
+        world.hosts[host].data.archive = world.log.archive.clone();
+    }
+    assert!(world.log.next() > next);
+    let next = world.log.next();
+    assert_makes_no_batch(&mut world, next);
+    assert!(world.submit(0).is_err());
+
+    world.rescue(&FOUNDERS);
     world.start(&FOUNDERS);
-    world.run_for(4);
-    assert_eq!(world.phase(0), Some(Phase::Starting));
-    world.log_is_up = true;
-    let epoch = world.epoch();
-    world.run_for(2);
-    assert!(world.hosts[0].data.next() > epoch);
+    world.assert_resumes(&FOUNDERS);
 }
 
-/// Moves a machine while the mesh goes on, and brings it back once another has stopped.
-fn assert_completes_a_bare_quorum_after_a_slow_move(log_is_up: bool) {
+#[test]
+fn one_copy_recovers_without_the_log_and_is_then_as_good_as_any_in_a_power_cut() {
     let mut world = World::new();
     world.run_for(3);
     mark_as_copies(&mut world, &[0]);
-    world.run_for(12);
-    world.stop(&[3]);
-    world.run_for(2);
-    world.log_is_up = log_is_up;
+    world.log_is_up = false;
     world.start(&[0]);
+    world.run_for(1);
+    assert_eq!(world.phase(0), Some(Phase::Recovering));
+    world.run_for(6);
+    world.stop(&FOUNDERS);
+    world.start(&FOUNDERS[..3]);
     let epoch = world.epoch();
     world.run_for(2);
-    assert!(world.hosts[0].data.next() > epoch, "the mesh still waits");
-}
-
-#[test]
-fn a_validator_that_fell_behind_while_it_was_moved_completes_a_bare_quorum() {
-    assert_completes_a_bare_quorum_after_a_slow_move(true);
-}
-
-/// A limit of the fault model. It sees what the copies in `nor_do_they_if_only_f_plus_one_of_them_can_tell` do.
-#[test]
-#[should_panic(expected = "the mesh still waits")]
-fn a_moved_validator_completes_a_bare_quorum_without_the_log() {
-    assert_completes_a_bare_quorum_after_a_slow_move(false);
+    assert!(world.hosts[0].data.next() > epoch);
 }

@@ -1,11 +1,11 @@
 //! Whole machines are copied as files: for a move, or as backups that are put back.
 
 use std::fs;
-use std::path::PathBuf;
-use std::process::Command;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
 
 use tidemark_lab::mesh::Node;
-use tidemark_types::api::{AnchorState, State};
+use tidemark_types::api::{AnchorState, State, Status};
 use tokio::time::sleep;
 
 use crate::rig::{EPOCH, PROGRAM, Rig, VALIDATORS, assert_fails_saying, assert_succeeds, until};
@@ -49,7 +49,7 @@ async fn assert_all_wait(rig: &Rig) {
     sleep(3 * EPOCH).await;
     for node in VALIDATORS {
         let status = rig.status(node).await.unwrap();
-        assert!(status.is_copy && [State::Starting, State::Recovering].contains(&status.state));
+        assert!(status.is_copy && status.state == State::Recovering);
     }
     let log = rig.client.anchor().anchor_status().await.unwrap();
     assert_eq!(log.state, AnchorState::Recovering);
@@ -66,24 +66,230 @@ async fn assert_all_wait(rig: &Rig) {
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_network_that_is_moved_whole_goes_on_at_one_word_and_then_outlasts_a_power_cut() {
-    let rig = Rig::start().await;
-    rig.save().await;
-    let receipt = rig.receipt().await;
-    back_up(&rig, &everyone());
-    put_back(&rig, &everyone());
-    assert_all_wait(&rig).await;
-    assert_succeeds(rig.vouch(&["--moved"]).await);
-    rig.expect_kept(&receipt).await;
-    for node in VALIDATORS {
-        let is_stamped = async || rig.log(node).contains("has been checked").then_some(());
-        until("a new stamp", is_stamped).await;
-    }
+/// Runs a command beside the validator's folders, or beside a copy of them.
+fn run_in(home: &Path, words: &[&str]) -> Output {
+    let mut command = Command::new(PROGRAM);
+    command.args(words).current_dir(home).output().unwrap()
+}
 
+/// Takes a step of a move, and returns the last word that it prints.
+fn step(home: &Path, flags: &[&str]) -> String {
+    let output = run_in(home, &[&["move"], flags].concat());
+    let said = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert_succeeds(output);
+    said.split_whitespace().last().unwrap().into()
+}
+
+/// Runs a shell's command, in which `$1` and `$2` are these folders.
+fn shell(line: &str, from: &Path, to: &Path) {
+    let mut shell = Command::new("sh");
+    assert_succeeds(
+        shell
+            .args(["-c", line, "sh"])
+            .args([from, to])
+            .output()
+            .unwrap(),
+    );
+}
+
+const COPY_OVER: &str = r#"cp -a "$1/." "$2""#;
+
+/// Checks that the validators hear each other, and take their disks for lost.
+async fn assert_all_recover(rig: &Rig, nodes: &[Node]) {
+    rig.launch(nodes);
+    for &node in nodes {
+        let reached = |it: &Status| it.peers.iter().filter(|it| it.reachable).count();
+        let is_linked = async || {
+            rig.status(node)
+                .await
+                .filter(|it| reached(it) + 1 >= nodes.len())
+        };
+        let state = until("its peers", is_linked).await.state;
+        assert_eq!(state, State::Recovering, "{node} passes for intact");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_that_is_moved_whole_goes_on_at_once_and_the_move_works_only_once() {
+    let rig = Rig::start().await;
+    let homes = VALIDATORS.map(|it| home(&rig, it));
+    let at = |home: &Path, name| home.with_extension(name);
+    back_up(&rig, &everyone());
+    rig.launch(&everyone());
+    let receipt = rig.receipt().await;
     rig.mesh.kill(&everyone());
+
+    let mut grants = Vec::new();
+    for home in &homes {
+        let copy = at(home, "backup");
+        let stale = run_in(home, &["move", "--seal", &step(&copy, &[])]);
+        assert_fails_saying(stale, "does not hold what these folders do");
+        shell(COPY_OVER, home, &copy);
+        shell(COPY_OVER, home, &at(home, "twin"));
+        let (ticket, twins) = (step(&copy, &[]), step(&at(home, "twin"), &[]));
+        assert_fails_saying(
+            run_in(&copy, &["move", "--seal", &ticket]),
+            "a copy themselves",
+        );
+        let grant = step(home, &["--seal", &ticket]);
+        assert_eq!(step(home, &["--seal", &ticket]), grant);
+        assert_fails_saying(
+            run_in(home, &["move", "--seal", &twins]),
+            "another copy already",
+        );
+        assert_fails_saying(run_in(home, &["validator"]), "has moved");
+        let stolen = run_in(&at(home, "twin"), &["move", "--take-over", &grant]);
+        assert_fails_saying(stolen, "for another copy");
+        shell(COPY_OVER, &copy, &at(home, "ticketed"));
+        step(&copy, &["--take-over", &grant]);
+        grants.push(grant);
+    }
+    put_back(&rig, &everyone());
     rig.launch(&VALIDATORS);
     rig.receipt().await;
+    rig.launch(&[Node::Anchor]);
+    rig.expect_kept(&receipt).await;
+
+    rig.mesh.kill(&everyone());
+    for (home, grant) in homes.iter().zip(&grants) {
+        shell(
+            r#"rm -r "$2"/* && cp -a "$1/." "$2""#,
+            &at(home, "ticketed"),
+            home,
+        );
+        assert_fails_saying(
+            run_in(home, &["move", "--take-over", grant]),
+            "has been used",
+        );
+    }
+    assert_all_recover(&rig, &VALIDATORS).await;
+}
+
+/// Makes the second folder like the first, and changes only the files that differ, each in place. That is
+/// what `rsync --archive --delete --inplace` does.
+fn sync_in_place(from: &Path, to: &Path) {
+    let names =
+        |it: &Path| Vec::from_iter(fs::read_dir(it).unwrap().map(|it| it.unwrap().file_name()));
+    for extra in names(to).iter().filter(|it| !from.join(it).exists()) {
+        fs::remove_file(to.join(extra)).unwrap();
+    }
+    for (from, to) in names(from).iter().map(|it| (from.join(it), to.join(it))) {
+        if from.is_dir() {
+            sync_in_place(&from, &to);
+        } else if fs::read(&from).ok() != fs::read(&to).ok() {
+            fs::copy(from, to).unwrap();
+        }
+    }
+}
+
+/// Each validator is backed up while it runs, and restored in another way.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_way_of_restoring_passes_for_a_power_cut() {
+    let rig = Rig::start().await;
+    let homes = VALIDATORS.map(|it| home(&rig, it));
+    let backups = homes.clone().map(|it| it.with_extension("backup"));
+    let stamp = |home: &Path| fs::read(home.join("data/last-stamp")).unwrap();
+    let mut stamps = Vec::new();
+    let ways = [COPY_OVER, COPY_OVER, r#"cp -al "$1" "$2""#, COPY_OVER];
+    for (index, way) in ways.into_iter().enumerate() {
+        rig.mesh.set_paused(VALIDATORS[index], true).unwrap();
+        shell(way, &homes[index], &backups[index]);
+        stamps.push(stamp(&homes[index]));
+        rig.mesh.set_paused(VALIDATORS[index], false).unwrap();
+    }
+    rig.save().await;
+    // These show that a whole renewal has come after the backup, in both folders.
+    for (home, mut last) in homes.iter().zip(stamps) {
+        for _ in 0..3 {
+            last = until("a new stamp", async || {
+                Some(stamp(home)).filter(|it| *it != last)
+            })
+            .await;
+        }
+    }
+    rig.mesh.kill(&everyone());
+
+    sync_in_place(&backups[0], &homes[0]);
+    shell(COPY_OVER, &backups[1], &homes[1]);
+    shell(r#"rm -r "$2" && mv "$1" "$2""#, &backups[2], &homes[2]);
+    shell(
+        r#"rm -r "$2"/* && cp -al "$1/." "$2""#,
+        &backups[3],
+        &homes[3],
+    );
+    assert_all_recover(&rig, &VALIDATORS).await;
+    for node in VALIDATORS {
+        assert!(
+            rig.status(node).await.unwrap().is_copy,
+            "{node} is a witness"
+        );
+    }
+}
+
+/// The log is up, and shows nothing that the backups lack.
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_after_which_nothing_was_anchored_do_not_pass_for_moved() {
+    let rig = Rig::start().await;
+    rig.mesh.kill(&[Node::Anchor]);
+    back_up(&rig, &VALIDATORS);
+    rig.launch(&VALIDATORS);
+    rig.receipt().await;
+    put_back(&rig, &VALIDATORS);
+    rig.resume_anchor_trusting_its_folder().await;
+    assert_all_recover(&rig, &VALIDATORS).await;
+    sleep(3 * EPOCH).await;
+    for index in 0..4 {
+        assert_eq!(rig.state(index).await, Some(State::Recovering));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_a_backup_from_before_the_first_start() {
+    let rig = Rig::start().await;
+    rig.mesh.kill(&everyone());
+    let nodes = &VALIDATORS[..2];
+    for home in nodes.iter().map(|it| home(&rig, *it)) {
+        shell(r#"rm -r "$1"/data "$1"/network-*"#, &home, &home);
+    }
+    // The first is from after `init`, and the second from just after the ceremony.
+    assert_succeeds(run_in(&home(&rig, nodes[0]), &["init"]));
+    back_up(&rig, nodes);
+    put_back(&rig, nodes);
+    assert_all_recover(&rig, nodes).await;
+    for &node in nodes {
+        assert!(
+            rig.status(node).await.unwrap().is_copy,
+            "{node} is a witness"
+        );
+    }
+}
+
+/// The log stays down, and one validator too, so none of the others may take its disk for lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_that_are_no_copies_resume_by_themselves() {
+    let rig = Rig::start().await;
+    let homes = VALIDATORS.map(|it| home(&rig, it));
+    back_up(&rig, &VALIDATORS);
+    rig.launch(&VALIDATORS);
+    rig.receipt().await;
+    rig.mesh.kill(&everyone());
+
+    // The release before stamped only the key folder in earnest, and this data folder had moved.
+    let earlier = r#"rm "$1"/data/last-stamp* "$1"/*.stamp-* && echo moved >"$1/data/stamp""#;
+    shell(earlier, &homes[0], &homes[0]);
+    let touched =
+        r#"cp -al "$1" "$2" && chmod -R go= "$1" && mv "$1" "$2/away" && mv "$2/away" "$1""#;
+    shell(touched, &homes[1], &homes[1].with_extension("links"));
+    // The guide says to restore a key folder like this.
+    shell(
+        r#"rm -r "$1/data" && cp -a "$1/." "$2""#,
+        &homes[2].with_extension("backup"),
+        &homes[2],
+    );
+    rig.launch(&VALIDATORS[..3]);
+    rig.receipt().await;
+    let is_witness = async || rig.status(VALIDATORS[2]).await.filter(|it| !it.is_copy);
+    until("its key folder to count again", is_witness).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -95,18 +301,15 @@ async fn a_network_that_is_restored_whole_goes_on_only_if_its_operators_give_up_
     rig.save().await;
     put_back(&rig, &everyone());
     // This key folder is from a still older backup, made before its first start.
-    let files = fs::read_dir(home(&rig, VALIDATORS[0])).unwrap();
-    let mut files = files.map(|it| it.unwrap().path());
-    fs::remove_file(
-        files
-            .find(|it| it.extension() == Some("stamp".as_ref()))
-            .unwrap(),
-    )
-    .unwrap();
+    shell(
+        r#"rm "$1"/*.stamp*"#,
+        &home(&rig, VALIDATORS[0]),
+        Path::new(""),
+    );
     assert_all_wait(&rig).await;
 
     rig.mesh.kill(&VALIDATORS);
-    assert_fails_saying(rig.vouch(&[]).await, "not the folder that the log left");
+    assert_fails_saying(rig.vouch().await, "not the folder that the log left");
     let next = rig.client.anchor().anchor_status().await.unwrap().next;
     for node in VALIDATORS {
         let plain = rig.sign_rescue(node, &["--accept-the-risk"]);

@@ -191,7 +191,7 @@ async fn a_validator_whose_archive_fails_stops_with_a_sentence_and_loses_nothing
 async fn so_does_one_whose_key_folder_fails() {
     let point = |nth| at("sync", "validator-0", nth);
     // A disk that stays broken would stop it anyway, at the next write to its data folder.
-    let hiccups = (1..=4).map(|nth| Fault {
+    let hiccups = (1..=6).map(|nth| Fault {
         point: point(nth),
         error: Errno::IO,
         fate: Fate::Hiccup,
@@ -214,17 +214,17 @@ async fn and_one_that_cannot_record_how_far_its_batches_are_anchored() {
 
 #[tokio::test]
 async fn a_validator_whose_disk_fails_at_any_point_of_its_start_stops_and_loses_nothing() {
-    let points = first(12, "sync")
+    let points = first(16, "sync")
         .chain(first(5, "cut"))
-        .chain(first(4, "write"));
+        .chain(first(8, "write"));
     suffer_all(VICTIM, in_turn(points)).await;
 }
 
 #[tokio::test]
 async fn an_anchor_log_whose_disk_fails_stops_with_a_sentence_and_loses_nothing() {
-    let start = first(8, "sync")
+    let start = first(10, "sync")
         .chain(first(4, "cut"))
-        .chain(first(2, "write"));
+        .chain(first(4, "write"));
     let points = start.chain([at("write", "batches.marks", 2)]);
     suffer_all(
         Node::Anchor,

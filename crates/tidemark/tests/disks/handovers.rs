@@ -161,6 +161,7 @@ async fn backups_that_are_restored_after_a_handover_do_not_revive_the_old_commit
     rig.mesh.kill(&[Node::Anchor, stayer, other, leaver]);
     for (node, backup) in &backups {
         rig.mesh.disk(*node).restore(backup).unwrap();
+        rig.lose_stamps(*node);
     }
     rig.launch(&[stayer, leaver, asleep]);
     sleep(EPOCHS_TO_RESUME * EPOCH / 2).await;

@@ -87,6 +87,7 @@ async fn assert_fetching_makes_no_witness(has_old_data: bool) {
     rig.wipe(lost);
     for (node, backup) in lost.iter().zip(&backups).filter(|_| has_old_data) {
         rig.mesh.disk(*node).restore(backup).unwrap();
+        rig.lose_stamps(*node);
     }
     lost.iter().for_each(|it| rig.forget_final_batches(*it));
     // One at a time, since a quorum would go on to vote, and then they would be witnesses.

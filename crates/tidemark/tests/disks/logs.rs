@@ -66,10 +66,6 @@ async fn go_back_to_backups(unaware: &[Node]) {
     let backups = VALIDATORS.map(|it| rig.mesh.disk(it).back_up("backup").unwrap());
     rig.resume(&VALIDATORS).await;
     let epoch = rig.listing(&rig.save().await).await;
-    for node in VALIDATORS {
-        let has_recorded = async || (rig.final_before(node) > epoch).then_some(());
-        until("a record of the batch", has_recorded).await;
-    }
     rig.mesh.kill(&VALIDATORS);
     let anchored = rig.anchored().await;
     for (node, backup) in VALIDATORS.into_iter().zip(&backups) {
@@ -80,7 +76,7 @@ async fn go_back_to_backups(unaware: &[Node]) {
     }
 
     rig.launch(&VALIDATORS);
-    for node in VALIDATORS.into_iter().filter(|it| !unaware.contains(it)) {
+    for node in VALIDATORS {
         let is_recovering =
             async || (rig.status(node).await?.state == State::Recovering).then_some(());
         until("it to find that its disk is old", is_recovering).await;
@@ -88,11 +84,7 @@ async fn go_back_to_backups(unaware: &[Node]) {
     sleep(6 * EPOCH).await;
     for node in VALIDATORS {
         let status = rig.status(node).await.unwrap();
-        let expected = match unaware.contains(&node) {
-            true => State::Starting,
-            false => State::Recovering,
-        };
-        assert_eq!(status.state, expected);
+        assert_eq!(status.state, State::Recovering);
         assert!(status.next <= epoch);
     }
     assert_eq!(rig.client.anchor().anchor_status().await.unwrap().rivals, 0);
@@ -299,7 +291,7 @@ async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left()
     assert!(status.era == 1 && status.next >= next, "{status:?}");
 }
 
-/// The key folders go back too, and the log is down, so nothing can keep them from making rivals.
+/// These are block snapshots. The key folders go back too, and the log is down, so nothing can keep them from making rivals.
 #[tokio::test]
 async fn a_mesh_that_has_made_rivals_gives_no_more_receipts_once_it_hears_the_log() {
     let rig = Rig::start().await;
@@ -310,6 +302,7 @@ async fn a_mesh_that_has_made_rivals_gives_no_more_receipts_once_it_hears_the_lo
     rig.mesh.kill(&[&VALIDATORS[..], &[Node::Anchor]].concat());
     for (node, backup) in VALIDATORS.into_iter().zip(&backups) {
         rig.mesh.disk(node).restore(backup).unwrap();
+        rig.lose_stamps(node);
         rig.forget_final_batches(node);
     }
     rig.launch(&VALIDATORS);

@@ -85,7 +85,7 @@ async fn two_validators_that_once_started_without_their_disks_go_on_when_they_ge
     let traffic = Traffic::start(&rig);
     traffic.expect_receipt(&rig).await;
     rig.mesh.kill(unlucky);
-    let unmount = |&node| rig.mesh.disk(node).back_up("unmounted").unwrap();
+    let unmount = |&node| rig.mesh.disk(node).take_away("unmounted").unwrap();
     let disks: Vec<_> = unlucky.iter().map(unmount).collect();
     rig.wipe(unlucky);
     rig.launch(unlucky);

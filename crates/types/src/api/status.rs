@@ -32,7 +32,7 @@ json! {
         pub state: State,
         /// Why it cannot take its seat in a committee that has its key. Null if nothing stops it.
         pub obstacle: Option<String>,
-        /// Whether its key folder is a copy that it has yet to check against its peers or the anchor log.
+        /// Whether its key folder is a copy, which may remember too little, and the key has not voted since.
         #[serde(default)]
         pub is_copy: bool,
         /// The fingerprints of the coin shares that it has read, which are public.

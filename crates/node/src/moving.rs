@@ -1,0 +1,135 @@
+//! Lets one copy of a stopped validator's folders take the original's place, where any other copy
+//! counts as [a lost disk](crate::stamp).
+//!
+//! 1. The copy gives a *ticket*, which names that very copy and what it holds.
+//! 2. The original checks that it holds the same, seals itself, and gives a *grant* for that ticket.
+//! 3. The copy takes the grant, and stamps its folders.
+//!
+//! No other copy has that ticket, and nor does this one afterwards. So the grant works once, even if the
+//! sealed original is copied again. It guards against mistakes, and is no secret.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use tidemark_store::{Folder, Provenance, Stamp, failed};
+use tidemark_types::files::{erase_secret, write_whole};
+use tidemark_types::{Hash, encode};
+
+use crate::Config;
+use crate::disk::{self, Writer};
+use crate::identity::Identity;
+use crate::stamp::Stamps;
+
+/// A stopped validator's folders.
+pub struct Move {
+    folder: Folder,
+    stamps: Stamps,
+    /// The hash of all that they remember of what the key has signed.
+    contents: Hash,
+}
+
+impl Move {
+    /// Locks the folders, and reads them.
+    pub fn open(config: &Config) -> Result<Self> {
+        let identity = Identity::read(config)?;
+        let (genesis, key, keys) = (
+            &identity.genesis,
+            identity.key.public(),
+            &identity.key_folder,
+        );
+        ensure!(
+            config.data_dir.join("LABEL").exists(),
+            "{} holds no validator's data: copy both folders first",
+            config.data_dir.display()
+        );
+        let folder = disk::claim(config, genesis, key)?;
+        let history = disk::history_in(&folder, config, genesis)?;
+        let (_, records) = Writer::open(&folder, history.clone())?;
+        let stamps = Stamps::new(config, &identity);
+        let held_bytes = fs::metadata(&keys.batches).map_or(0, |it| it.len());
+        let beside_key = (
+            keys.final_before(),
+            keys.ended_before(),
+            held_bytes,
+            stamps.is_doubted()?,
+        );
+        let data = (
+            Hash::of(&encode(&records)),
+            history.next(),
+            history.genesis().newest().number(),
+        );
+        Ok(Self {
+            contents: Hash::tagged("tidemark/move", &(key, beside_key, data)),
+            folder,
+            stamps,
+        })
+    }
+
+    /// The copy's first step. It gives the same ticket for as long as the copy stays the same.
+    pub fn ticket(&self) -> Result<String> {
+        let place = self.place();
+        if place.provenance()? != Provenance::Own {
+            place.renew()?;
+        }
+        Ok(self.ticket_at(&format!("{:016x}", place.number()?)))
+    }
+
+    /// The original's step, which returns the grant. It can be repeated, but only for the same ticket.
+    pub fn seal(&self, ticket: &str) -> Result<String> {
+        let (place, _) = ticket.split_once('-').unwrap_or_default();
+        ensure!(
+            ticket == self.ticket_at(place),
+            "nothing was sealed: that ticket is mistyped, or its copy does not hold what these folders \
+             do. Copy both again while this validator is stopped, into empty folders if the copy has \
+             been started, and run `tidemark move` there"
+        );
+        let note = format!(
+            "This validator has moved to the copy whose ticket was {ticket}.\n\
+             If that copy is lost, delete this file. This folder then counts as a lost disk.\n"
+        );
+        let seal = &self.stamps.seal;
+        if seal.exists() {
+            ensure!(
+                fs::read(seal).map_err(failed("read", seal))? == note.as_bytes(),
+                "this validator has moved to another copy already: see {}",
+                seal.display()
+            );
+        } else {
+            ensure!(
+                self.stamps.are_own()?,
+                "nothing was sealed: these folders are a copy themselves. Run this on the original"
+            );
+            write_whole(seal, note.as_bytes())?;
+        }
+        self.stamps.disown_the_data()?;
+        Ok(grant_for(ticket))
+    }
+
+    /// The copy's last step.
+    pub fn take_over(&self, grant: &str) -> Result<()> {
+        let place = self.place();
+        ensure!(
+            place.provenance()? == Provenance::Own && grant == grant_for(&self.ticket()?),
+            "that grant is mistyped, is for another copy, or has been used, or this copy has changed \
+             since it gave its ticket. Unless it has taken over already, it counts as a lost disk"
+        );
+        // The data folder may be the original itself, if only the key folder moves.
+        erase_secret(&self.stamps.seal)?;
+        self.stamps.renew(self.stamps.is_doubted()?)?;
+        Ok(place.remove()?)
+    }
+
+    /// The stamp that sets this copy apart from any other.
+    fn place(&self) -> Stamp {
+        Stamp::at(self.folder.path().join("ticket"))
+    }
+
+    fn ticket_at(&self, place: &str) -> String {
+        let check = Hash::tagged("tidemark/move-ticket", &(place, self.contents));
+        format!("{place}-{check:.16}")
+    }
+}
+
+fn grant_for(ticket: &str) -> String {
+    format!("{:.16}", Hash::tagged("tidemark/move-grant", &ticket))
+}
