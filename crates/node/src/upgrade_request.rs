@@ -10,8 +10,8 @@ use tidemark_types::Epoch;
 
 use crate::identity::Identity;
 use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
-use crate::upgrade::plan::{Plan, Stage};
-use crate::upgrade::programs::{Shelf, this_release};
+use crate::upgrade::plan::{Plan, Programs, Stage};
+use crate::upgrade::programs::{Shelf, is_too_old, this_release};
 use crate::{Config, disk, preflight};
 
 /// Checks that this program can use a validator's settings, keys and data folder. It changes
@@ -50,6 +50,7 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
             programs.adopt(last.program);
         }
         ensure!(!programs.is_current(&me), "the validator runs {me} already");
+        check_the_way_back(programs)?;
         let epoch_ms = genesis.charter().epoch_ms;
         let plan = Plan::new(
             shelf.keep(me.clone())?,
@@ -66,6 +67,11 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
     while Instant::now() < deadline {
         let programs = shelf.read()?;
         ensure!(!programs.is_current(&me), "the validator runs {me} already");
+        // A validator that kept no copy of its program has only now said which it runs.
+        if let Err(refusal) = check_the_way_back(&programs) {
+            cancel(config)?;
+            return Err(refusal);
+        }
         match programs.next.map(|it| it.stage) {
             Some(Stage::Asked) => sleep(SWITCH_POLL),
             Some(Stage::Ready) => {
@@ -85,6 +91,17 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
         "the validator did not answer, so nothing is scheduled: see its log. If its release has no \
          `upgrade` command, restart it at the agreed time"
     )
+}
+
+fn check_the_way_back(programs: &Programs) -> Result<()> {
+    match (programs.current.iter()).find(|it| is_too_old(&it.release.formats)) {
+        Some(current) => bail!(
+            "nothing is scheduled: the validator runs {}, which is too old to switch to this program. \
+             Take each release in turn, as CHANGELOG.md says",
+            current.release
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Withdraws the plan, and returns its epoch if there was one.

@@ -41,11 +41,6 @@ pub struct Programs {
     /// The one to go back to.
     pub current: Option<Program>,
     pub next: Option<Plan>,
-    /// Whether the current program knows turns of every length. One that does not drops this when it
-    /// writes the record. It counts long turns from the switch, and so then must the next program, or
-    /// each would hand the process back to the other.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub has_short_turns: bool,
     /// The releases that take over only by a plan: those whose last plan was replaced, and those
     /// whose formats the validator has left behind.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -173,7 +168,7 @@ impl Programs {
         let last = self.current.take().map(|it| it.release);
         self.passed_over
             .extend(last.filter(|it| it.formats != me.release.formats));
-        (self.current, self.has_short_turns) = (Some(me), true);
+        self.current = Some(me);
         plan.is_some()
     }
 
@@ -211,7 +206,6 @@ impl Programs {
     pub fn turn_at(&self, now_ms: u64, length: u64) -> Option<Side> {
         let plan = self.next.as_ref()?;
         let turn = match plan.age_at(now_ms)? {
-            age if !self.has_short_turns => age.div_ceil(LONG_TURN),
             age if age <= length => age.min(1),
             // These go by the epoch's number, so that those who named different epochs meet too.
             age => (plan.epoch.0 + age) / length,

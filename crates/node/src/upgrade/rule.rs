@@ -177,14 +177,11 @@ impl Trial<'_> {
         let arrival = self
             .programs
             .turn_at(now_ms + contact.start_ms() + MEETING_MS / 2, length);
-        let is_late =
-            (self.programs.has_short_turns || length <= LONG_TURN) && arrival == Some(side);
+        let is_late = arrival == Some(side);
         works || may_work || is_young || has_turn(length) || is_late
     }
 }
 
-#[cfg(test)]
-mod earlier;
 #[cfg(test)]
 mod schedules;
 #[cfg(test)]

@@ -91,11 +91,7 @@ impl Upgrader {
         }
         info!(program = %program.release, "handing over to another program");
         let run = || exec_leaving(copy, may_follow.then(Installed::this));
-        // A release without short turns would never unblock the signal either.
-        Err(Error::from(match programs.has_short_turns {
-            true => holding_hangups(run),
-            false => run(),
-        }))
+        Err(holding_hangups(run).into())
     }
 
     /// A new data folder, or one from a backup, lacks the next program's copy, which the other cannot make.
@@ -292,7 +288,7 @@ impl Upgrader {
             }
             (Step::Check, Some(plan)) => {
                 let checked = self.shelf.keep(this_release()).and_then(|me| {
-                    (programs.current, programs.has_short_turns) = (Some(me), true);
+                    programs.current = Some(me);
                     run_check(self.shelf.copy_of(&plan.program)?)
                 });
                 plan.stage = match checked {
@@ -407,16 +403,13 @@ mod tests {
         assert!(!stays());
     }
 
-    /// A copy of the calling test hands over to a program that gets SIGHUP before it has any handler.
-    fn assert_survives_a_hangup(has_short_turns: bool) {
+    /// A copy of this test hands over to a program that gets SIGHUP before it has any handler.
+    #[test]
+    fn a_hangup_during_a_switch_does_not_kill_the_validator() {
         const FOLDER: &str = "TIDEMARK_TEST_FOLDER";
         if let Some(folder) = env::var_os(FOLDER) {
             let (upgrader, other) = with_script(folder.as_ref(), "#!/bin/sh\nkill -HUP $$; exit 7");
-            let programs = Programs {
-                has_short_turns,
-                ..Programs::default()
-            };
-            let Err(error) = upgrader.hand_over(&other, &programs, false);
+            let Err(error) = upgrader.hand_over(&other, &Programs::default(), false);
             panic!("{error:#}");
         }
         let folder = tempfile::tempdir().unwrap();
@@ -429,14 +422,11 @@ mod tests {
     }
 
     #[test]
-    fn a_hangup_during_a_switch_does_not_kill_the_validator() {
-        assert_survives_a_hangup(true);
-    }
-
-    // Open bug: journal/bugs/operating/sighup-during-a-switch.md
-    #[test]
-    #[should_panic(expected = "(SIGHUP)")]
-    fn nor_does_one_during_a_switch_to_a_release_with_long_turns() {
-        assert_survives_a_hangup(false);
+    fn the_record_tells_the_release_before_to_take_the_same_turns() {
+        let folder = tempfile::tempdir().unwrap();
+        let shelf = with_script(folder.path(), "").0.shelf;
+        shelf.change(|_| Ok(())).unwrap();
+        let record = std::fs::read_to_string(shelf.record()).unwrap();
+        assert!(record.contains(r#""has_short_turns": true"#), "{record}");
     }
 }

@@ -1,6 +1,7 @@
 //! Scheduled upgrades of real processes, to a release with other formats for its peers and its data.
 //! That release is this program, with the names of its formats rewritten.
 
+mod disasters;
 mod mishaps;
 mod settings;
 mod splits;

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use tidemark_types::Epoch;
 
 use super::tests::{EPOCH, SWITCH, new, old};
-use super::{Step, decide, earlier};
+use super::{Step, decide};
 use crate::upgrade::contact::{Contact, Look, Reach};
 use crate::upgrade::plan::{Plan, Programs, Stage};
 
@@ -26,12 +26,10 @@ struct Validator {
     /// Until when it is down or paused.
     away_ms: u64,
     contact: Contact,
-    earlier: earlier::Contact,
     island: u8,
     is_courted: bool,
     voting_ms: u64,
     next: Epoch,
-    own: Epoch,
 }
 
 impl Validator {
@@ -40,33 +38,21 @@ impl Validator {
     }
 
     fn step(&self, now: u64) -> Step {
-        match self.is_new {
-            true => decide(&self.programs, &new().release, now, self.contact),
-            false if self.programs.has_short_turns => {
-                decide(&self.programs, &old().release, now, self.contact)
-            }
-            false => earlier::decide(&self.programs, now, self.earlier),
-        }
+        let me = if self.is_new { new() } else { old() };
+        decide(&self.programs, &me.release, now, self.contact)
     }
 
     fn start(&mut self, now: u64) {
-        (self.contact, self.earlier) = (Contact::new(false, now), Default::default());
+        self.contact = Contact::new(false, now);
         if let Step::Run(program) = self.step(now) {
             self.is_new = program == new();
             assert_eq!(self.step(now), Step::Stay, "the process is handed back");
-        }
-        if let Some(plan) = &mut self.programs.next
-            && !self.is_new
-            && !self.programs.has_short_turns
-        {
-            plan.findings = Default::default();
         }
         self.up_ms = Some(now + self.start_ms);
     }
 
     fn act(&mut self, look: Look) {
         self.contact.note(look);
-        self.earlier.note(look, self.own);
         match (self.step(look.ms), &mut self.programs.next) {
             (Step::Run(_), _) => {
                 self.programs.leave(look.ms);
@@ -99,9 +85,8 @@ struct Mesh {
 
 impl Mesh {
     /// `is_agreed` says whether every operator names the same epoch. If not, some name others under
-    /// an even seed, and none under an odd one. `earlier` is the share of them
-    /// whose current program is `30db6329`.
-    fn new(seed: u64, has_liars: bool, is_agreed: bool, earlier: f64) -> Self {
+    /// an even seed, and none under an odd one.
+    fn new(seed: u64, has_liars: bool, is_agreed: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let faults = *[1, 1, 1, 2, 3, 8].choose(&mut rng).unwrap();
         let liars = if has_liars { faults } else { 0 };
@@ -114,9 +99,10 @@ impl Mesh {
             let programs = Programs {
                 current: Some(old()),
                 next: (!is_odd || seed.is_multiple_of(2)).then_some(plan),
-                has_short_turns: !rng.random_bool(earlier),
                 passed_over: Vec::new(),
             };
+            // This draw has no use, but without it the seeds would give other schedules.
+            rng.next_u64();
             let start_ms = rng.random_range(0..slowest);
             Validator {
                 programs,
@@ -165,7 +151,7 @@ impl Mesh {
             it.voting_ms = if can_vote { it.voting_ms + TICK } else { 0 };
             it.next = known[usize::from(it.island)];
             if it.voting_ms > AGREEING {
-                (it.next, it.own) = (epoch, epoch.minus(1));
+                it.next = epoch;
             }
             let reach = match alike + self.liars * usize::from(it.is_courted) {
                 linked if linked == members => Reach::All,
@@ -257,7 +243,7 @@ impl Mesh {
 fn the_honest_regain_a_quorum_by_themselves_whoever_has_scheduled_what() {
     let mut ends = [0; 2];
     for seed in 0..SEEDS {
-        let mut mesh = Mesh::new(seed, true, seed.is_multiple_of(3), 0.0);
+        let mut mesh = Mesh::new(seed, true, seed.is_multiple_of(3));
         mesh.suffer();
         assert!(
             mesh.unites_within(6) && !mesh.is_split_for_good(),
@@ -271,7 +257,7 @@ fn the_honest_regain_a_quorum_by_themselves_whoever_has_scheduled_what() {
 #[test]
 fn if_all_have_scheduled_it_none_is_left_out_and_all_settle_alike() {
     for seed in 0..SEEDS {
-        let mut mesh = Mesh::new(seed, false, true, 0.0);
+        let mut mesh = Mesh::new(seed, false, true);
         mesh.suffer();
         assert!(mesh.unites_within(30), "seed {seed}");
         let all = |holds| mesh.honest.iter().all(holds);
@@ -287,7 +273,7 @@ fn if_all_have_scheduled_it_none_is_left_out_and_all_settle_alike() {
 #[test]
 fn with_no_fault_all_adopt_the_next_program() {
     for seed in 0..200 {
-        let mut mesh = Mesh::new(seed, false, true, 0.5);
+        let mut mesh = Mesh::new(seed, false, true);
         for it in &mut mesh.honest {
             it.start_ms = it.start_ms.min(9_000);
         }
@@ -301,37 +287,12 @@ fn with_no_fault_all_adopt_the_next_program() {
     }
 }
 
-/// That release gives up for good after one batch, even if another validator has just adopted.
-#[test]
-fn beside_the_earlier_rule_they_regain_it_too_unless_that_gives_up_after_an_adoption() {
-    let mut united = 0;
-    for seed in 0..SEEDS {
-        let mut mesh = Mesh::new(seed, true, seed.is_multiple_of(2), 1.0);
-        mesh.suffer();
-        let unites = mesh.unites_within(9);
-        assert!(unites || mesh.is_split_for_good(), "seed {seed}");
-        united += u64::from(unites);
-    }
-    assert!(united > SEEDS * 9 / 10, "{united}");
-}
-
-#[test]
-#[should_panic(expected = "split for good")]
-fn the_earlier_rule_never_gives_up_after_an_adoption() {
-    for seed in 0..SEEDS {
-        let mut mesh = Mesh::new(seed, false, true, 1.0);
-        mesh.suffer();
-        mesh.unites_within(9);
-        assert!(!mesh.is_split_for_good(), "seed {seed} is split for good");
-    }
-}
-
 /// The liars have linked with one validator alone, which has adopted. After a power cut, they vote with
 /// the others in the old format.
 #[test]
 #[should_panic(expected = "it waits in the new format")]
 fn one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back() {
-    let mut mesh = Mesh::new(0, true, true, 0.0);
+    let mut mesh = Mesh::new(0, true, true);
     let victim = &mut mesh.honest[0];
     victim.start(SWITCH);
     for ms in (SWITCH..SWITCH + 100 * EPOCH).step_by(TICK as usize) {

@@ -64,10 +64,7 @@ fn step(me: Program, now_ms: u64, quorum: Option<(u64, u64)>) -> Step {
 }
 
 fn ready() -> Programs {
-    Programs {
-        has_short_turns: true,
-        ..planned(Some(Stage::Ready))
-    }
+    planned(Some(Stage::Ready))
 }
 
 /// Plays one run for up to 100 epochs, and returns when and how it ends. `sees` gives its reach and
@@ -190,9 +187,9 @@ fn but_not_to_a_program_that_it_has_yet_to_check() {
 fn without_a_quorum_it_goes_back_after_an_epoch_and_later_tries_again() {
     assert_eq!(step(new(), SWITCH + EPOCH - 1, None), Step::Stay);
     assert_eq!(step(new(), SWITCH + EPOCH, None), Step::Run(old()));
-    assert_eq!(step(old(), SWITCH + 4 * EPOCH - 1, None), Step::Stay);
-    assert_eq!(step(old(), SWITCH + 4 * EPOCH, None), Step::Run(new()));
-    assert_eq!(step(new(), SWITCH + 7 * EPOCH, None), Step::Run(old()));
+    assert_eq!(step(old(), SWITCH + 2 * EPOCH - 1, None), Step::Stay);
+    assert_eq!(step(old(), SWITCH + 2 * EPOCH, None), Step::Run(new()));
+    assert_eq!(step(new(), SWITCH + 3 * EPOCH, None), Step::Run(old()));
 }
 
 #[test]
@@ -278,17 +275,25 @@ fn one_that_was_down_at_the_switch_has_tried_both_programs_an_epoch_after_its_st
     }
 }
 
+/// The switch is in an odd epoch, so that the two epochs after the first are both the current program's.
+fn ready_in_an_odd_epoch() -> Programs {
+    let mut programs = ready();
+    programs.next.as_mut().unwrap().epoch = Epoch(11);
+    programs
+}
+
 #[test]
 fn liars_who_connect_in_the_new_format_and_never_vote_hold_it_for_two_epochs() {
-    let (idle, end) = (Some((SWITCH, 10)), SWITCH + 2 * EPOCH);
-    assert_eq!(step(new(), end - 1, idle), Step::Stay);
-    assert_eq!(step(new(), end, idle), Step::Run(old()));
+    let end = run(&mut ready_in_an_odd_epoch(), new(), SWITCH, |_| {
+        Some((Quorum, 10))
+    });
+    assert_eq!(end, Some((SWITCH + 2 * EPOCH, Step::Run(old()))));
 }
 
 #[test]
 fn a_quorum_that_falters_neither_sends_it_back_at_once_nor_holds_it_longer() {
     let sees = |ms| Some((if ms == SWITCH + EPOCH { Few } else { Quorum }, 10));
-    let end = run(&mut planned(Some(Stage::Ready)), new(), SWITCH, sees);
+    let end = run(&mut ready_in_an_odd_epoch(), new(), SWITCH, sees);
     assert_eq!(end, Some((SWITCH + 2 * EPOCH, Step::Run(old()))));
 }
 
