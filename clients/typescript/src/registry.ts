@@ -96,7 +96,7 @@ export class Registry {
     ensureInput(this.isSummaryTrue, "The summary is not that of the genesis which it names: get a new copy.");
   }
 
-  /** Any f + 1 validators can confirm it. Only the genesis can refute it. */
+  /** Any f + 1 validators can confirm it. Only the genesis can refute it, and that is too large to fetch when they are only busy. */
   async #judgeSummary(options: ReadOptions): Promise<boolean> {
     const [mesh, { provedBy, hash }, agreeing] = [this.#mesh, this.#mesh.network, new Set<string>()];
     const ask = async (url: string, signal: AbortSignal) => {
@@ -105,8 +105,12 @@ export class Registry {
       await pause(QUICK_LOOK_MS, signal);
       throw new Problem("unconfirmed", "Too few validators have this summary.");
     };
-    const read = { ...options, wait: false, urls: () => mesh.validators(), width: faults(mesh.era) + 1 };
-    if (await mesh.read("the summary", ask, { ...read, patienceMs: 2 * QUICK_LOOK_MS }).catch(() => false)) return true;
+    const enough = faults(mesh.era) + 1;
+    const isDenied = (reasons: Reason[] = []) => reasons.filter((it) => it.code === "invalid").length >= enough;
+    const read = { ...options, urls: () => mesh.validators(), width: enough, isHopeless: isDenied };
+    const unlessDenied = (error: TidemarkError) => !isDenied(error?.reasons) && Promise.reject(error);
+    const hasEnoughUrls = mesh.validators().length >= mesh.era.council.validators.length - enough + 1;
+    if (hasEnoughUrls && (await mesh.read("the summary", ask, read).catch(unlessDenied))) return true;
     const genesis = await this.#genesis(options);
     const fields = { ...genesis, genesis: hash, submitters: genesis.submitters.length };
     return F.summaryHash(F.summary.encode(fields)) === provedBy;

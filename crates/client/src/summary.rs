@@ -3,7 +3,7 @@
 use tidemark_types::Summary;
 
 use crate::canvass::Canvass;
-use crate::{Client, Error};
+use crate::{Client, Error, Server};
 
 impl Client {
     /// Fails if the client began with a summary that is not the network's. Anyone can give one another timing,
@@ -20,18 +20,23 @@ impl Client {
         self.genesis().is_whole() || self.is_summary_true.get() == Some(&true)
     }
 
-    /// Any f + 1 validators can confirm it, and a look-up has just called so many. Only the genesis can refute it.
+    /// Any f + 1 validators can confirm it, and a look-up has just called so many. Only the genesis can refute
+    /// it. That is large, so it is not fetched while the validators are only busy or down.
     async fn judge_summary(&self) -> Result<bool, Error> {
         let (ours, validators) = (self.genesis().summary().hash(), self.shuffled_validators());
-        let mut asking = Canvass::of(&validators, self.genesis(), |it| {
-            it.get_json::<Summary>("summary")
-        });
-        let mut wanted = self.roster().committee().faults() + 1;
-        while wanted > 0
-            && let Some(theirs) = asking.next(wanted).await
-        {
-            wanted -= usize::from(theirs.is_ok_and(|it| it.hash() == ours));
+        let ask = |it| Server::get_json::<Summary>(it, "summary");
+        let mut asking = Canvass::of(&validators, self.genesis(), ask);
+        let enough = self.roster().committee().faults() + 1;
+        let (mut same, mut other, mut errors) = (0, 0, Vec::new());
+        while same < enough && other < enough {
+            match asking.next(enough - same).await {
+                Some(Ok(theirs)) if theirs.hash() == ours => same += 1,
+                Some(Ok(_)) => other += 1,
+                Some(Err(why)) => errors.push(why),
+                None if validators.len() < self.roster().committee().quorum() => break,
+                None => return Err(self.commonest(errors).unwrap_or(Error::SharedUrls)),
+            }
         }
-        Ok(wanted == 0 || self.whole_genesis().await?.summary().hash() == ours)
+        Ok(same == enough || self.whole_genesis().await?.summary().hash() == ours)
     }
 }

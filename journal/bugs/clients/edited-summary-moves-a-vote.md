@@ -12,7 +12,8 @@ The hashes that people have been given stay the same.
 **That was only half a fix.** A forger can work the hash out again, and a later test on real processes did. The vote then counted in the wrong epoch, with exit 0.
 
 **The second fix.** A client that began with a summary's file has to look its key up. It then has f + 1 validators confirm the summary, over the same connections, before it signs anything.
-If they do not, it fetches the genesis, which the summary names by its hash, and that decides. So liars can cost a download, but can neither pass a forgery nor refuse a true summary.
+If f + 1 have another, it fetches the genesis, which the summary names by its hash, and that decides. So liars can neither pass a forgery nor refuse a true summary.
+The first version also fetched the genesis when the validators were only busy, which a crowd would have turned into an overload.
 
 The other design was for each request to state its timing's hash, and for validators to refuse another. The signature would then exist already, and one liar could pack it. Gateways would have had to keep such requests apart, too.
 

@@ -86,6 +86,16 @@ async fn only_the_genesis_refutes_a_summary_and_f_validators_cannot_confirm_a_fo
     assert!(matches!(refusal, Some(Error::ForgedSummary)), "{refusal:?}");
 }
 
+#[tokio::test]
+async fn validators_that_are_too_busy_to_confirm_a_summary_are_not_asked_for_the_genesis() {
+    let (mesh, urls) = mesh(|_, asked| {
+        (asked.route == "summary" && asked.server != 24).then(|| Reply::Body(503, String::new()))
+    });
+    let [_, client] = clients(&mesh, urls).await;
+    let error = client.submitter(submitter_key()).await.err().unwrap();
+    assert!(!error.is_for_good() && asked_for(&mesh, &["genesis"]).is_empty());
+}
+
 fn asked_for(mesh: &Mesh, routes: &[&str]) -> Vec<usize> {
     let is_it = |asked: &Asked| routes.iter().any(|it| asked.route.starts_with(it));
     let asked = mesh.log().into_iter().filter(is_it);
