@@ -33,7 +33,8 @@ class Case:
     clock_ahead_s: int = 0
     block_ahead_epochs: int = 0
     mesh: str = "mesh.json"
-    #: Whether the registrar brings the key, or the project, in only after the vote has been given.
+    #: Whether the registrar brings the "key" or the "project" in after the vote has been given, or
+    #: the project's "name" before.
     new: str = ""
     #: What the client must say.
     says: str = ""
@@ -48,6 +49,7 @@ CASES = [
     Case("a block that is stamped ahead", block_ahead_epochs=3),
     Case("a key that is about to replace another", new="key"),
     Case("a project that is about to be added", new="project", refused={"command": "no project"}),
+    Case("a name that was added earlier", new="name"),
     Case("servers that return before the epoch", mesh="cut-off.json"),
     Case("a reorg", runs=((FIRST, SECOND),), says=SECOND_HASH),
     Case("a restart", runs=((FIRST,), (SECOND,)), says=SECOND_HASH),
@@ -120,7 +122,7 @@ def prepare(mesh: Mesh) -> None:
 def play(mesh: Mesh, number: int, case: Case, client: str, block_s: float) -> str:
     """All that the client says."""
     key, time = f"worker-{number}/0.key", f"{block_s + case.block_ahead_epochs * EPOCH_S:.3f}"
-    project = f"new-{number}" if case.new == "project" else str(number)
+    project = f"new-{number}" if case.new in ("project", "name") else str(number)
     env = os.environ | {"XDG_DATA_HOME": str(mesh.dir / "data"), "SKEW_S": str(case.clock_ahead_s)}
     env["LD_PRELOAD"] = f"{env.get('LD_PRELOAD', '')} {mesh.dir / 'skew.so'}"
     said = ""
@@ -184,7 +186,7 @@ def main() -> tuple[object, str]:
         ThreadPoolExecutor(size) as pool,
     ):
         prepare(mesh)
-        orders, projects = [], dict(enumerate(range(size)))
+        names, orders, projects = [], [], dict(enumerate(range(size)))
         for number, (case, _) in plays:
             (mesh.dir / f"worker-{number}").mkdir()
             key = mesh.dir / f"worker-{number}/0.key"
@@ -192,10 +194,13 @@ def main() -> tuple[object, str]:
                 orders += [f"replace {number} {mesh.run('keygen', key).stdout.strip()}"]
             else:
                 (mesh.dir / f"keys/{number}.key").rename(key)
+            if case.new == "name":
+                names += [f"name {number} new-{number}"]
             if case.new == "project":
                 projects[number] = max(projects.values()) + 1
                 orders += [f"project new-{number} open"]
 
+        mesh.order(*names)
         now = mesh.next_epoch()
         ends = [pool.submit(play, mesh, number, *it, mesh.time(now)) for number, it in plays]
         until(mesh.time(now + 2))

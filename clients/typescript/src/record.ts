@@ -77,7 +77,8 @@ function storage(prefix: string): Shelf {
 export class Votes {
   /** The first hash of each, by its submitter's and its project's numbers, with a space between them. */
   readonly first = new Map<string, string>();
-  #position = 0;
+  /** The last whole line that has been read, and where it begins. */
+  #last = { position: 0, line: "" };
 
   /** Adds a hash to the shelf unless its vote has one, and learns which came first there. */
   share(shelf: Shelf, epoch: number, vote: string, hash: string): void {
@@ -89,12 +90,18 @@ export class Votes {
   }
 
   #learn(shelf: Shelf, epoch: number): void {
-    const text = shelf.read(epoch, this.#position);
+    let text = shelf.read(epoch, this.#last.position);
+    if (!text.startsWith(this.#last.line)) {
+      // The text has been deleted, and this is a new one.
+      [this.#last, text] = [{ position: 0, line: "" }, shelf.read(epoch, 0)];
+    }
     for (const [, vote = "", hash = ""] of text.matchAll(/^(\d+ \d+) ([0-9a-f]{64})$/gm)) {
       if (!this.first.has(vote)) this.first.set(vote, hash);
     }
     // Another process may be in the middle of a line.
-    this.#position += Math.max(text.lastIndexOf("\n"), 0);
+    const whole = text.slice(0, text.lastIndexOf("\n") + 1).trimEnd();
+    const start = Math.max(whole.lastIndexOf("\n"), 0);
+    this.#last = { position: this.#last.position + start, line: whole.slice(start) };
   }
 }
 

@@ -1,6 +1,6 @@
 // Votes that wait for their epoch, and the record of what was signed. tests/known/clients-vote-alike.py has more cases.
 
-import { appendFileSync, mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Client, Network } from "../src/index.js";
 import { shelfFor } from "../src/record.js";
@@ -58,6 +58,15 @@ test("the record has the command's lines, and outlasts one that was cut short", 
   record(HASH);
   record(OTHER, 100, true);
   expect(() => record(OTHER)).toThrow(`has signed ${HASH}`);
+});
+
+test("a record that is deleted and begun again is read from its start", () => {
+  const running = new Signed(shelfFor(network.hash));
+  const vote = (project: number) => running.record({ epoch: 100, project, submitter: 7, hash: OTHER }, false, network);
+  for (const project of [0, 1]) vote(project);
+  rmSync(folder(), { recursive: true });
+  record(HASH);
+  expect(() => vote(2)).toThrow("a second hash");
 });
 
 test("old epochs leave the record", () => {

@@ -20,6 +20,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client whose connections died in silence lost an epoch's votes](dead-connections-cost-an-epoch.md) | a tester on real processes |
 | [Lines that were long dead made a fleet's timely votes late](dead-lines-make-votes-late.md) | a tester on real processes |
 | [By default, every vote on an Ethereum block was late](default-founding-makes-every-vote-late.md) | a tester on real processes |
+| [After the record's folder was deleted, a running client missed other processes' votes](deleted-record-is-read-from-the-middle.md) | a review |
 | [A vote with a mistaken time barred the true vote of that epoch](early-vote-bars-its-epoch.md) | a tester on real processes |
 | [A summary whose timing was edited moves a vote to another epoch](edited-summary-moves-a-vote.md) | a newcomer's trial |
 | [A decimal comma and an empty cell moved a vote to another key](empty-cell-moves-a-vote.md) | a tester on real processes |

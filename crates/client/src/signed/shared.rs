@@ -15,8 +15,8 @@ const KEPT_EPOCHS: usize = 16;
 
 pub(super) struct SharedClaims {
     pub folder: PathBuf,
-    /// How many bytes we have read of each epoch's file.
-    read: BTreeMap<Epoch, u64>,
+    /// The last whole line that we have read of each epoch's file, after the place at which it begins.
+    read: BTreeMap<Epoch, (u64, Vec<u8>)>,
 }
 
 impl SharedClaims {
@@ -35,13 +35,22 @@ impl SharedClaims {
         if !self.read.contains_key(&epoch) {
             self.delete_old(epoch.min(now))?;
         }
-        let (read, mut bytes) = (self.read.entry(epoch).or_default(), Vec::new());
-        file.seek(SeekFrom::Start(*read))?;
+        let ((place, last), mut bytes) = (self.read.entry(epoch).or_default(), Vec::new());
+        file.seek(SeekFrom::Start(*place))?;
         file.read_to_end(&mut bytes)?;
+        if !bytes.starts_with(last) {
+            // The file has been deleted, and this is a new one.
+            self.read.remove(&epoch);
+            return self.news(epoch, now);
+        }
         // Another process may be in the middle of a line.
-        let whole = bytes.iter().rposition(|&it| it == b'\n').unwrap_or(0);
-        *read += whole as u64;
-        let text = String::from_utf8_lossy(&bytes[..whole]);
+        let line_end = |bytes: &[u8]| bytes.iter().rposition(|&it| it == b'\n').unwrap_or(0);
+        let whole = &bytes[..line_end(&bytes).max(last.len())];
+        let (text, start) = (
+            String::from_utf8_lossy(&whole[last.len()..]),
+            line_end(whole.trim_ascii_end()),
+        );
+        (*place, *last) = (*place + start as u64, whole[start..].into());
         Ok(text.lines().filter_map(|it| claim_in(it, epoch)).collect())
     }
 
@@ -104,6 +113,19 @@ mod tests {
             threads.into_iter().map(|it| it.join().unwrap()).collect()
         });
         assert_eq!(firsts, [firsts[0]; 16]);
+    }
+
+    #[test]
+    fn a_record_that_is_deleted_and_begun_again_is_read_from_its_start() {
+        let (folder, epoch) = (tempfile::tempdir().unwrap(), Epoch(7));
+        let mut shared = SharedClaims::new(folder.path().into());
+        for projects in [0..2, 2..3, 3..8] {
+            let claims = Vec::from_iter(projects.map(|it| claim(7, it, 1)));
+            shared.append(epoch, &claims).unwrap();
+            assert_eq!(shared.news(epoch, epoch).unwrap(), claims);
+            assert_eq!(shared.news(epoch, epoch).unwrap(), []);
+            fs::remove_dir_all(&folder).unwrap();
+        }
     }
 
     #[test]
