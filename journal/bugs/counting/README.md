@@ -15,3 +15,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An idle mesh with epochs of 150 ms refused half of its votes](short-epochs-refuse-votes.md) | an independent test of the core |
 | [Overdue votes counted after the machines had slept, if they woke unevenly](uneven-waking-takes-overdue-votes.md) | an independent test of the core |
 | [After a sleep of under a second, a vote that was over 1 s late counted](short-sleep-takes-an-overdue-vote.md) | the simulator |
+| [Every audit passed a minority's hash](audit-passes-a-minoritys-hash.md) | a run on separate machines |
+| [`audit --other-traffic` passed a batch that lists a stranger](other-traffic-excuses-strangers.md) | a review |
