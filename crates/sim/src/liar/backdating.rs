@@ -14,13 +14,6 @@ use super::{bait, lanes};
 /// For how long after a cutoff liars may hold their lanes open.
 const OVERTIMES_MS: [u64; 3] = [1_500, 3_000, 5_000];
 
-/// What a liar has held back of each epoch, and the parcel that it sends in place of its last.
-#[derive(Default)]
-pub(super) struct Overtime {
-    held: BTreeMap<Epoch, Mail>,
-    stand_ins: BTreeMap<Epoch, (Hash, Arc<Parcel>)>,
-}
-
 pub(super) fn backdate(kit: &mut Kit, mail: &mut Mail) {
     let backdated = |kit: &Kit, epoch| {
         let votes = vec![bait::piece(kit, epoch, 0)];
@@ -61,9 +54,9 @@ pub(super) fn play_overtime(kit: &mut Kit, mail: &mut Mail) {
         let epoch = match &letter.message {
             Message::Parcel(real, _) if is_real_ending(real) => {
                 let epoch = real.header().epoch;
-                if !kit.overtime.stand_ins.contains_key(&epoch) {
+                if !kit.late_endings.contains_key(&epoch) {
                     let stand_in = (real.header().hash(), Arc::new(with_overdue_vote(kit, real)));
-                    kit.overtime.stand_ins.insert(epoch, stand_in);
+                    kit.late_endings.insert(epoch, stand_in);
                 }
                 epoch
             }
@@ -77,17 +70,17 @@ pub(super) fn play_overtime(kit: &mut Kit, mail: &mut Mail) {
         new.push((epoch, letter));
     }
     for (epoch, letter) in new {
-        kit.overtime.held.entry(epoch).or_default().push(letter);
+        kit.held_back.entry(epoch).or_default().push(letter);
     }
 
-    for epoch in Vec::from_iter(kit.overtime.held.keys().copied()) {
+    for epoch in Vec::from_iter(kit.held_back.keys().copied()) {
         let due_ms = kit.genesis.cutoff_ms(epoch) + overtime_ms(kit, epoch);
         if let Some(left_ms @ 1..) = due_ms.checked_sub(kit.now.unix_ms) {
             kit.wake_at = kit.wake_at.min(kit.now.steady_ms + left_ms);
             continue;
         }
-        let mut held = kit.overtime.held.remove(&epoch).unwrap_or_default();
-        if let Some((real, stand_in)) = kit.overtime.stand_ins.get(&epoch).cloned() {
+        let mut held = kit.held_back.remove(&epoch).unwrap_or_default();
+        if let Some((real, stand_in)) = kit.late_endings.get(&epoch).cloned() {
             lanes::replace_parcels(kit, &mut held, everyone, |_, _| vec![(*stand_in).clone()]);
             rewrite(kit, &mut held, everyone, |_, digest| {
                 let tip = digest.tips[me.index()].as_mut();
@@ -99,7 +92,7 @@ pub(super) fn play_overtime(kit: &mut Kit, mail: &mut Mail) {
         mail.append(&mut held);
     }
     let newest = kit.nearest_cutoff();
-    (kit.overtime.stand_ins).retain(|epoch, _| epoch.plus(2) >= newest);
+    kit.late_endings.retain(|epoch, _| epoch.plus(2) >= newest);
 }
 
 fn overtime_ms(kit: &Kit, epoch: Epoch) -> u64 {
