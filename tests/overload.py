@@ -4,7 +4,8 @@
 It first raises the load epoch by epoch. The most that any of those epochs counts is the mesh's
 *capacity*. Each overload then gets a fresh mesh: one epoch at half the capacity, three at the
 multiple, and three at half again. This is a benchmark, so give it a release build and an idle
-machine. It takes five minutes, and fails only if the audit finds a broken promise.
+machine. It takes five minutes, and fails only if the audit finds a broken promise, such as
+a result that the votes which were sent do not give.
 """
 
 import argparse
@@ -43,11 +44,14 @@ def play(options: argparse.Namespace, loads: list[float]) -> dict[str, Any]:
         workload = ["--workload", "quarry", "--scale", max(loads) / QUARRY]
         hosts = ["--hosts", ",".join(["127.0.0.1"] * options.validators)]
         hosts += ["--anchor", "127.0.0.1", "--listen", "127.0.0.1", "--port", options.port]
+        hosts += ["--gateways", options.gateways]
         run("layout", folder, *hosts, *workload, "--epoch-ms", options.epoch_ms)
         start(others, "anchor", "--config", folder / "anchor/anchor.toml")
         for config in sorted(folder.glob("validator-*/validator.toml")):
             run("init", "--config", config)
             start([core], "validator", "--config", config)
+        for config in sorted(folder.glob("validator-*/gateways/*.toml")):
+            start([core], "gateway", "--config", config)
         mesh, record = ["--mesh", folder / "mesh.json"], folder / "record"
         workload += ["--shares", ",".join(str(load / max(loads)) for load in loads)]
         workload += ["--epochs", len(loads), "--fleets", options.fleets, "--spread"]
@@ -59,12 +63,13 @@ def play(options: argparse.Namespace, loads: list[float]) -> dict[str, Any]:
 
 def show(title: str, report: dict[str, Any], capacity: int) -> None:
     print(f"\n{title}: {report['asks_per_request']:.2f} asks a request")
-    print("     sent  counted  of sent  of capacity  receipt p99     lag")
+    print("     sent  counted  of sent  of capacity  receipt p99     lag  wrong  withheld")
     for epoch, lag in zip(report["clients_by_epoch"], report["lag_by_epoch"], strict=False):
         sent, counted = epoch["sent"], epoch["on_time"]
         print(
             f"{sent:9}{counted:9}{counted / sent:9.1%}{counted / capacity:13.0%}"
-            f"{epoch['receipt_p99_ms'] or 0:13.0f}{lag['lag_ms']!s:>8}",
+            f"{epoch['receipt_p99_ms'] or 0:13.0f}{lag['lag_ms']!s:>8}"
+            f"{epoch['results_wrong']:7}{epoch['results_withheld']:10}",
             "  THE LOAD RAN LATE" if epoch["load_too_late"] else "",
             flush=True,
         )
@@ -79,6 +84,7 @@ def main() -> None:
     parser.add_argument("--capacity", type=int, help="submissions an epoch, if known already")
     parser.add_argument("--most", type=int, default=240_000, help="where the rising load ends")
     parser.add_argument("--validators", type=int, default=7)
+    parser.add_argument("--gateways", type=int, default=0, help="for each validator, on its core")
     parser.add_argument("--epoch-ms", type=int, default=6000)
     parser.add_argument("--fleets", type=float, default=0.75, help="as for `tidemark load`")
     parser.add_argument("--port", default="7400", help="the first of the ports that it uses")
