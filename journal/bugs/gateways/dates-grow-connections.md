@@ -6,8 +6,8 @@
 
 **Cause.** Each reply had a new `Date`, which HTTP/2 added to the connection's table of headers, up to 64 of them.
 
-**Fix.** Replies over HTTP/2 have no `Date`. No reply may be cached, so nothing needs one.
+**Fix.** The header is marked as never to be indexed. We first left it out, but clients now hold their votes by it.
 
-**Cost.** None.
+**Cost.** Each reply spells its date out, in about 25 bytes.
 
-**Test.** `a_reply_over_http2_has_no_date_to_fill_the_connections_table_of_headers`.
+**Test.** `the_date_of_a_reply_over_http2_is_kept_out_of_the_connections_table_of_headers`.

@@ -13,11 +13,10 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::progress;
-use super::route::SendError;
 use crate::names::NAMES;
 use crate::timers::{PROMPT, TIMEOUT};
 
-pub(super) async fn call(server: &Uri) -> Result<TcpStream, SendError> {
+pub(super) async fn call(server: &Uri) -> io::Result<TcpStream> {
     let host = server.host().unwrap_or_default().trim_matches(['[', ']']);
     let mut hosts = match host.parse::<IpAddr>() {
         Ok(address) => vec![address],
@@ -35,7 +34,8 @@ pub(super) async fn call(server: &Uri) -> Result<TcpStream, SendError> {
     };
     let port = server.port_u16().unwrap_or(usual);
     let addresses = Vec::from_iter(hosts.into_iter().map(|it| SocketAddr::new(it, port)));
-    let socket = timeout(TIMEOUT, first_to_answer(&addresses)).await??;
+    let socket = timeout(TIMEOUT, first_to_answer(&addresses)).await;
+    let socket = socket.map_err(|late| io::Error::new(io::ErrorKind::TimedOut, late))??;
     socket.set_nodelay(true)?;
     Ok(socket)
 }

@@ -119,10 +119,10 @@ impl Route {
                 Ok(MaybeHttpsStream::Http(TokioIo::new(socket)))
             }
             Err(error) if proxy.is_some() => {
-                let why = in_plain_words(&*error);
+                let why = in_plain_words(&error);
                 Err(format!("{why}, and only https URLs go through your proxy").into())
             }
-            Err(error) => Err(error),
+            Err(error) => Err(error.into()),
         }
     }
 
