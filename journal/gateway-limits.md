@@ -68,6 +68,11 @@ The stream's cursor, long replies that are dropped and made again, the genesis's
 Two seeded tests send the same requests to a gateway and to its validator. The first run of the one for reads found one more difference, a stray `Vary` in replies to `HEAD`.
 The API's tests, the hostile clients and a browser also go through gateways.
 
+## Memory under a crowd
+
+15,000 connections to one gateway each voted and awaited a statement in every one of 100 epochs of 3 s, without TLS. The gateway took 524 MB in the second epoch and 531 in the last, and at most 552 in samples ten epochs apart.
+No connection was closed and nothing was refused. Its 1.5 million waits became 101 at the validator, and 3,290 requests for proofs. We have not repeated this with TLS.
+
 ## What is left
 
 - A validator still paces its replies to a gateway on its own machine as if they crossed its uplink. Exempting loopback would also exempt a proxy's clients.
