@@ -47,6 +47,12 @@ fn first_hedge() -> Duration {
     OVERDUE.mul_f64(rand::random_range(1.0..2.0))
 }
 
+/// How long the next server has, if the last had `hedge`. It doubles, but for the part of the `first` that was
+/// drawn by lot. That has spread the clients out already, and doubling it would only make the unlucky ones late.
+fn next_hedge(hedge: Duration, first: Duration) -> Duration {
+    LONGEST_WAIT.min(2 * hedge - (first - OVERDUE))
+}
+
 impl Client {
     /// Waits until the fate of each submission is settled, verifies the proofs, and returns the
     /// fates. None is `Pending` or `Unknown`.
@@ -226,7 +232,8 @@ impl Client {
         let ask = |server| async move { (self.proved_by(&server, claims, wait_for).await, server) };
         let mut awaited = vec![first.clone()];
         let mut asking = FuturesUnordered::from_iter([ask(first.clone())]);
-        let (mut hedge, mut errors, mut has_failed) = (first_hedge(), Vec::<Error>::new(), false);
+        let drawn = first_hedge();
+        let (mut hedge, mut errors, mut has_failed) = (drawn, Vec::<Error>::new(), false);
         let mut next_at = Instant::now() + until_cutoff() + hedge;
         let calm_ms = cutoff_ms + crowd::patience().as_millis() as u64;
         let calm_at = Instant::now() + Duration::from_millis(calm_ms.saturating_sub(unix_ms()));
@@ -266,7 +273,7 @@ impl Client {
                 }
                 () = turn, if !others.is_empty() => {
                     if !std::mem::take(&mut has_failed) {
-                        hedge = LONGEST_WAIT.min(2 * hedge);
+                        hedge = next_hedge(hedge, drawn);
                     }
                     next_at = Instant::now() + until_cutoff() + hedge;
                     others.pop()
@@ -392,5 +399,17 @@ impl Client {
             self.settle_by(&settlement, &last.header).await?;
         }
         Ok((proved, last.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_silent_validators_delay_an_outcome_by_ten_seconds_at_most() {
+        let both = |first| first + next_hedge(first, first);
+        let seconds = [OVERDUE, 2 * OVERDUE].map(|it| both(it).as_secs());
+        assert_eq!(seconds, [6, 10]);
     }
 }

@@ -144,3 +144,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`--wait` failed on a kept receipt while validators had yet to fetch its batch](wait-gives-up-on-validators-that-lag.md) | a tester on real processes |
 | [A `mesh.json` that named the next committee too early made good votes fail](waiting-newcomers-fail-votes.md) | a tester on real processes |
 | [A client that awaited many fates could send no votes](waits-block-votes.md) | a tester on real processes |
+| [Two silent validators delayed an outcome by over 12 s](two-silent-validators-delay-an-outcome.md) | a fault test |
