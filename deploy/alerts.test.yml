@@ -157,7 +157,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
-              summary: "ash is in the new committee but cannot vote. It lacks its share of the new coin key, or its program needs an upgrade."
+              summary: "ash is in the committee but cannot vote. It lacks its share of the coin key, its program needs an upgrade, or its key folder is full."
 
   - interval: 1m
     input_series:

@@ -83,7 +83,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is in the new committee but cannot vote. It lacks its share of the new coin key, or its program needs an upgrade."
+          summary: "{{ $labels.instance }} is in the committee but cannot vote. It lacks its share of the coin key, its program needs an upgrade, or its key folder is full."
 
       - alert: TidemarkNoReceipts
         expr: tidemark_state{state="barred"} == 1 or tidemark_state{state="early"} == 1

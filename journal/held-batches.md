@@ -33,7 +33,7 @@ None of these was built, except where it says so.
 | Keep whole batches in the key folder | Entries take 4 GB a day at the rated load, and the log does not need them. |
 | Put the copy in each `final-before-N` file | Those must stay empty, so that none can be half written. A day without the log would also leave 7,200 of them that cannot be swept. |
 | No bound | We built this first, in "Keep unanchored batches in the key folder". With 2,000 projects it grew by 650 MB a day. A long outage of the log would fill every key folder at about the same time, and stop the mesh. |
-| Stop making batches once the file is full | A log that is down must not pause the mesh. |
+| Stop making batches once the file is full | We held that a log that is down must not pause the mesh. That was a wrong guess: see [the bound](#the-bound). |
 | Once it is full, keep the newest batches | The log takes batches only in order, so it could take none of them. |
 | Write the tips when the batch is final | We built this first too. But a batch can be final, and anchored, at one validator alone. The others had signed it, and still had to guess. |
 | Write the recipe when signing | That puts a seventh sync between the cutoff and the batch. The batch is computed from a guess two syncs earlier, so its recipe goes with that step. |
@@ -43,12 +43,25 @@ None of these was built, except where it says so.
 
 ## The bound
 
-The file takes at most 1 GiB, and never more than it leaves free on its disk. A full file keeps the oldest batches, which the log needs first, and the validator warns and goes on.
-As the log takes those, the later ones are copied from the archive, 256 an epoch.
+Some bound is needed, since batches go on and disks end. At first the file took at most 1 GiB, and a validator with no room warned and went on.
+Its signatures then vouched for batches that it did not hold, [which lost settled ones](bugs/rescues/full-key-folder-settles-batches.md). We weighed these cures, and built only the last.
+
+| option | what speaks against it |
+|---|---|
+| A flag in the header, by which the next batch does not settle this one | The mesh would go on with results that no reader may use, and with receipts that a rescue may lose. Every client must learn the flag, and an older one would be misled. |
+| The shell drops the signatures that it should not send | The validator's own signature still counts in the batch that it gathers, so one signer of a quorum may hold nothing. With f liars that is one too many. |
+| The write waits for room, like a slow disk | The status and every question to the driver would hang with it, so nobody could be told why. |
+| Skip batches, and tell the protocol to stop signing | Steps that are already on their way to the disk may have signed. The shell would need the protocol's answer before it could skip any. |
+| **Skip none, and tell the protocol to stop signing and fetching** | A validator with no room falls behind, and over f of them pause the mesh. |
+
+The last has no race, because the bound is soft: the protocol is told when the file takes as much as it leaves free, and the other half of the disk takes whatever is on its way.
+A start is the one time when the last batch may be lacking, and the protocol is told that before its first step. With the fixed bound gone, operators can buy time with a larger disk.
+
+Batches that were skipped and fetched later are copied too, although no signature of ours vouches for them: those who signed their successors hold them.
+A disk that has not heard the log cannot tell which are anchored. So it copies the newest first, 64 a second, and only up to half of the room, so that they never pause it.
 
 The file is only appended to. Every 100 epochs it is replaced by one without the anchored batches, but only if more goes than must be copied, and under 64 MiB stays. So nothing is written twice while the log is down.
-
-Some bound is needed, since batches go on and disks end. Beyond it a batch is in the data folders alone, as all were before. With 2,000 projects that takes 39 hours without the log.
+A full file is replaced as soon as anything can go, and that much stays.
 
 ## What it costs
 

@@ -41,7 +41,7 @@ pub async fn save_the_last_batches(
         .filter(|it| *it < end);
     let known_before = recorded.max().map_or(Epoch(0), Epoch::next);
     let last = Deposit::last_anchored(eras, end);
-    let mut recipes = held.recipes(history.next().min(last.start)..end);
+    let mut recipes = held.recipes(history.next().min(last.start)..end)?;
     extend_archive(log, writer, history, (records, &recipes), known_before).await?;
     let is_whole = |it: &Arc<FinalBatch>| !it.is_hollow() && it.signed.verify(eras).is_ok();
     let last = (last.start.0..last.end.0).map(Epoch);
@@ -192,7 +192,7 @@ pub fn leftovers(folder: &Folder, history: &Arc<History>, keys: &KeyFolder) -> R
     records.retain(|it| it.epoch().is_some_and(is_lacking));
     Ok(Leftovers {
         remains: Remains::by_epoch(&records),
-        recipes: HeldBatches::open(keys.batches.clone())?.recipes(Epoch(0)..rescued_at),
+        recipes: HeldBatches::open(keys.batches.clone())?.recipes(Epoch(0)..rescued_at)?,
     })
 }
 

@@ -25,6 +25,9 @@ pub struct Horizon {
     /// ours, and the log has not been heard since. Only the log can say which of us is right.
     /// It is also set while a log that one validator named tells of a rescue without proof.
     pub is_disputed: bool,
+    /// Whether the key folder has no room for more batches. A signature on a batch says that its signer
+    /// holds the one before, so the validator signs nothing.
+    pub(crate) lacks_room: bool,
     /// Whether the process has just started, and is still giving the log time to answer.
     pub(crate) awaits_log: bool,
     /// The archive holds every batch from this epoch on, with its entries.
@@ -42,6 +45,7 @@ impl Horizon {
         };
         !self.has_rival
             && !self.is_disputed
+            && !self.lacks_room
             && self.final_before <= ledger.next_epoch()
             && self.anchored.iter().all(is_in_reach)
     }

@@ -37,16 +37,16 @@ fn check(input: &[u8]) {
     fs::write(&path, bytes).unwrap();
 
     let mut held = HeldBatches::open(path.clone()).unwrap();
-    held.add_amendments_to(&mut AmendmentLog::default());
+    held.add_amendments_to(&mut AmendmentLog::default()).unwrap();
     let offers = batches().iter().map(|it| Offer::from(&**it));
-    let missed = held.hold(&[recipe()], offers, |_| None).unwrap();
+    let missed = held.hold(&[recipe()], offers, |_| None, u64::MAX).unwrap();
     assert_eq!(missed, None);
     let last = batches().last().unwrap().header();
-    held.sweep(Epoch(0)..last.epoch).unwrap();
+    assert!(held.sweep(Epoch(0)..last.epoch).unwrap());
 
     let held = HeldBatches::open(path).unwrap();
-    assert!(held.recipes(ALL).contains(&recipe()));
-    assert!((held.batches(ALL, &GENESIS)).any(|it| it.batch.header == *last));
+    assert!(held.recipes(ALL).unwrap().contains(&recipe()));
+    assert!((held.batches(ALL, &GENESIS)).any(|it| it.unwrap().batch.header == *last));
 }
 
 fn recipe() -> Recipe {

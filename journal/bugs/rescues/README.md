@@ -27,6 +27,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescue lost an anchored batch's entries although its parcels had survived on several disks](entries-survive-only-in-pieces.md) | a review |
 | [A liar's fork broke a receipt after a rescue](fork-breaks-receipt-in-rescue.md) | the simulator |
 | [Forks that liars had left on honest disks could crowd a receipt's branch out of a rescue](forks-crowd-out-a-receipt.md) | a review |
+| [With their key folders full, validators settled batches that they did not hold](full-key-folder-settles-batches.md) | a review, and then a tester on real processes |
 | [After a restart of the anchor log, a rescue replaced batches that signers or their observer still held](give-up-before-the-log-can-take-copies.md) | a tester on real processes |
 | [A rescue lost the entries of an anchored batch that the intact disks had only signed](last-entries-lost-in-a-rescue.md) | a tester on real processes |
 | [A rescue broke a receipt that its last signer had kept, if the anchor log lost its disk before the mesh started](last-signers-parcels.md) | a review |
@@ -46,6 +47,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A rescue during a change of committee counted a copy that could never be listed](newcomers-copy-counts-in-a-rescue.md) | a tester on real processes |
 | [An emptied anchor log with handovers from before a rescue anchors replaced batches](old-handovers-let-in-replaced-batches.md) | a tester on real processes |
 | [With an older anchor log, `rescue sign` failed only after it had bound the validator](old-log-binds-a-signer.md) | a tester on real processes |
+| [One bad byte, or one failed read, hid the batches in a key folder](one-bad-byte-hides-held-batches.md) | a review, and then a tester on real processes |
 | [A rescue broke a receipt that a signer kept, if that signer stayed away, the anchor log failed, and too few had a copy](one-copy-is-not-enough-in-a-rescue.md) | a review |
 | [One validator's restart made all the other rescued ones fail `/readyz`](one-restart-unreadies-all-the-rescued.md) | a tester on real processes |
 | [One stale server passed for f + 1 witnesses of a rescue](one-stale-server-witnesses-a-rescue.md) | a tester on real processes |

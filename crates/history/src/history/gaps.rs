@@ -240,7 +240,7 @@ impl History {
     }
 
     /// Has the process stopped for a failed write, by waking the chores that [look for one](Self::check_writes).
-    pub(super) fn stop_for(&self, error: Error) {
+    pub fn stop_for(&self, error: Error) {
         self.failure.lock().get_or_insert(error);
         self.more_is_missing.notify_one();
     }

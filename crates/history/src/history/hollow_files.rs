@@ -99,7 +99,7 @@ impl Hollows {
 }
 
 /// The runs of those numbers that are among `some`, and not among `others`, in order.
-pub(super) fn without(some: Vec<Range<u64>>, others: Vec<Range<u64>>) -> Vec<Range<u64>> {
+pub fn without(some: Vec<Range<u64>>, others: Vec<Range<u64>>) -> Vec<Range<u64>> {
     let mut runs = Runs::default();
     for (numbers, is_in) in [(some, true), (others, false)] {
         let numbers = numbers.into_iter().filter(|it| !it.is_empty());

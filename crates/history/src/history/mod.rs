@@ -38,6 +38,7 @@ use tracing::error;
 
 pub use self::gaps::NotHeld;
 use self::hollow_files::Hollows;
+pub use self::hollow_files::without;
 use self::listings_file::StoredListings;
 use self::outcomes::RecentOutcomes;
 use self::outline_files::Outlines;

@@ -8,6 +8,7 @@ use tidemark_client::Server;
 use tidemark_history::History;
 use tidemark_types::api::{AnchorState, Offer};
 use tidemark_types::{AmendmentLog, Epoch, Genesis};
+use tracing::warn;
 
 use super::advice::{NO_LOG, NO_QUORUM_YET};
 use crate::anchoring::{self, Holder, OFFER_BYTES};
@@ -30,20 +31,21 @@ pub struct Surplus<'a> {
 
 impl<'a> Surplus<'a> {
     /// `eras` are those of the data folder, and any later ones that the anchor log has told of.
-    pub fn new(history: &'a History, held: &'a HeldBatches, mut eras: Genesis) -> Self {
+    pub fn new(history: &'a History, held: &'a HeldBatches, mut eras: Genesis) -> Result<Self> {
         let last = history.latest().pop();
         let replaced_from = last.and_then(|it| eras.replaced_from(it.header()));
         let archived_before = replaced_from.unwrap_or(history.next());
         let (mut own_eras, mut end) = (Genesis::clone(&history.genesis()), archived_before);
         let mut amendments = history.library.log();
-        for Offer { batch, .. } in held.batches(Epoch(0)..Epoch(u64::MAX), &eras.clone()) {
+        for offer in held.batches(Epoch(0)..Epoch(u64::MAX), &eras.clone()) {
+            let batch = offer?.batch;
             end = end.max(batch.header.epoch.next());
             if eras.follow(&batch) == Ok(true) {
                 own_eras = eras.clone();
             }
         }
-        held.add_amendments_to(&mut amendments);
-        Self {
+        held.add_amendments_to(&mut amendments)?;
+        Ok(Self {
             history,
             held,
             eras,
@@ -51,21 +53,21 @@ impl<'a> Surplus<'a> {
             amendments,
             archived_before,
             end,
-        }
+        })
     }
 
     pub fn holder(&self) -> Holder<'_> {
         Holder::Copied(&self.amendments)
     }
 
+    /// A batch that cannot be read is still before `end`, so nothing is signed until the log has it.
     fn outline(&self, epoch: Epoch) -> Option<Offer> {
         let archived = self.history.outline(epoch);
         archived
             .filter(|_| epoch < self.archived_before)
             .or_else(|| {
-                self.held
-                    .batches(epoch..epoch.next(), &self.eras)
-                    .next_back()
+                let held = self.held.batches(epoch..epoch.next(), &self.eras).last()?;
+                held.inspect_err(|error| warn!("{error}")).ok()
             })
     }
 

@@ -17,6 +17,10 @@ const MOST_MISSED: u32 = 100;
 impl Follower {
     /// Asks for the next batch that we need, if we should.
     pub(super) fn catch_up(&mut self, now: Now, seating: &Seating) {
+        if self.horizon.lacks_room {
+            self.catching_up = None;
+            return;
+        }
         let (ms, next) = (now.steady_ms, self.ledger.next_epoch());
         let faults = self.genesis.newest().membership.committee().faults();
         let reports = |epoch| self.sources.peers_past(ms, epoch).count();

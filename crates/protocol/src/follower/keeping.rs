@@ -21,6 +21,12 @@ impl Follower {
         self.backfill.set_links(links);
     }
 
+    /// Notes whether the key folder has room for more batches.
+    pub fn on_room(&mut self, has_room: bool) {
+        self.horizon.lacks_room = !has_room;
+        self.timers.step = 0;
+    }
+
     /// The epoch from which we hold every batch.
     pub fn holds_from(&self) -> Epoch {
         let last_hole = self.backfill.missing().last();

@@ -52,6 +52,9 @@ pub enum ShellInput {
     /// For the batch at the end of each of those holes, its epoch and the hash that it names for the
     /// batch before it.
     Links(BTreeMap<Epoch, Hash>),
+    /// Whether the key folder holds our last batch, and has room for more. Without that, the process neither
+    /// votes nor fetches later batches. The shell must still hold any that are on their way.
+    Room(bool),
     /// The operator's shares of coins, read afresh.
     Shares(Vec<Vec<u8>>),
     /// Which redeemable claims the archive's batches list, after a [catching up](crate::Listings::catch_up).
@@ -193,6 +196,7 @@ impl<M: Machine> Seats<M> {
             ShellInput::Links(links) => self.follower.on_links(links),
             ShellInput::Rival(theirs) => self.follower.on_rival(&theirs),
             ShellInput::Missing(missing) => self.follower.on_missing(missing),
+            ShellInput::Room(has_room) => self.follower.on_room(has_room),
             ShellInput::Shares(shares) => {
                 (self.setup.shares, self.erased_before) = (shares, 0);
                 self.take_seats();

@@ -41,6 +41,11 @@ pub enum SeatObstacle {
     Share,
     #[error("that committee speaks version {0} of the protocol, which takes a newer program")]
     Version(u32),
+    #[error(
+        "its key folder has no room for more batches that are not anchored: bring the anchor log \
+         back, or make room on that disk"
+    )]
+    Room,
 }
 
 impl ProcessSetup {

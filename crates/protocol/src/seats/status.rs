@@ -96,6 +96,9 @@ impl<M: Machine> Seats<M> {
                 )
             })
         });
+        let no_room = (seat.as_ref())
+            .filter(|_| self.follower.horizon().lacks_room)
+            .map(|(era, _)| (*era, SeatObstacle::Room));
         ProcessStatus {
             present: has_waited.then(|| present.collect()),
             seat,
@@ -109,7 +112,7 @@ impl<M: Machine> Seats<M> {
             is_refilling: self.follower.is_refilling,
             wanted: self.follower.wanted(),
             offers_done: self.follower.offers_done(),
-            obstacle: self.obstacle,
+            obstacle: self.obstacle.or(no_room),
             keep_from: self.follower.keep_from(),
             kept_from: self.follower.kept_from(),
             must_restart: self.must_restart,

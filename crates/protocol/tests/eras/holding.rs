@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Message, RescueRefusal};
+use tidemark_protocol::{Message, RescueRefusal, ShellInput};
 use tidemark_types::{Change, Epoch, Registration, RegistryChange, SubmitterId};
 
 use crate::world::{FOUNDERS, World};
@@ -45,6 +45,32 @@ fn a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach() {
     let (mut world, epoch) = with_an_unanchored_vote();
     world.run_for(3);
     assert_outlasts_a_rescue(world, epoch);
+}
+
+fn tell_of_room(world: &mut World, hosts: &[usize], has_room: bool) {
+    (hosts.iter()).for_each(|it| world.hosts[*it].heard.push(ShellInput::Room(has_room)));
+}
+
+#[test]
+fn a_validator_with_no_room_beside_its_key_neither_signs_nor_takes_batches_until_it_has_some() {
+    let (mut world, _) = with_an_unanchored_vote();
+    let ends = |world: &World| FOUNDERS.map(|it| world.hosts[it].data.next());
+    tell_of_room(&mut world, &[3], false);
+    world.run_for(1);
+    let before = ends(&world);
+    world.run_for(4);
+    assert!(ends(&world)[0] > before[0] && ends(&world)[3] == before[3]);
+
+    tell_of_room(&mut world, &[2], false);
+    world.run_for(1);
+    let before = ends(&world);
+    world.run_for(4);
+    assert_eq!(ends(&world), before);
+    assert!(world.submit(2).is_err());
+
+    tell_of_room(&mut world, &[2, 3], true);
+    world.log_is_up = true;
+    world.assert_resumes(&FOUNDERS);
 }
 
 // A limit of the fault model: journal/what-cannot-be-known.md
