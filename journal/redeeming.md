@@ -50,5 +50,5 @@ The other figures are computed from the limits.
 
 ## What is left
 
-Listings are made only from batches, and are not copied between validators. One that lacks a batch since the rescue abstains until it has fetched it, which with `keep_epochs` may be never.
+Listings are made only from batches, and are not copied between validators. One that lacks a batch since the rescue abstains until it has fetched it, which it does [whatever it keeps](bugs/rescues/new-disks-never-redeem.md). If no validator keeps that batch, it abstains for good.
 Redeeming is certain only while 2f + 1 honest validators do not abstain.

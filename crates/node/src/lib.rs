@@ -51,6 +51,7 @@ mod redeeming;
 mod refilling;
 mod release;
 mod report;
+mod rereading;
 mod rescue;
 mod run;
 mod salvage;

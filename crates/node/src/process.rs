@@ -127,7 +127,7 @@ impl Process {
         ));
         // A process starts afresh when it learns of a rescue.
         if setup.genesis.redeemable_restarts().next().is_some() {
-            network.spawn(keep_listings(handle.clone()));
+            network.spawn(keep_listings(handle.clone(), setup.history.clone()));
             network.spawn(post_kept_parcels(handle.clone(), urls.clone()));
         }
         network.spawn(fetch_outlines(

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidemark_client::Server;
 use tidemark_history::urls::validator_urls;
+use tidemark_protocol::HistorySetup;
 use tidemark_types::api::RedeemRequest;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -12,27 +13,46 @@ use tracing::debug;
 
 use crate::Handle;
 use crate::offering::round;
+use crate::rereading::Rereader;
 use crate::timers::UPKEEP_PAUSE;
 
 /// The most parcels that a process with no seat posts in one round.
 const POSTED_AT_ONCE: usize = 64;
 
 /// Gives the protocol the listings whenever they change. It never returns.
-pub async fn keep_listings(handle: Handle) {
-    let mut next = handle.next();
-    let tell = || (handle.inbox).listings(handle.history.listings());
-    let mut is_told = false;
-    loop {
+pub async fn keep_listings(handle: Handle, setup: HistorySetup) {
+    let epoch = Duration::from_millis(handle.genesis().charter().epoch_ms.into());
+    let read = async |fetched: Vec<_>| {
         let history = handle.history.clone();
-        let update = spawn_blocking(move || history.update_listings());
+        let update = spawn_blocking(move || history.update_listings(&fetched));
         let has_read = update.await.unwrap_or(false);
-        if has_read || !std::mem::replace(&mut is_told, true) {
-            tell();
-        } else {
-            // Old batches arrive without a signal.
-            _ = timeout(UPKEEP_PAUSE, next.changed()).await;
+        if has_read {
+            (handle.inbox).listings(handle.history.listings());
         }
-    }
+        has_read
+    };
+    let read_the_archive = async {
+        let mut next = handle.next();
+        read(Vec::new()).await;
+        (handle.inbox).listings(handle.history.listings());
+        loop {
+            if !read(Vec::new()).await {
+                // Old batches arrive without a signal.
+                _ = timeout(UPKEEP_PAUSE, next.changed()).await;
+            }
+        }
+    };
+    // This runs apart, so that no silent server delays the reading of the newest batches.
+    let read_the_rest = async {
+        let mut rereader = Rereader::new(handle.history.clone(), setup);
+        loop {
+            let fetched = rereader.fetch().await;
+            if fetched.is_empty() || !read(fetched).await {
+                sleep(round(epoch)).await;
+            }
+        }
+    };
+    tokio::join!(read_the_archive, read_the_rest);
 }
 
 /// Posts the parcels that this disk kept through a rescue, if its validator has left the committee since and

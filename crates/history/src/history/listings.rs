@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_protocol::Listings;
+use tidemark_types::FinalBatch;
 
 use super::History;
 
@@ -12,17 +13,20 @@ impl History {
         self.listings.latest()
     }
 
-    /// Reads some more batches into the listings, and returns whether there were any. This blocks.
-    pub fn update_listings(&self) -> bool {
+    /// Reads some more batches into the listings, and returns whether there were any. `fetched` are batches
+    /// of this chain that the archive does not keep. This blocks.
+    pub fn update_listings(&self, fetched: &[Arc<FinalBatch>]) -> bool {
+        let _updating = self.listings.updating.lock();
         let mut listings = Listings::clone(&self.listings());
+        let given = |epoch| fetched.iter().find(|it| it.epoch() == epoch).cloned();
         let shown = |epoch| (epoch < self.next()).then(|| self.batch(epoch))?;
-        let has_read = listings.catch_up(&self.genesis(), shown);
+        let has_read = listings.catch_up(&self.genesis(), |it| shown(it).or_else(|| given(it)));
         self.listings.replace(listings);
         has_read
     }
 
     /// The first batch that a start would read into the stored listings. If that one is missing and no longer
-    /// wanted, they cannot go on, and need no batch.
+    /// wanted, they go on from other validators' copies, and need none of ours.
     pub(super) fn first_needed_by_listings(&self) -> u64 {
         let unsaved = self.listings.unsaved();
         if unsaved.len() < self.genesis().redeemable_restarts().count() {

@@ -19,6 +19,8 @@ pub(super) struct StoredListings {
     latest: RwLock<Arc<Listings>>,
     /// How far the file's copy has read, for each rescue.
     saved: Mutex<Vec<Epoch>>,
+    /// Whoever makes the next listings from the latest holds this.
+    pub updating: Mutex<()>,
 }
 
 impl StoredListings {
@@ -32,6 +34,7 @@ impl StoredListings {
         });
         Self {
             path,
+            updating: Mutex::default(),
             saved: Mutex::new(listings.unread().collect()),
             latest: RwLock::new(Arc::new(listings)),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Claim, Entries, Epoch, FinalBatch, Genesis, Hash, ProjectId, Restart, SubmitterId,
+    BatchHeader, Claim, Entries, Epoch, FinalBatch, Genesis, Hash, ProjectId, Restart, SubmitterId,
 };
 
 /// One call reads at most this many new batches for each rescue.
@@ -44,6 +44,12 @@ type BySubmitter = (SubmitterId, Epoch, ProjectId, Hash);
 
 fn by_submitter(claim: &Claim) -> BySubmitter {
     (claim.submitter, claim.epoch, claim.project, claim.hash)
+}
+
+/// After the last epoch that a rescue has reopened, a batch can list such a claim only as late.
+fn may_list(restart: &Restart, header: &BatchHeader) -> bool {
+    header.entries.count > 0
+        && (header.epoch <= restart.schedule.newest().epoch || header.totals.late > 0)
 }
 
 impl Listings {
@@ -99,6 +105,24 @@ impl Listings {
         self.registers.values().map(|it| it.read_before)
     }
 
+    /// Runs of at most `count` batches to read next. Each rescue has one that goes on from it, and one that
+    /// goes back from it. A run's later batches are of no use without its first.
+    pub fn wanted(&self, count: usize) -> Vec<Vec<Epoch>> {
+        let runs = |it: &Register| {
+            let later = (it.read_before.0..).map(Epoch).take(count).collect();
+            [
+                later,
+                it.lacking.iter().rev().take(count).copied().collect(),
+            ]
+        };
+        self.registers.values().flat_map(runs).collect()
+    }
+
+    /// Whether a batch could list a redeemable claim. If not, it may be read without its entries.
+    pub fn needs_entries(genesis: &Genesis, header: &BatchHeader) -> bool {
+        (genesis.redeemable_restarts()).any(|it| may_list(it, header))
+    }
+
     /// The batch that is known to list this claim after its window.
     pub fn redeemed_in(&self, claim: &Claim) -> Option<Epoch> {
         let mut registers = self.registers.values();
@@ -132,7 +156,7 @@ impl Listings {
 impl Register {
     fn note(&mut self, genesis: &Genesis, restart: &Restart, batch: &FinalBatch) {
         let epoch = batch.epoch();
-        if epoch > restart.schedule.newest().epoch && batch.header().totals.late == 0 {
+        if !may_list(restart, batch.header()) {
             return;
         }
         if batch.is_hollow() {

@@ -4,14 +4,16 @@ use std::fs;
 use std::process::Command;
 
 use tidemark_client::{Client, Directory, Error, Fleet, Verdict, Vote};
+use tidemark_lab::mesh::Node;
 use tidemark_lab::workload::submitter_key;
 use tidemark_types::api::RedeemRequest;
 use tidemark_types::{Epoch, Fate, Hash, Receipt, RefusalCode};
 
+use crate::pruning::launch_keeping_less;
 use crate::rig::{PROGRAM, Rig, SEED, VALIDATORS, assert_succeeds, until};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
+/// A mesh, and the receipts of two fleets whose stores are `kept` and `gone`. It is about to lose their votes.
+async fn with_two_receipts() -> (Rig, Vec<Receipt>) {
     let rig = Rig::start_with(|it| (it.epoch_ms, it.limits.late_window) = (1000, 2)).await;
     rig.save().await;
     let (keys, folder) = ([1, 2].map(|it| submitter_key(SEED, it)), rig.folder.path());
@@ -29,20 +31,29 @@ async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
         let voting = fleet.vote_in(epoch, &[vote]).await.unwrap();
         receipts.push(voting.all().await.remove(0).receipt.unwrap());
     }
+    (rig, receipts)
+}
+
+async fn until_it_is(rig: &Rig, receipt: &Receipt, fate: Fate) {
+    let proved = async || rig.client.fate(receipt.claim()).await.ok();
+    until("its fate", async || {
+        proved().await.filter(|it| it.fate == fate)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
+    let (rig, receipts) = with_two_receipts().await;
+    let (keys, folder) = ([1, 2].map(|it| submitter_key(SEED, it)), rig.folder.path());
+    let epoch = receipts[0].claim().epoch;
     let directory = Directory::load(&rig.mesh.network.directory_file()).unwrap();
     let unaware = Client::open(&directory).unwrap();
     rig.wipe(&VALIDATORS);
     rig.rescue(&VALIDATORS);
     rig.launch_without_entries(&VALIDATORS);
-    let until_it_is = async |receipt: &Receipt, fate| {
-        let proved = async || rig.client.fate(receipt.claim()).await.ok();
-        until("its fate", async || {
-            proved().await.filter(|it| it.fate == fate)
-        })
-        .await
-    };
     for receipt in &receipts {
-        until_it_is(receipt, Fate::Redeemable).await;
+        until_it_is(&rig, receipt, Fate::Redeemable).await;
         let verdict = rig.client.check_promise(receipt).await.unwrap();
         assert!(matches!(
             verdict,
@@ -82,7 +93,7 @@ async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
         .args(["verify", "receipt", "--wait", "--mesh"])
         .arg(rig.mesh.network.directory_file());
     assert_succeeds(verify.current_dir(folder).output().unwrap());
-    until_it_is(&receipts[0], Fate::Late).await;
+    until_it_is(&rig, &receipts[0], Fate::Late).await;
 
     // Each validator's record of those listings is damaged, so it is made again from the batches.
     rig.mesh.kill(&VALIDATORS);
@@ -105,4 +116,77 @@ async fn a_fleet_and_verify_have_their_lost_votes_listed_once() {
             .count();
     }
     assert_eq!(listings, 2);
+}
+
+/// One vote is redeemed after a rescue. Once its batch is older than these validators keep, each gets a new
+/// disk. They must then know that this vote is listed, and list the other.
+async fn redeem_after_new_disks_for(pruners: &[Node]) {
+    let (rig, receipts) = with_two_receipts().await;
+    rig.wipe(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+    rig.launch_without_entries(&VALIDATORS);
+    // How many of these receipts each validator takes for unlisted.
+    let post = async |receipts: &[Receipt]| {
+        let mut unlisted = Vec::new();
+        for index in 0..4 {
+            let reply = rig.server(index).redeem(&RedeemRequest::of(receipts)).await;
+            unlisted.push(reply.ok().map(|it| it.unlisted));
+        }
+        unlisted
+    };
+    let is_listed = async |receipts| (post(receipts).await == [Some(0); 4]).then_some(());
+    until("the first vote's listing", async || {
+        is_listed(&receipts[..1]).await
+    })
+    .await;
+    let first = rig.listing(&receipts[0]).await;
+    for &node in pruners {
+        rig.mesh.kill(&[node]);
+        launch_keeping_less(&rig, node);
+    }
+    for &node in pruners {
+        let route = format!("/v1/batches/{first}/binary");
+        let is_gone = async || {
+            rig.status(node).await?;
+            rig.mesh.get(node, &route).await.err()?;
+            rig.status(node)
+                .await
+                .filter(|it| it.history.kept_from > first)
+        };
+        until("that batch to go", is_gone).await;
+    }
+    for &node in pruners {
+        rig.wipe(&[node]);
+        launch_keeping_less(&rig, node);
+        rig.resume(&[]).await;
+    }
+
+    let mut is_redeemed = false;
+    for _ in 0..15 {
+        is_redeemed = is_listed(&receipts).await.is_some();
+        if is_redeemed {
+            break;
+        }
+        let next = until("its status", async || rig.status(VALIDATORS[0]).await)
+            .await
+            .next;
+        rig.until_final(0, next).await;
+    }
+    assert!(is_redeemed, "a posted receipt is never listed");
+    for epoch in (first.0 + 1..rig.client.current_epoch().0 - 1).map(Epoch) {
+        let entries = until("a batch", async || rig.client.entries(epoch).await.ok()?).await;
+        assert!(entries.position(receipts[0].claim()).is_err());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_disks_that_keep_little_redeem_a_receipt_while_one_validator_keeps_everything() {
+    redeem_after_new_disks_for(&VALIDATORS[1..]).await;
+}
+
+/// An open bug: see journal/bugs/rescues/new-disks-never-redeem.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a posted receipt is never listed")]
+async fn and_even_if_none_does() {
+    redeem_after_new_disks_for(&VALIDATORS).await;
 }
