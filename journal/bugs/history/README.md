@@ -33,6 +33,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Validators that had been paused gave up entries that an observer was offering](pause-counts-as-the-wait-for-entries.md) | a tester on real processes |
 | [A read that met its batch's deletion was told that the disk had failed](pruned-batch-is-called-unreadable.md) | a tester on real processes |
 | [Batches were deleted before they were signed](pruned-before-signed.md) | a tester on real processes |
+| [A server with `keep_epochs` fetched the whole history while the anchor log was empty](pruner-fetches-all-again.md) | a tester on real processes |
 | [A new disk could not get a retired committee's batches from one peer while the anchor log was down](retired-history-waits-for-log.md) | a tester on real processes |
 | [Validators deleted the last sound copies of a batch that had rotted in the log](rot-in-the-log-outlasts-the-copies.md) | a review, and then a tester on real processes |
 | [A short `keep_epochs` slowed the return from a long outage](short-keep-slows-resuming.md) | a tester on real processes |

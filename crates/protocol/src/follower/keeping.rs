@@ -8,6 +8,9 @@ use tidemark_types::{Epoch, Hash};
 use super::Follower;
 use crate::query::Source;
 
+/// The most batches that we fetch although the operator does not want them, because the anchor log lacks them.
+const MOST_UNWANTED: u32 = 100;
+
 impl Follower {
     /// Replaces the list of the epochs that the archive lacks or cannot read.
     pub fn on_missing(&mut self, missing: Vec<Range<u64>>) {
@@ -100,13 +103,18 @@ impl Follower {
     /// Lets go of the batches that the operator does not want, once neither a peer nor the anchor
     /// log can need them. Returns the first batch to fetch if it is missing. Until the log has
     /// answered we delete nothing, but nor do we fetch again all that we had deleted.
+    ///
+    /// A log that has lost its disk is refilled from outlines. So we fetch no batch for its sake that
+    /// we have seen anchored, and only a few others.
     pub(super) fn raise_keep_from(&mut self) -> Epoch {
         let unneeded = self.unneeded_before();
+        let once_deletable = unneeded.min(self.anchored_earlier.minus(self.log_tail));
+        let oldest = once_deletable.max(unneeded.minus(MOST_UNWANTED));
         self.anchored.map_or(unneeded, |anchored| {
             self.keep_from = self
                 .keep_from
                 .max(unneeded.min(anchored.minus(self.log_tail)));
-            self.keep_from
+            self.keep_from.max(oldest)
         })
     }
 }
