@@ -30,6 +30,7 @@ mod holding;
 mod identity;
 mod inbox;
 mod keys;
+mod leaver;
 mod memory;
 mod mending;
 mod metrics;

@@ -22,7 +22,7 @@ use crate::config::ObserverConfig;
 use crate::mending::find_copy;
 use crate::process::{Process, Runtimes};
 use crate::report::Report;
-use crate::{Handle, anchoring, disk, release, terminated};
+use crate::{Handle, anchoring, disk, leaver, release, terminated};
 
 /// The files in which an observer that began with one server's URL keeps what that server told it.
 const GENESIS_FILE: &str = "genesis.json";
@@ -37,6 +37,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         .try_for_each(|it| Server::at(it).map(drop))?;
     let (runtimes, log) = (Runtimes::new(1)?, Server::at(&addresses.anchor)?);
     let api_ports = runtimes.listen(config.api_listen, "--api-listen", config.tls.as_ref())?;
+    (runtimes.network).block_on(leaver::disown_folder(&config.data_dir, genesis, &log))?;
     let (folder, history) = disk::open_for_observer(config, genesis, &|history, epoch| {
         (runtimes.network).block_on(find_copy(history, &addresses.validators, epoch))
     })?;

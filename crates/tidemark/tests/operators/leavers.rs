@@ -49,6 +49,30 @@ fn an_observer_serves_a_leavers_folder_but_never_takes_a_sitting_validators() {
 }
 
 #[test]
+fn an_observer_serves_the_folder_of_a_validator_that_was_replaced_because_its_key_was_lost() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ([ash, birch, cedar, elm], ports) = (&network.operators, &network.ports);
+    let (mut processes, fir) = (network.start(), &prepare_newcomer(&network));
+    let entries = || get(ports.api(3), "/v1/batches/0/entries");
+    eventually("elm serves the first entries", || entries().is_some());
+    terminate(&mut processes[4]);
+    std::fs::remove_file(elm.folder.join("validator.key")).unwrap();
+    let observe = format!("observer --data-dir data --api-listen {}", ports.api(3));
+    assert!(error_of(&mut elm.command(&observe)).contains("belongs to another key"));
+
+    let _newcomer = draft_for_a_newcomer(&network, fir);
+    eventually("fir answers", || get(ports.api(4), "/v1/status").is_some());
+    pass_round(&network, [ash, birch, cedar, fir], SIGN);
+    put_in_force(&network, "");
+    let mut observer = network.spawn(elm, &observe);
+    eventually("the observer serves them", || {
+        assert!(observer.ended().is_none(), "{}", network.log(elm));
+        entries().is_some()
+    });
+}
+
+#[test]
 fn a_retired_share_is_erased_although_it_lies_behind_a_link() {
     let network = Network::founded();
     share_the_directory(&network);
