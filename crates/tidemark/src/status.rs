@@ -333,6 +333,7 @@ fn history(status: &api::Status) -> String {
         missing,
         unchecked,
         scarce,
+        ..
     } = status.history;
     match (missing, unchecked) {
         _ if scarce => format!("{missing} batches to fetch, some scarce; it votes"),

@@ -21,6 +21,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A change of committee that was held back kept out any other](held-back-amendment-blocks.md) | a review of an earlier fix |
 | [`join` halted a mesh by counting a cut-off validator as ready](join-counts-a-cut-off-validator.md) | a tester on real processes |
 | [A change of committee was called expired, and then took effect](join-says-expired-then-applied.md) | a tester on real processes |
+| [No program could open the data folder of a validator that had lost its key](keyless-leavers-history-is-locked.md) | a tester on real processes |
+| [The last validator that kept everything left a young network with no warning](last-keeper-leaves-unwarned.md) | a tester on real processes |
 | [Whoever has the URLs of validators that have just left is believed for 20 s](leavers-are-believed-for-twenty-seconds.md) | a review |
 | [No program would open the folder that a leaver had been told to keep](leavers-kept-folder-cannot-be-opened.md) | a tester on real processes |
 | [Once every founder had left, their URLs could refuse a new client's vote while the anchor log was down](leavers-refuse-while-the-log-is-down.md) | a review |

@@ -57,6 +57,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A process that was starting afresh after a rescue ignored SIGTERM](sigterm-lost-in-a-restart.md) | a tester on real processes |
 | [A mailbox on a slow link never got a dealing](slow-mailbox-gets-no-dealings.md) | a tester on real processes |
 | [`tidemark status` counted validators that lack old batches as ready](status-counts-voting-as-ready.md) | a review |
+| [`tidemark status` succeeded while one disk, or none in reach, had the old entries](status-passes-with-one-copy.md) | a tester on real processes |
 | [An anchor log that could never go on drew no warning](stuck-log-is-silent.md) | a tester on real processes |
 | [Under a strict umask, root's `ceremony join` left settings that the validator could not read](umask-hides-the-settings.md) | a tester on real processes |
 | [An `SSL_CERT_FILE` that was made readable was not read again](unreadable-authorities-stay-unread.md) | a tester, by reading |

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::leisure::at_leisure;
-use super::rules::{Succession, succession};
+use super::rules::{Succession, lastingly_kept_from, succession};
 use super::servers::Servers;
 use super::signing::Signer;
 use super::successor::Successor;
@@ -96,8 +96,9 @@ async fn is_taken_over(handle: &dyn Host, us: PublicKey, urls: &[String], legacy
     while history.genesis().newest().number() == legacy.era {
         let answers = join_all(others.iter_mut().map(|it| it.holds(history, legacy.end))).await;
         let ours = handle.status().history;
-        let own = (is_member && ours.complete).then_some(ours.kept_from);
-        let holders = Vec::from_iter(answers.into_iter().flatten().chain(own));
+        let own = (is_member && ours.complete).then_some(ours);
+        let holders = answers.into_iter().flatten().chain(own);
+        let holders = Vec::from_iter(holders.map(|it| lastingly_kept_from(&it, ours.keep_epochs)));
         let first = history.first_kept().filter(|it| *it < legacy.end);
         match succession(newest.committee(), &holders, first) {
             Succession::Unsafe => sleep(RETIREMENT_POLL).await,

@@ -5,6 +5,7 @@
 //! do. If one of those loses its disk, f are left. It is `ready` again only when a quorum of the others
 //! has answered it, and any such quorum includes one of those f.
 
+use tidemark_types::api::HistoryStatus;
 use tidemark_types::{Committee, Epoch};
 
 /// What the newest committee holds of all that we do from before its key.
@@ -18,7 +19,16 @@ pub enum Succession {
     EntriesUnwanted,
 }
 
-/// `holders` has the first epoch that is kept whole by each member that serves our attestations and has
+/// The first epoch whose batch a member keeps whole for as long as we would, with this `keep_epochs`. One
+/// that keeps fewer epochs keeps none for so long, although it may have deleted nothing yet.
+pub fn lastingly_kept_from(theirs: &HistoryStatus, keep_epochs: Option<u64>) -> Epoch {
+    match theirs.keep_epochs.unwrap_or(u64::MAX) >= keep_epochs.unwrap_or(u64::MAX) {
+        true => theirs.kept_from,
+        false => Epoch(u64::MAX),
+    }
+}
+
+/// `holders` has [that epoch](lastingly_kept_from) for each member that serves our attestations and has
 /// a complete history. `ours` is the first that we keep whole, if that is before the newest key.
 pub fn succession(committee: Committee, holders: &[Epoch], ours: Option<Epoch>) -> Succession {
     let keeps_ours = |from: &&Epoch| ours.is_none_or(|ours| **from <= ours);
@@ -105,6 +115,23 @@ mod tests {
     fn a_member_that_pretends_to_be_fetching_keeps_no_share_alive() {
         let verdict = succession(committee(4), &[Epoch(9); 3], Some(Epoch(0)));
         assert_ne!(verdict, Succession::Unsafe, "the share is kept");
+    }
+
+    #[test]
+    fn members_that_will_delete_our_batches_do_not_take_them_over() {
+        let judge = |theirs: [Option<u64>; 4], ours| {
+            let young = |keep_epochs| HistoryStatus {
+                keep_epochs,
+                ..HistoryStatus::default()
+            };
+            let holders = theirs.map(|it| lastingly_kept_from(&young(it), ours));
+            succession(committee(4), &holders, Some(Epoch(0)))
+        };
+        let (all, some) = (None, Some(64));
+        assert_eq!(judge([some; 4], all), Succession::EntriesUnwanted);
+        assert_eq!(judge([some; 4], Some(65)), Succession::EntriesUnwanted);
+        assert_eq!(judge([some; 4], some), Succession::Safe);
+        assert_eq!(judge([all, all, some, some], all), Succession::Safe);
     }
 
     #[test]

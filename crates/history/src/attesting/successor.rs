@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_client::Server;
+use tidemark_types::api::HistoryStatus;
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{Epoch, PublicKey};
 use tokio::task::spawn_blocking;
@@ -29,12 +30,12 @@ impl Successor {
         }
     }
 
-    /// The first epoch that it keeps whole, if it has all that it wants from before `end`, and has served
+    /// What it says of its history, if it has all that it wants from before `end`, and has served
     /// each of our attestations. A long history takes many calls.
-    pub async fn holds(&mut self, history: &Arc<History>, end: Epoch) -> Option<Epoch> {
+    pub async fn holds(&mut self, history: &Arc<History>, end: Epoch) -> Option<HistoryStatus> {
         let ask = async {
             // It is asked before and after, since it may lose its disk in between.
-            self.kept_from(history, end).await?;
+            self.whole_history(history, end).await?;
             while self.served_before < end.0 {
                 let page = self.served_before..end.0.min(self.served_before + PAGE);
                 self.served_before = self
@@ -48,18 +49,18 @@ impl Successor {
                 (wanted.into_iter()).map(move |it| it.from.0..it.to.0.saturating_add(1).min(end.0));
             let lacks_entries = spawn_blocking(move || ours.may_have_entries_of(wanted.collect()));
             (!lacks_entries.await.ok()?).then_some(())?;
-            self.kept_from(history, end).await
+            self.whole_history(history, end).await
         };
         timeout(SUCCESSOR_TURN, ask).await.ok()?
     }
 
-    /// The first epoch that it keeps whole, if its history is complete.
-    async fn kept_from(&mut self, history: &History, end: Epoch) -> Option<Epoch> {
+    /// What it says of its history, if that is complete.
+    async fn whole_history(&mut self, history: &History, end: Epoch) -> Option<HistoryStatus> {
         let status = self.server.brief_status().await.ok()?;
         // Several URLs may lead to one server.
         let is_member = status.key == Some(self.key) && status.genesis == history.genesis().hash();
         if is_member && status.history.complete && status.next >= end {
-            return Some(status.history.kept_from);
+            return Some(status.history);
         }
         self.served_before = 0;
         None

@@ -134,6 +134,7 @@ impl History {
         HistoryStatus {
             complete,
             kept_from,
+            keep_epochs: self.keep_epochs,
             missing,
             unchecked,
             scarce: false,

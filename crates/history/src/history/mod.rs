@@ -55,6 +55,8 @@ use self::volumes::volume_epochs;
 /// kept. These are not the protocol's gaps, which are epochs whose batches are empty.
 pub struct History {
     archive: Volumes,
+    /// The operator's setting, which the status tells.
+    keep_epochs: Option<u64>,
     /// The first epoch whose batch the protocol wants kept.
     keep_from: AtomicU64,
     /// Batches before this epoch are not missed, even if it is too soon to delete any.
@@ -148,6 +150,7 @@ impl History {
         let library = Library::open(folder, genesis)?;
         let mut history = Self {
             archive: Volumes::open(folder, "batches", volume_epochs(keep_epochs))?,
+            keep_epochs,
             keep_from: AtomicU64::new(0),
             spared_before: AtomicU64::new(0),
             may_lack_signatures: AtomicBool::new(library.log().iter().next().is_some()),

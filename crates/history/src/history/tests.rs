@@ -103,6 +103,7 @@ fn old_batches_go_only_when_the_protocol_says_and_are_wanted_again_if_more_is_to
     let complete = HistoryStatus {
         complete: true,
         kept_from: Epoch(68),
+        keep_epochs: Some(32),
         missing: 0,
         unchecked: 0,
         scarce: false,

@@ -15,8 +15,11 @@ pub struct Keeper {
 
 impl From<&Status> for Keeper {
     fn from(status: &Status) -> Self {
+        // Older batches may linger, but its operator has given them up.
+        let unwanted =
+            (status.history.keep_epochs).map_or(0, |it| status.next.0.saturating_sub(it));
         Self {
-            from: status.history.kept_from.0,
+            from: status.history.kept_from.0.max(unwanted),
             next: status.next.0,
             is_complete: status.state == State::Ready || status.history.complete,
         }
@@ -35,15 +38,16 @@ impl Keeper {
     }
 }
 
-/// Whether a validator may lack history that at most f are known to hold. One that does not answer cannot say
-/// what it wants, so it may want as much as any other.
+/// Whether at most f are known to hold the oldest history that any validator keeps. One that does not answer
+/// cannot say what it keeps, so it may keep everything.
 pub fn has_scarce_history(validators: &[Option<Keeper>], faults: usize) -> bool {
-    let (known, is_any_down) = (
-        validators.iter().flatten(),
-        validators.iter().any(Option::is_none),
-    );
-    let mut wanting = known.clone().filter(|it| is_any_down || !it.is_complete);
-    wanting.any(|wanted| known.clone().filter(|it| it.covers(wanted)).count() <= faults)
+    let everything = Keeper {
+        from: 0,
+        next: 0,
+        is_complete: false,
+    };
+    let holders = |of| (validators.iter().flatten()).filter(move |it| it.covers(&of));
+    (validators.iter()).any(|it| holders(it.unwrap_or(everything)).count() <= faults)
 }
 
 #[cfg(test)]
@@ -51,7 +55,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn history_is_scarce_while_a_keeper_is_not_ready_unless_over_f_others_keep_as_much() {
+    fn history_is_scarce_unless_over_f_hold_as_much_as_any_validator_may_keep() {
         let says = |from, next, is_complete| {
             Some(Keeper {
                 from,
@@ -65,9 +69,10 @@ mod tests {
             assert!(is_scarce(keeper, unready));
             assert!(!has_scarce_history(&[keeper, keeper, unready, pruner], 1));
         }
-        for other in [pruner, says(30, 50, false), None] {
+        for other in [pruner, says(30, 50, false)] {
             assert!(!is_scarce(pruner, other));
         }
-        assert!(!is_scarce(keeper, pruner));
+        assert!(is_scarce(keeper, pruner) && is_scarce(None, pruner));
+        assert!(!is_scarce(keeper, keeper));
     }
 }

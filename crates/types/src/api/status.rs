@@ -122,6 +122,9 @@ json! {
         pub complete: bool,
         /// The first epoch that its operator wants kept. By default that is epoch 0.
         pub kept_from: Epoch,
+        /// How many of the last epochs it keeps whole, so that `kept_from` will rise. Null if it keeps all.
+        #[serde(default)]
+        pub keep_epochs: Option<u64>,
         /// How many of those batches, or of the older headers and results, it has yet to fetch, because
         /// it skipped them or found them damaged.
         pub missing: u64,
