@@ -37,7 +37,8 @@ fn check(input: &[u8]) {
     fs::write(&path, bytes).unwrap();
 
     let mut held = HeldBatches::open(path.clone()).unwrap();
-    held.add_amendments_to(&mut AmendmentLog::default()).unwrap();
+    held.add_amendments_to(&mut AmendmentLog::default())
+        .unwrap();
     let offers = batches().iter().map(|it| Offer::from(&**it));
     let missed = held.hold(&[recipe()], offers, |_| None, u64::MAX).unwrap();
     assert_eq!(missed, None);

@@ -170,15 +170,16 @@ impl HeldBatches {
         }
         kept.sort_by_key(|it| it.start);
         let (mut index, mut bytes) = (Index::default(), Vec::new());
-        for place in kept {
+        for place in &kept {
             if let Some(item) = self.read(place)? {
                 index.add(&item, &mut bytes, u64::MAX);
             }
         }
         let written = write_whole(&self.path, &bytes).map_err(io::Error::other);
         written.map_err(failed("write", &self.path))?;
+        let is_whole = index.places.len() == kept.len();
         (self.version, self.index) = (self.present_version()?, index);
-        Ok(self.index.end == size)
+        Ok(is_whole)
     }
 
     fn reading<T>(&self, read: impl FnOnce(&File) -> io::Result<T>) -> Result<T, Error> {
