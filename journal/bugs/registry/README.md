@@ -21,12 +21,15 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A liar could have a validator keep an amendment without its signature](fetched-amendment-is-unsigned.md) | a review |
 | [The amendment of an interrupted `registry apply` could undo what the next run reported](interrupted-amendment-undoes-a-revocation.md) | a tester on real processes |
 | [The anchor log kept an amendment with too few signatures](log-keeps-stripped-amendment.md) | a tester on real processes |
+| [A long file of orders had the minority's hash signed](long-orders-elect-the-minority.md) | an independent test |
 | [`registry apply` reported success for orders that it had not read](orders-behind-a-comment.md) | a review, on real processes |
 | [`registry apply` could not be run again](orders-cannot-be-run-again.md) | a review |
 | [The README did not say that one registrar's key can decide every result](readme-hides-whom-to-trust.md) | a review |
 | [The registry's commands failed at once if no server called its last batch the latest](registry-unreadable-in-an-outage.md) | a review |
 | [A key that a file of orders had replaced could be registered again](replaced-key-registers-again.md) | a tester on real processes |
 | [A rerun of `registry apply` made an amendment that nobody had ordered](rerun-sends-an-empty-amendment.md) | the outside check |
+| [`registry submit`, run again, did not wait for the change to be safe](resubmitted-draft-is-not-awaited.md) | an independent test |
+| [`registry review` named keys that never signed](review-names-keys-that-never-signed.md) | an independent test |
 | [A revocation that was run again destroyed the key that had replaced it](revocation-destroys-its-replacement.md) | a tester on real processes |
 | [A key that one file brought in and revoked could be added later](revoked-key-can-be-added.md) | a tester on real processes |
 | [`registry apply` said that a key was revoked while it was alive](revoked-key-is-alive.md) | a review |

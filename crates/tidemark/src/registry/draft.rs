@@ -4,6 +4,7 @@
 //! through other people's hands, so all that is shown of it is worked out from the amendments
 //! themselves, and from the verified registry that they name by its hash.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::Path;
 use std::time::Duration;
@@ -12,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidemark_client::{Client, unix_ms};
 use tidemark_types::{
-    AmendmentError, Change, Edition, Epoch, Hash, Membership, PublicKey, Registrar, SecretKey,
-    SignedAmendment,
+    AmendmentError, Approval, Change, Domain, Edition, Epoch, Genesis, Hash, Membership, PublicKey,
+    Registrar, SecretKey, SignedAmendment,
 };
 
 use super::describe::{differences, summary};
@@ -25,6 +26,9 @@ pub struct Draft {
     registrar: Registrar,
     /// Those of its amendments that are in the registry's chain.
     applied: Vec<Edition>,
+    /// The last of those, with the file's signatures that verify.
+    #[serde(skip)]
+    pub last_applied: Option<SignedAmendment>,
     /// Those that no batch has applied yet.
     pub amendments: Vec<Part>,
 }
@@ -61,7 +65,8 @@ impl Draft {
         // An interrupted `submit` may have had the first few applied.
         let chain = client.applied_in(present).await?;
         let (mut before, mut applied, mut amendments) = (present.clone(), Vec::new(), Vec::new());
-        for signed in all {
+        let mut last_applied = None;
+        for mut signed in all {
             let amendment = &signed.amendment;
             let (number, hash) = (amendment.number, amendment.hash());
             if chain.contains(&hash) {
@@ -70,6 +75,11 @@ impl Draft {
                     "its amendments do not follow each other"
                 );
                 applied.push(Edition { number, hash });
+                signed.signatures.retain(|Approval { key, signature }| {
+                    was_a_registrars(key, &client.eras())
+                        && key.verify(present, Domain::Amendment, &hash, signature)
+                });
+                last_applied = Some(signed);
                 continue;
             }
             let Change::Registry(change) = &amendment.change else {
@@ -95,6 +105,7 @@ impl Draft {
         Ok(Self {
             registrar: present.registrar()?.clone(),
             applied,
+            last_applied,
             amendments,
         })
     }
@@ -106,10 +117,16 @@ impl Draft {
 
     /// Adds the signatures of another copy.
     pub fn merge(&mut self, copy: Self) -> Result<()> {
-        let last = |draft: &Self| draft.amendments.last().map(|it| it.hash);
+        let last = |draft: &Self| match draft.amendments.last() {
+            Some(part) => Some(part.hash),
+            None => draft.applied.last().map(|it| it.hash),
+        };
         ensure!(last(self) == last(&copy), "it is another draft");
         for (ours, theirs) in self.amendments.iter_mut().zip(copy.amendments) {
             ours.signed.add_signatures(theirs.signed.signatures);
+        }
+        if let (Some(ours), Some(theirs)) = (&mut self.last_applied, copy.last_applied) {
+            ours.add_signatures(theirs.signatures);
         }
         Ok(())
     }
@@ -131,8 +148,11 @@ impl Draft {
         Ok(())
     }
 
-    /// The keys that have signed all of it.
+    /// The keys that have signed all that is left of it, or else its last amendment.
     pub fn signers(&self) -> Vec<PublicKey> {
+        if let (Some(last), []) = (&self.last_applied, &self.amendments[..]) {
+            return Vec::from_iter(BTreeSet::from_iter(last.signatures.iter().map(|it| it.key)));
+        }
         let has_signed = |key: &PublicKey| self.contents().iter().all(|it| it.is_signed_by(key));
         let keys = self.registrar.keys().iter().copied();
         keys.filter(has_signed).collect()
@@ -140,7 +160,10 @@ impl Draft {
 
     /// How many more keys must sign.
     pub fn lacking(&self) -> usize {
-        (self.registrar.threshold()).saturating_sub(self.signers().len())
+        match self.amendments.is_empty() {
+            true => 0,
+            false => (self.registrar.threshold()).saturating_sub(self.signers().len()),
+        }
     }
 
     /// Fails unless enough keys have signed, and then names those that have not.
@@ -156,6 +179,12 @@ impl Draft {
         );
         Ok(())
     }
+}
+
+/// The registrar may have changed since an amendment was applied.
+fn was_a_registrars(key: &PublicKey, eras: &Genesis) -> bool {
+    let mut registrars = (eras.eras().iter()).flat_map(|it| &it.membership.council().registrar);
+    registrars.any(|it| it.keys().contains(key))
 }
 
 impl fmt::Display for Draft {

@@ -118,7 +118,8 @@ impl Copies {
     pub async fn submit(self) -> Result<()> {
         let client = self.mesh.light_client().await?;
         let draft = self.merged(&client).await?;
-        if draft.amendments.is_empty() {
+        if let (Some(last), []) = (&draft.last_applied, &draft.amendments[..]) {
+            await_settling(&client, &last.amendment).await?;
             return self.output.show(&json!(null), draft);
         }
         draft.check_signed().context("nothing was sent")?;

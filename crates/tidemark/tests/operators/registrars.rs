@@ -122,6 +122,47 @@ fn two_holders_see_and_sign_a_change_and_nothing_less_is_taken() {
     let again = desk.run("registry submit ann.json bob.json");
     assert!(again.contains("applied already"), "{again}");
     ann.refuses("registry sign other.json --key my.key", "make it again");
+
+    // A review for the record names those who signed, whatever else the file claims.
+    let mut padded = anns.clone();
+    (padded.signatures).extend([foreign, Approval { key, ..foreign }]);
+    desk.write("padded.json", json!([padded]).to_string());
+    let review = desk.json("registry review padded.json");
+    assert_eq!(review["signed_by"], json!([anns.signatures[0].key]));
+    assert_eq!(review["signatures_needed"], 0);
+    let both = desk.json("registry review ann.json bob.json");
+    assert_eq!(both["signed_by"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_draft_that_is_submitted_again_is_awaited_until_no_rescue_can_undo_it() {
+    let root = tempfile::tempdir().unwrap();
+    let ([ann, bob, _], keys) = &holders(&root);
+    let flags = format!("{keys} --registrar-threshold 2");
+    let network = Network::founded_with(SystemTime::now(), &flags);
+    let (desk, mut processes) = (&network.outsider, network.start());
+    introduce(&network, [ann, bob]);
+    desk.write("orders.txt", "revoke 1");
+    desk.run("registry draft orders.txt draft.json");
+    have_signed(&network, ann);
+    have_signed(&network, bob);
+
+    crate::network::terminate(&mut processes[0]);
+    let in_force_in = || {
+        let terms = |seat| {
+            let latest = get(network.ports.api(seat), "/v1/batches/latest?results=false")?;
+            let latest: Value = latest.parse().ok()?;
+            let open = latest["batch"]["header"]["schedule"]["open"].as_array()?;
+            let is_amended = |it: &&Value| it["editions"]["registry"]["number"] == 1;
+            Some(open.iter().filter(is_amended).count())
+        };
+        (0..4).filter_map(terms).max()
+    };
+    let interrupted = network.spawn(desk, "registry submit ann.json bob.json");
+    eventually("a batch applies it", || in_force_in() >= Some(1));
+    drop(interrupted);
+    desk.run("registry submit ann.json bob.json");
+    assert!(in_force_in() >= Some(2), "that batch has no successor");
 }
 
 #[test]
