@@ -70,7 +70,9 @@ pub struct Contract<'a> {
     block: Block,
     /// The first epoch of the key with which it was deployed.
     first: Epoch,
+    /// Epochs that it holds in `newest`, which is `block` or descends from it.
     posted: BTreeSet<Epoch>,
+    newest: Block,
 }
 
 impl<'a> Contract<'a> {
@@ -81,8 +83,10 @@ impl<'a> Contract<'a> {
         origin: &Origin,
         eras: &Genesis,
     ) -> Result<Self> {
+        let block = endpoint.latest_block().await?;
         let mut contract = Self {
-            block: endpoint.latest_block().await?,
+            block,
+            newest: block,
             first: Epoch(0),
             posted: BTreeSet::new(),
             endpoint,
@@ -166,15 +170,18 @@ impl<'a> Contract<'a> {
         Ok(())
     }
 
-    /// Forgets what was posted, unless the last block is still in the chain.
+    /// Forgets what was posted, unless this block is on the same fork. It may be an earlier one, from a
+    /// node that lags.
     pub async fn move_to(&mut self, block: &Block) -> Result<()> {
-        let Block { number, hash, .. } = self.block;
-        if hash != block.hash
-            && hash != block.parent_hash
-            && (self.endpoint.block(number).await?).is_none_or(|it| it.hash != hash)
-            || self.posted.len() > MOST_REMEMBERED
+        let mut both = [self.newest, *block];
+        both.sort_by_key(|it| it.number);
+        let [older, newer] = both;
+        if self.posted.len() <= MOST_REMEMBERED && self.endpoint.is_ancestor(&older, &newer).await?
         {
+            self.newest = newer;
+        } else {
             self.posted.clear();
+            self.newest = *block;
         }
         self.block = *block;
         Ok(())

@@ -36,7 +36,8 @@ pub use self::origin::{Creation, Origin};
 pub use self::wallet::Chain;
 use self::wallet::Wallet;
 
-/// How many epochs a batch may go without an attestation before the operator is told.
+/// How many epochs a batch may go without an attestation, or its transaction without a block, before
+/// the operator is told.
 const USUAL_EPOCHS: u64 = 10;
 
 /// Which batches to post. A handover to another key is always posted.
@@ -166,6 +167,13 @@ impl Relay<'_> {
             let unattested = self.send(&block, statements).await?;
             overdue = overdue.or(unattested.filter(|it| it.0 + USUAL_EPOCHS < now.0));
         }
+        let epoch_ms = u64::from(eras.charter().epoch_ms);
+        ensure!(
+            self.wallet.longest_wait() < Duration::from_millis(USUAL_EPOCHS * epoch_ms),
+            "no block has taken the transaction with nonce {} for {USUAL_EPOCHS} epochs: the endpoint \
+             may refuse it, or its node may have stopped following the chain",
+            self.wallet.nonce()
+        );
         match overdue {
             Some(epoch) => bail!("too few validators have attested to epoch {epoch} so far"),
             None => Ok(()),

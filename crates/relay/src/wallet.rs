@@ -59,6 +59,7 @@ struct Waiting {
     /// The latest block when `fees` were bid, or first weighed.
     bid_at: U64,
     sent_at: Instant,
+    first_sent_at: Instant,
 }
 
 pub struct Wallet<'a> {
@@ -104,6 +105,11 @@ impl<'a> Wallet<'a> {
 
     pub fn is_full(&self) -> bool {
         self.waiting.len() >= IN_FLIGHT
+    }
+
+    /// For how long the first waiting transaction has waited. No later one can be in a block before it.
+    pub fn longest_wait(&self) -> Duration {
+        (self.waiting.front()).map_or(Duration::ZERO, |it| it.first_sent_at.elapsed())
     }
 
     /// Whether another transaction may be sent, and none for this epoch is waiting.
@@ -190,6 +196,7 @@ impl<'a> Wallet<'a> {
             was_too_low: false,
             bid_at: block.number,
             sent_at: Instant::now(),
+            first_sent_at: Instant::now(),
         });
         let (transaction, nonce) = (self.broadcast(block, place).await?, self.nonce_of(place));
         info!(epoch, nonce, %transaction, "sent");
