@@ -3,15 +3,16 @@
 //! A follower reads one server's stream. When a batch is overdue it opens streams to more servers,
 //! and keeps the first that delivers. So a server that withholds batches, or sends them slowly,
 //! delays the follower once and is then dropped.
+//!
+//! Its requests outlive a cancelled call, so that nothing is lost. They are tasks, which end when the follower
+//! is dropped: a future that nobody polls could keep one of the client's locks, and so stop every other call.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::{BoxFuture, OptionFuture};
-use futures_util::stream::FuturesUnordered;
 use tidemark_types::api::BatchReply;
 use tidemark_types::{BatchHeader, Epoch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::timers::{HEDGE, OVERDUE};
@@ -25,11 +26,10 @@ pub struct Follower {
     era: u64,
     /// The index in `servers` of the server that gave the last batch, and its open stream.
     current: Option<(usize, BatchStream)>,
-    /// The requests in progress for the next batch. They are kept here, so that a cancelled call
-    /// loses nothing.
+    /// The requests in progress for the next batch.
     race: Option<Race>,
     /// The next batch, while it waits to be [settled](Client::is_settled).
-    settling: Option<BoxFuture<'static, Result<(usize, Delivery), Error>>>,
+    settling: JoinSet<Result<(usize, Delivery), Error>>,
     from: Epoch,
     next: Epoch,
     previous: Option<BatchHeader>,
@@ -37,7 +37,7 @@ pub struct Follower {
 
 /// The servers that are being asked for one batch.
 struct Race {
-    reading: FuturesUnordered<BoxFuture<'static, (usize, Result<Delivery, Error>)>>,
+    reading: JoinSet<(usize, Result<Delivery, Error>)>,
     /// The servers that are not being asked yet, in the order in which they will be.
     idle: VecDeque<usize>,
     failures: usize,
@@ -60,7 +60,7 @@ impl Client {
             era,
             current: None,
             race: None,
-            settling: None,
+            settling: JoinSet::new(),
             from,
             next: from,
             previous: None,
@@ -87,7 +87,7 @@ impl Follower {
         let (server, Delivery { reply, stream }) = loop {
             let era = self.client.roster().era.number();
             if self.race.is_none()
-                && self.settling.is_none()
+                && self.settling.is_empty()
                 && std::mem::replace(&mut self.era, era) != era
             {
                 (self.servers, self.current) = (self.client.all_servers(), None);
@@ -119,7 +119,7 @@ impl Follower {
     }
 
     async fn settled_delivery(&mut self) -> Result<Option<(usize, Delivery)>, Error> {
-        if self.settling.is_none() {
+        if self.settling.is_empty() {
             let outcome = self.first_delivery().await;
             self.race = None;
             let Some((server, delivery)) = outcome? else {
@@ -135,16 +135,14 @@ impl Follower {
                 return Ok(None);
             }
             let source = self.servers[server].clone();
-            self.settling = Some(Box::pin(async move {
+            self.settling.spawn(async move {
                 client
                     .until_settled(&delivery.reply.batch, &source, HEDGE)
                     .await?;
                 Ok((server, delivery))
-            }));
+            });
         }
-        let outcome = OptionFuture::from(self.settling.as_mut()).await;
-        self.settling = None;
-        outcome.transpose()
+        next_of(&mut self.settling).await.transpose()
     }
 
     /// Returns `None` if the batch is overdue and another committee has taken over meanwhile.
@@ -158,9 +156,9 @@ impl Follower {
             next,
             ..
         } = self;
-        let read = |server: usize, stream| -> BoxFuture<'static, _> {
+        let read = |server: usize, stream| {
             let delivery = deliver(client.clone(), servers[server].clone(), stream, *next);
-            Box::pin(async move { (server, delivery.await) })
+            async move { (server, delivery.await) }
         };
         let race = race.get_or_insert_with(|| {
             let (first, stream) = current.take().unzip();
@@ -180,7 +178,7 @@ impl Follower {
         // That is the anchor log and f + 1 validators, of which at least one is honest.
         let enough = client.roster().committee().faults() + 2;
         loop {
-            let more = match timeout_at(race.widen_at, race.reading.next()).await {
+            let more = match timeout_at(race.widen_at, next_of(&mut race.reading)).await {
                 Ok(Some((server, Ok(delivery)))) => return Ok(Some((server, delivery))),
                 Ok(Some((server, Err(error)))) => {
                     race.idle.push_back(server);
@@ -203,9 +201,20 @@ impl Follower {
                 }
             };
             let joining = race.idle.drain(..more.min(race.idle.len()));
-            race.reading
-                .extend(joining.map(|server| read(server, None)));
+            for server in joining {
+                race.reading.spawn(read(server, None));
+            }
         }
+    }
+}
+
+/// What the next of these tasks to end gives, unless there is none.
+async fn next_of<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T> {
+    match tasks.join_next().await? {
+        Ok(outcome) => Some(outcome),
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and will drop this call too.
+        Err(_) => std::future::pending().await,
     }
 }
 
