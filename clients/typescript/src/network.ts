@@ -137,6 +137,7 @@ export class Network {
     if (kind === "listed") {
       const { claim, proof, batch } = F.parse(F.listed, json, "receipt");
       ensure(entryIn(batch.header, claim, proof), "The batch does not list the submission.");
+      checkNotEarly(batch.header, claim);
       this.#eras.checkFinal(batch);
       return { claim, deadline: batch.header.epoch, receipt: { kind, claim, proof, batch } };
     }
@@ -144,6 +145,7 @@ export class Network {
     const acked = F.parse(F.acked, json, "receipt");
     const [{ submission, index, path }, { header, acks }] = [acked, acked.parcel];
     ensure(proves(path, F.submission.encode(submission), index, header), "The parcel does not hold the submission.");
+    checkNotEarly(header, submission.claim);
     ensure(
       acks.checkers.every((it) => acks.signers.includes(it)),
       "A checker of the parcel did not sign.",
@@ -161,7 +163,8 @@ export class Network {
     const last = this.genesis.limits.late_window;
     const isRedeemable = this.#eras.isRedeemable(claim.epoch, claim.epoch + last);
     for (const [offset, proof] of proofs.entries()) {
-      ensure(offset > last || proof.batch.header.epoch === claim.epoch + offset, "The proofs skip a batch.");
+      const after = proof.batch.header.epoch - claim.epoch;
+      ensure(offset > last ? after > last : after === offset, "The proofs skip a batch.");
       this.#eras.checkFinal(proof.batch);
       this.#noteVoters(proof.batch.header.epoch, proof.batch.header.entries.count / USUAL_VOTES);
       const fate = fateIn(proof, claim) ?? (offset === last && !isRedeemable && "absent");
@@ -176,6 +179,7 @@ export class Network {
     const proof = F.parse(F.outcomeProof, json, "proof");
     const leaves = proof.leaves.map(({ index, leaf }) => ({ index, value: F.leaf.encode(leaf) }));
     ensure(provesAll(proof.siblings, leaves, proof.statement.statement.leaves), "The leaves are not the statement's.");
+    for (const row of proof.leaves.flatMap((it) => it.leaf.rows)) checkNotEarly(proof.statement.statement, row);
     checkStated(this.#eras, proof.statement);
     this.#noteVoters(proof.statement.statement.epoch, proof.statement.statement.voters);
     const fateOf = ({ project, epoch, submitter, hash }: T.Claim) => {
@@ -202,6 +206,11 @@ export function compareClaims(a: T.Claim, b: T.Claim): number {
   return (
     a.project - b.project || a.epoch - b.epoch || a.submitter - b.submitter || +(a.hash > b.hash) - +(a.hash < b.hash)
   );
+}
+
+/** The epoch of what is signed chooses the signers, so an earlier one than the claim's could choose a retired committee. */
+function checkNotEarly(signed: { epoch: number }, claim: { epoch: number }): void {
+  ensure(signed.epoch >= claim.epoch, "It is signed for an epoch before the submission's own.");
 }
 
 function entryIn(header: T.BatchHeader, claim: T.Claim, proof: T.Page<T.Entry>[]): T.Entry | undefined {

@@ -44,8 +44,9 @@ function firstSuccessor({ epoch, digests, schedule }: BatchHeader): number {
   return digests.length > 0 ? epoch + 1 : Math.max(epoch + 1, schedule.open[0]?.epoch ?? 0);
 }
 
-/** Waits until a verified header is settled. It throws if a rescue has replaced it. */
+/** Waits until a verified header is settled. It throws if retired keys may have forged it, or a rescue has replaced it. */
 export async function settle(mesh: Mesh, batch: SignedHeader, options: Read): Promise<void> {
+  await checkReal(mesh, batch.header, options.signal);
   if (options.wait === false) return seek(mesh, batch, ATTESTED_MS, options);
   if (options.isOutcome && mesh.crowd.isMember) {
     const nearby = { ...options, needs: () => batch.header.epoch, urls: () => mesh.keepers() };

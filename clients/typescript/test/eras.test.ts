@@ -160,3 +160,30 @@ test.each([
   const client = new Client({ genesis, servers: validators.slice(0, 1), validators });
   expect((await client.fate(claim)).fate).toBe(fate);
 });
+
+test("retired keys give no receipt for a vote of a later epoch", async () => {
+  const history = await handedOver();
+  const claim = { project: 1, epoch: 6, submitter: 0, hash: HASH };
+  const { batch, entries } = new History(genesis).add([], null, undefined, [claim]).batches[0];
+  for (const receipt of [
+    history.receipt({ claim, signature: "00".repeat(64) }, 1),
+    { kind: "listed", claim, proof: onePage(entries), batch },
+  ])
+    expect(() => history.network.verifyReceipt(receipt)).toThrow("an epoch before");
+});
+
+test("a receipt that rests on a retired committee's batch needs the real batch", async () => {
+  const genesis = charter({ now: 6 });
+  genesis.limits.late_window = 6;
+  const [real, forged] = [new History(genesis), new History(genesis).agree(OTHER, HASH)];
+  const [{ batch, entries }, log] = [forged.batches[1], await serve(telling(real))];
+  const listed = { kind: "listed", claim: entries[0].claim, proof: onePage(entries), batch };
+  const lying: Handler = (request, response) =>
+    request.body ? response.end(JSON.stringify(listed)) : telling(real)(request, response);
+  const validators = urls(await serveAll(lying, lying, lying, lying));
+  real.handOver(validators).agree(OTHER, OTHER, OTHER, OTHER, OTHER);
+  const submitter = new Client({ genesis, validators, anchor: log.url, patienceMs: 1000 }).submitter(SEED);
+  const time = new Date(genesis.start_ms + genesis.epoch_ms);
+  await expect(submitter.submit({ ...vote, time })).rejects.toMatchObject({ code: "unavailable" });
+  expect(log.asked.map((it) => it.path)).toContain("batches/1?results=false");
+});

@@ -130,3 +130,8 @@ test("in a crowd, an old outcome is reported only after the anchor log has been 
   expect(await client.outcomes([claim])).toEqual(["backed"]);
   expect(log.asked).toHaveLength(1);
 });
+
+test("a statement says nothing of a later epoch's vote, since its key may have been retired by then", () => {
+  const stated = proof(0, [{ project: 1, epoch: 1, hash: HASH, fate: "backed" }]);
+  expect(() => history.network.verifyOutcomes([claim], stated)).toThrow("an epoch before");
+});

@@ -140,6 +140,9 @@ impl Fate {
             }
         }
         match (Self::of_unlisted(genesis, claim), proofs.next()) {
+            (Self::Redeemable, Some(later)) if later.batch.header.epoch <= *window.end() => {
+                Err(Invalid::Coverage)
+            }
             (Self::Redeemable, Some(later)) => {
                 later.batch.verify(genesis)?;
                 later.read(claim)?.ok_or(Invalid::Coverage)

@@ -81,9 +81,13 @@ impl Receipt {
         }
     }
 
-    /// Checks only the Merkle proof that ties the submission to the header. Use it only if the
-    /// signatures on that same header have already been verified.
+    /// Checks only what ties the submission to the header. Use it only if the signatures on that
+    /// same header have already been verified.
     pub fn verify_inclusion(&self) -> Result<(), Invalid> {
+        // The header's epoch chooses the signers, so an earlier one could choose a retired committee.
+        if self.deadline() < self.claim().epoch {
+            return Err(Invalid::Contents);
+        }
         let included = match self {
             Self::Acked {
                 submission,

@@ -82,6 +82,11 @@ impl Leaf {
 impl OutcomeProof {
     /// Checks the leaves against the statement's root.
     pub fn unfold(self) -> Result<Excerpt, Invalid> {
+        // A retired committee's key could otherwise state what became of a later epoch's votes.
+        let mut rows = self.leaves.iter().flat_map(|it| &it.leaf.rows);
+        if rows.any(|it| it.epoch > self.statement.statement.epoch) {
+            return Err(Invalid::Contents);
+        }
         let tree = self.statement.statement.leaves;
         let leaves = self.leaves.iter().map(|it| (it.index, &it.leaf));
         let branches = Branches::new(leaves, tree.count, &self.siblings);

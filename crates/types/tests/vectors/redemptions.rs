@@ -32,6 +32,9 @@ fn case(why: &str, redeemable: bool, epoch: u64, later: Option<bool>, fate: Opti
     let window = [(epoch, false), (epoch + 1, false)].into_iter();
     let proofs = Vec::from_iter(window.chain(later.map(|it| (40, it))).map(prove));
     assert_eq!(Fate::verify(&chain.0, &claim, &proofs).ok(), fate, "{why}");
+    // The keys of an earlier epoch may have been retired, so its batch cannot be the one that lists the claim.
+    let earlier = [&proofs[..2], &[prove((epoch - 1, true))]].concat();
+    assert_ne!(Fate::verify(&chain.0, &claim, &earlier), Ok(Fate::Late));
     json!({
         "why": why, "rescue": rescue, "encoding": encoding, "hash": hash,
         "claim": claim, "proofs": proofs, "fate": fate,
