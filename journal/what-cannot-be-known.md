@@ -66,8 +66,8 @@ which any one server can pass on. These cases are left.
 | The last resort has replaced a settled batch. | There was no rescue. One honest validator answers, with the batch and its successor. | There was one. A liar sends the same bytes, and those who know better are delayed. |
 | Retired keys forge their own era, for a reader who has heard of no handover. | That committee is still in office. | It has retired, and whoever knows that is delayed. |
 
-A log that shows a rescue which was called off looks like one that has just taken it, before any validator has heard. So a reader may not accept those batches. That it calls them `REPLACED`, and does not
-say "cannot tell", is our choice. No argument forces it.
+A log that shows a rescue which was called off looks like one that has just taken it, before any validator has heard. So a reader may not accept those batches. It says "cannot tell", and calls them
+`REPLACED` only once [a batch proves the rescue](bugs/rescues/log-hides-a-rescue.md).
 
 Retired keys can also pause a validator while the log is down. It sees what it would if a real rescue had undone its handover, and then [its receipts would be void](bugs/rescues/replaced-committee-ignores-the-old-one.md).
 

@@ -92,7 +92,9 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
       for (const other of streams.keys()) if (other !== source) close(other);
       // A stream names the newest era only as it begins.
       if (item.batch.header.handover) mesh.network.learn([item.batch]);
-      if (previous) checkLink(mesh, previous, item.batch.header, from);
+      // The anchor log may show a rescue that was called off, so the caller hears of one only with a batch that followed it.
+      const isReplaced = mesh.network.eras.replacedFrom(item.batch.header) !== undefined;
+      if (previous && !isReplaced) checkLink(mesh, previous, item.batch.header, from);
       try {
         await settle(mesh, item.batch, { signal, patienceMs: Infinity });
       } catch (error) {

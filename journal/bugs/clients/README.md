@@ -11,6 +11,7 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A Python program that crashed lost its votes' errors, if `atexit` closed its fleet](atexit-close-still-loses-errors.md) | a tester on real processes |
 | [`tidemark batch --project` showed a result for a project that does not exist](batch-invents-a-project.md) | a tester on real processes |
 | [One liar could crash the Python client with a reply that broke half way](broken-reply-crashes-python.md) | a tester on real processes |
+| [A cancelled follower locked up its client](cancelled-follower-locks-up-its-client.md) | an independent test |
 | [Without its block's time, a slow run votes in the next epoch](clock-moves-a-vote.md) | a review |
 | [A vote that was given to a closed fleet aborted the program](closed-fleet-panics.md) | a tester on real processes |
 | [A fleet called a vote that had counted too late](counted-vote-is-reported-too-late.md) | a tester on real processes |
@@ -118,6 +119,11 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [`score` counted a vote twice](score-counts-a-vote-twice.md) | a tester on real processes |
 | [Python's `to_cid` made malformed CIDs](to-cid-takes-any-length.md) | a tester on real processes |
 | [Each try on a full disk left one more unfinished file](full-disk-collects-unfinished-files.md) | a tester on real processes |
+| [One lying gateway made `agreed` exit as if there were no hash](one-gateway-makes-agreed-say-none.md) | an independent test |
+| [A relay took an orphaned block for an ancestor](relay-keeps-an-orphaned-posting.md) | an independent test |
+| [A relay that posted nothing said that all was well](relay-says-all-is-well.md) | an independent test |
+| [A retired committee's keys gave receipts for today's votes](retired-keys-receipt-todays-votes.md) | an independent test |
+| [After a handover, `submit` threw away honest receipts](submit-disbelieves-honest-validators.md) | an independent test |
 | [Python's `to_cid` named another object](to-cid-names-another-object.md) | a review |
 | [Hundreds of TypeScript votes at once were late](ts-burst-is-late.md) | [a benchmark](../../building-on-it.md) |
 | [A TypeScript burst failed every vote that began at a hung validator](ts-burst-never-fails-over.md) | a tester on real processes |

@@ -1,6 +1,6 @@
 # The anchor log can hide a rescue, or show one that was called off
 
-**Status:** hiding is fixed, and showing is open.  **Found by:** a review.
+**Status:** no reader is told anything false. Good batches are still refused.  **Found by:** a review.
 
 **How it shows.** A reader then believes a replaced batch, or calls a good one replaced.
 
@@ -14,6 +14,14 @@ wording when the log lies. Such a log can also make its lie true, by showing the
 
 **Fix.** A reader believes a header only once it is [settled](../../readers-and-rescues.md), by its attestation or a later header, and a rescue replaces no such batch. So it no longer matters whether the reader hears of the rescue. That page has the cost.
 
-**What stays open.** A log that shows a rescue which a quorum signed and then called off still has good batches refused, and called replaced. A settled header does not refute it, since a real last resort looks the same. Reach the log over TLS.
+**Fix for showing.** We first chose to keep `REPLACED`, and that was wrong: it told callers to undo good batches on one server's word. The attempt's rule now holds for every log.
+`verify`, `check_promise`, reads and followers say "cannot tell" (`MaybeReplaced`) until they have verified a header that was signed after the rescue. A read that fails so looks for that header once, which mends the test above.
+TypeScript's follower says `replaced` only with such a batch in hand.
+
+**Cost.** Between a real rescue and its first batch, `verify` exits with 3 and not 1. Nobody could send a vote again in that time, since the mesh gives no receipts.
+
+**What stays open.** A client that has been shown a rescue which was called off refuses all later batches and receipts, until it is opened anew with an honest log. A settled header does not refute the rescue, since a real last resort looks the same.
+An offline check takes the handovers that it is given for true, and says `replaced` by those. So does a check against a client's `genesis` or `network`, and TypeScript's read if the news comes between a batch and its settlement. Reach the log over TLS.
 
 **Test.** `the_log_cannot_hide_a_rescue` passes, and `the_log_cannot_show_a_rescue_that_was_called_off` is expected to fail, in `crates/client/tests/hostile/unknowable.rs`.
+`nothing_is_called_replaced_until_a_batch_proves_the_logs_rescue` shows the verdicts.

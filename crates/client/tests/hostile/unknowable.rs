@@ -38,7 +38,7 @@ async fn the_log_cannot_hide_a_rescue() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a good batch was refused: Invalid(Replaced)")]
+#[should_panic(expected = "a good batch was refused: MaybeReplaced")]
 async fn the_log_cannot_show_a_rescue_that_was_called_off() {
     let mesh = Mesh::start(network(), &[], |real, asked| {
         match asked.server == ANCHOR && asked.route.starts_with("handovers") {
