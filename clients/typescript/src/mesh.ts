@@ -267,9 +267,10 @@ export class Mesh {
     this.dates.note(url, headers.get("date"));
     const isAhead = () => Number(headers.get("tidemark-era")) > this.network.eras.newest.number;
     if (isAhead() && !isRecent(...(this.#disbelieved.get(url) ?? []))) {
-      await this.#learnFrom(url, signal);
+      // Only a whole answer counts against a server. An honest one may be busy.
+      const hasTold = await this.#learnFrom(url, signal);
       signal.throwIfAborted();
-      if (isAhead()) {
+      if (hasTold && isAhead()) {
         this.#disbelieved.set(url, [Date.now(), FRESH_MS]);
         const hasAnswered = await this.#askLog();
         // Otherwise a liar could keep sending its part of a crowd to the log.
@@ -316,13 +317,17 @@ export class Mesh {
    * Some server's latest header that passes a check. Without a quorum a validator refuses to call any its latest,
    * and is then asked for that of `orEpoch`, if that epoch has ended.
    */
-  headerThat(check: (header: BatchHeader) => void, options: ReadOptions, orEpoch = Infinity): Promise<BatchHeader> {
+  headerThat(
+    check: (header: BatchHeader, signal: AbortSignal) => unknown,
+    options: ReadOptions,
+    orEpoch = Infinity,
+  ): Promise<BatchHeader> {
     const ask = async (url: string, signal: AbortSignal) => {
       const header = await this.latestHeader(url, signal).catch((error) => {
         if (!(error instanceof Problem) || orEpoch >= this.network.epochAt()) throw error;
         return this.#header(url, `batches/${orEpoch}?results=false`, signal);
       });
-      check(header);
+      await check(header, signal);
       return header;
     };
     return this.read("the latest batch", ask, { ...options, needs: () => 0 });

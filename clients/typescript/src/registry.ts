@@ -7,6 +7,7 @@ import * as F from "./formats.js";
 import { Problem } from "./http.js";
 import { type Mesh, QUICK_LOOK_MS, type ReadOptions } from "./mesh.js";
 import { pause } from "./search.js";
+import { checkReal } from "./settled.js";
 import { Sharing } from "./sharing.js";
 import { fetchNetwork } from "./start.js";
 import type { BatchHeader, Charter, Project } from "./types.js";
@@ -173,8 +174,13 @@ export class Registry {
     const holds = (it: BatchHeader) =>
       epoch <= it.epoch + mesh.network.genesis.limits.window - +amends(it) &&
       mesh.network.eras.replacedFrom(it) === undefined;
-    const headerThat = (what: string, check: (it: BatchHeader) => void, orEpoch?: number) =>
-      this.#shared(this.#headers, what, options, (options) => mesh.headerThat(check, options, orEpoch));
+    const headerThat = (what: string, check: (it: BatchHeader) => void, orEpoch?: number) => {
+      const checkFully = (it: BatchHeader, signal: AbortSignal) => {
+        check(it);
+        return checkReal(mesh, it, signal);
+      };
+      return this.#shared(this.#headers, what, options, (options) => mesh.headerThat(checkFully, options, orEpoch));
+    };
     if (!this.#header || !holds(this.#header)) {
       this.#header = await headerThat(`for ${epoch}`, (it) => holds(it) || mesh.checkLatest(it, startMs), epoch);
     }

@@ -187,3 +187,23 @@ test("a receipt that rests on a retired committee's batch needs the real batch",
   await expect(submitter.submit({ ...vote, time })).rejects.toMatchObject({ code: "unavailable" });
   expect(log.asked.map((it) => it.path)).toContain("batches/1?results=false");
 });
+
+test("retired keys cannot give a name to another project, even for an epoch of their own", async () => {
+  const real = new History(genesis).amend(naming(3));
+  const successors = await serveAll(...Array(4).fill(telling(real)));
+  real.handOver(urls(successors)).agree(HASH, HASH, HASH, HASH, HASH);
+  const [liar, log] = await serveAll(telling(new History(genesis).amend(naming(2)).agree(HASH)), telling(real));
+  const client = new Client({ genesis, servers: [liar.url], anchor: log.url });
+  expect(await client.project("new", { epoch: 1 })).toBe(3);
+});
+
+test("a server that was too busy to tell of a handover is asked again", async () => {
+  const [history, busy] = [await handedOver(), refusing("busy")];
+  const server = await serve((request, response) =>
+    (request.path.startsWith("handovers") ? busy : telling(history))(request, response),
+  );
+  const client = new Client({ genesis, servers: [server.url] });
+  await expect(client.batch(5, { wait: false })).rejects.toMatchObject({ code: "unavailable" });
+  server.handle = telling(history);
+  expect(await client.batch(5, { wait: false })).toMatchObject({ epoch: 5 });
+});

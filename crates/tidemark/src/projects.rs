@@ -11,6 +11,7 @@ use tidemark_types::{Access, Epoch};
 use crate::batch;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, PENDING};
+use crate::reading::doubting_start;
 
 /// List the projects, and how many submitters may vote on each, from the verified registry.
 ///
@@ -74,7 +75,8 @@ impl AgreedCommand {
             from,
             ..
         } = &self;
-        let client = self.mesh.light_client().await?;
+        let client = self.mesh.light_client().await;
+        let client = client.map_err(|it| doubting_start(&self.mesh, it))?;
         let number = client.existing_project(project).await?;
         let LastAgreed {
             agreed,

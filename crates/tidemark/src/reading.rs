@@ -3,10 +3,11 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use tidemark_client::Error;
+use tidemark_client::{Error, Server};
 use tidemark_types::Invalid;
 use tidemark_types::api::RequestCode;
 
+use crate::mesh::MeshArgs;
 use crate::output::NotYet;
 
 /// Turns the servers' trouble into [`NotYet`], so that a script does not take it for the answer "no".
@@ -15,6 +16,19 @@ pub fn or_cannot_tell(outcome: Result<ExitCode>) -> Result<ExitCode> {
         true => error.context(NotYet("cannot tell".into())),
         false => error,
     })
+}
+
+/// For a command whose exit code 1 is an answer. The one server at a URL can make the start fail in any
+/// way, and must not give that answer by doing so.
+pub fn doubting_start(mesh: &MeshArgs, error: anyhow::Error) -> anyhow::Error {
+    if mesh.url().is_none_or(|url| Server::at(url).is_err()) {
+        return error;
+    }
+    match error.downcast::<Error>() {
+        Ok(error) if may_pass(&error) => error.into(),
+        Ok(error) => Error::Hearsay(error.into()).into(),
+        Err(error) => error,
+    }
 }
 
 /// Whether the servers are the trouble, and may do better later. If not, what was asked is wrong.

@@ -7,7 +7,7 @@
 **Cause.** The epoch of what is signed chooses the signers, and nothing compared it with the vote's own.
 
 **Fix.** Nothing that is signed for an epoch counts for a vote of a later one. That holds for both kinds of receipt, for the rows of a statement, and for the last proof of a redeemed vote, which had the same gap.
-TypeScript also checks that a `listed` receipt's batch is the real one if its committee has retired, as Rust did.
+TypeScript also checks that a retired committee's header is the real one before it takes a `listed` receipt or a project's name from it.
 
 **Cost.** None. No honest validator signs such a thing.
 

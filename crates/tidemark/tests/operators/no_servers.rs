@@ -49,6 +49,9 @@ fn a_read_with_a_wrong_url_or_another_networks_genesis_exits_with_1() {
     for path in ["", "/wrong"] {
         let log = mesh["anchor"].as_str().unwrap();
         error_of(&mut desk.command(&format!("batch --network {hash} --mesh {log}{path}")));
+        // A liar could fail in the same way, and 1 would say that there is no such hash.
+        let agreed = desk.attempt(&format!("agreed 0 --network {hash} --mesh {log}{path}"));
+        assert_eq!(agreed.status.code(), Some(3), "{agreed:?}");
     }
     desk.write("genesis.json", other.outsider.read("genesis.json"));
     for line in ["batch 0", "registry show", "agreed 0"] {
