@@ -114,7 +114,10 @@ test("it posts again what a reorganisation took away, whether the new chain is s
 test("it does so even if a node behind its endpoint still gives the old blocks by their numbers", async (context) => {
   const { client, url, contract, relay } = await setUp(context);
   const orphans = new Map();
+  let steps = 0;
   const proxy = await startProxy(url, ({ id, method, params }, response) => {
+    // The way back to the fork is too long for one round.
+    if (method === "eth_getBlockByHash" && orphans.size > 0 && ++steps % 8 === 0) return response.end("lost");
     const result = method === "eth_getBlockByNumber" && orphans.get(params[0]);
     return result && response.end(JSON.stringify({ jsonrpc: "2.0", id, result }));
   });
@@ -126,7 +129,7 @@ test("it does so even if a node behind its endpoint still gives the old blocks b
   for (const number of [...Array(height + 1).keys()].map((it) => toHex(it)))
     orphans.set(number, await client.request({ method: "eth_getBlockByNumber", params: [number, false] }));
   await client.revert({ id });
-  await client.mine({ blocks: height + 2 });
+  await client.mine({ blocks: height + 30 });
   running.signal("SIGCONT");
   await untilPosted(contract, epochs);
 });

@@ -1,9 +1,9 @@
 //! The calls of `contracts/src/Tidemark.sol`, and a cache of which epochs it holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use alloy::primitives::{Address, Bytes, TxKind, hex, keccak256};
+use alloy::primitives::{Address, B256, Bytes, TxKind, hex, keccak256};
 use alloy::sol_types::{SolCall, SolValue};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -21,6 +21,8 @@ const BYTECODE: &str = include_str!("Tidemark.hex");
 const METADATA_BYTES: usize = 53;
 /// The most posted epochs that are remembered. Forgetting them costs only a call for each.
 const MOST_REMEMBERED: usize = 1 << 20;
+/// The most blocks to go back through for an ancestor. That is about as many calls as it can save.
+const MOST_STEPS: u64 = 256;
 
 alloy::sol! {
     struct Statement {
@@ -73,6 +75,8 @@ pub struct Contract<'a> {
     /// Epochs that it holds in `newest`, which is `block` or descends from it.
     posted: BTreeSet<Epoch>,
     newest: Block,
+    /// The blocks of a search for an ancestor that a failed call has interrupted.
+    searched: BTreeMap<B256, Block>,
 }
 
 impl<'a> Contract<'a> {
@@ -87,6 +91,7 @@ impl<'a> Contract<'a> {
         let mut contract = Self {
             block,
             newest: block,
+            searched: BTreeMap::new(),
             first: Epoch(0),
             posted: BTreeSet::new(),
             endpoint,
@@ -176,15 +181,40 @@ impl<'a> Contract<'a> {
         let mut both = [self.newest, *block];
         both.sort_by_key(|it| it.number);
         let [older, newer] = both;
-        if self.posted.len() <= MOST_REMEMBERED && self.endpoint.is_ancestor(&older, &newer).await?
-        {
+        if self.posted.len() <= MOST_REMEMBERED && self.is_ancestor(&older, &newer).await? {
             self.newest = newer;
         } else {
             self.posted.clear();
             self.newest = *block;
         }
+        self.searched.clear();
         self.block = *block;
         Ok(())
+    }
+
+    /// Whether the parents' hashes show that `older` is `newer` or one of its ancestors. Numbers
+    /// cannot show that, since two nodes behind one endpoint may be on different forks.
+    async fn is_ancestor(&mut self, older: &Block, newer: &Block) -> Result<bool> {
+        let (steps, mut block) = (
+            newer.number.saturating_sub(older.number).to::<u64>(),
+            *newer,
+        );
+        if steps > MOST_STEPS {
+            return Ok(false);
+        }
+        for _ in 1..steps {
+            let hash = block.parent_hash;
+            let parent = match self.searched.get(&hash) {
+                Some(known) => Some(*known),
+                None => self.endpoint.block(hash).await?,
+            };
+            let Some(parent) = parent else {
+                return Ok(false);
+            };
+            self.searched.insert(hash, parent);
+            block = parent;
+        }
+        Ok([block.hash, block.parent_hash].contains(&older.hash))
     }
 
     /// Whether it has no batch for this epoch, and could have one.

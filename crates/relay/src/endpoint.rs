@@ -27,8 +27,6 @@ const PAUSE: Duration = Duration::from_secs(1);
 const MOST_PAUSED: Duration = Duration::from_secs(90);
 /// The largest reply is a block, with its transactions.
 const MOST_BYTES: usize = 16 << 20;
-/// The most blocks to go back through for an ancestor. That is about as many calls as it can save.
-const MOST_STEPS: u64 = 256;
 /// A word of the URL that is this long is hidden even inside a longer word.
 const LONG_WORD: usize = 8;
 
@@ -89,21 +87,8 @@ impl Endpoint {
         self.call("eth_getBlockByNumber", ("latest", false)).await
     }
 
-    /// Whether the parents' hashes show that `older` is `newer` or one of its ancestors. Numbers
-    /// cannot show that, since two nodes may be on different forks.
-    pub async fn is_ancestor(&self, older: &Block, newer: &Block) -> Result<bool> {
-        let (steps, mut block) = (newer.number.saturating_sub(older.number), *newer);
-        if steps.to::<u64>() > MOST_STEPS {
-            return Ok(false);
-        }
-        for _ in 1..steps.to::<u64>() {
-            let parent = (block.parent_hash, false);
-            match self.call("eth_getBlockByHash", parent).await? {
-                Some(parent) => block = parent,
-                None => return Ok(false),
-            }
-        }
-        Ok([block.hash, block.parent_hash].contains(&older.hash))
+    pub async fn block(&self, hash: B256) -> Result<Option<Block>> {
+        self.call("eth_getBlockByHash", (hash, false)).await
     }
 
     /// The least tip at a percentile of gas, in the blocks up to `last`. It is zero if the endpoint will

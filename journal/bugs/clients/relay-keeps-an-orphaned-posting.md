@@ -7,6 +7,7 @@
 **Cause.** The relay asked whether its last block was still in the chain by that block's number, and the slow node said yes. [The earlier fix](relay-skips-after-reorg.md) covered only reads of state.
 
 **Fix.** It follows the parents' hashes, for up to 256 blocks, and forgets what was posted unless they join the two blocks. It remembers the newest block, so a node that merely lags costs it nothing.
+Our first version began that search anew after a failed call, and an endpoint that lost every 29th reply could hold it up for minutes. It now goes on from where it was.
 
 **Cost.** One call for each block but the first that the chain has grown in a round, where it made at most one. On Ethereum that is nearly always none.
 
