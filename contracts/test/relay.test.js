@@ -111,40 +111,6 @@ test("it posts again what a reorganisation took away, whether the new chain is s
   }
 });
 
-test("it does so even if a node behind its endpoint still gives the old blocks by their numbers", async (context) => {
-  const { client, url, contract, relay } = await setUp(context);
-  const orphans = new Map();
-  let steps = 0;
-  const proxy = await startProxy(url, ({ id, method, params }, response) => {
-    // The way back to the fork is too long for one round.
-    if (method === "eth_getBlockByHash" && orphans.size > 0 && ++steps % 8 === 0) return response.end("lost");
-    const result = method === "eth_getBlockByNumber" && orphans.get(params[0]);
-    return result && response.end(JSON.stringify({ jsonrpc: "2.0", id, result }));
-  });
-  const [id, running, epochs] = [await client.snapshot(), relay("", ash, proxy), await soFar()];
-  await untilPosted(contract, epochs);
-  await untilPosted(contract, await devnet.agreedThrough(devnet.now() + 1));
-  running.signal("SIGSTOP");
-  const height = Number(await client.getBlockNumber({ cacheTime: 0 }));
-  for (const number of [...Array(height + 1).keys()].map((it) => toHex(it)))
-    orphans.set(number, await client.request({ method: "eth_getBlockByNumber", params: [number, false] }));
-  await client.revert({ id });
-  await client.mine({ blocks: height + 30 });
-  running.signal("SIGCONT");
-  await untilPosted(contract, epochs);
-});
-
-test("it fails for as long as no block takes its transactions", async (context) => {
-  const { client, relay } = await setUp(context);
-  await client.setAutomine(false);
-  const running = relay();
-  await running.says("no block has taken the transaction");
-  assert.ok(!running.output.split("no block has taken").at(-1).includes("working again"));
-  await client.setAutomine(true);
-  await client.mine({ blocks: 1 });
-  await eventually("its recovery", () => running.output.split("no block has taken").at(-1).includes("working again"));
-});
-
 test("it follows the base fee up to its limit, and waits above it", async (context) => {
   const { client, contract, relay, mineAt, waiting } = await setUp(context);
   await client.setAutomine(false);
@@ -440,4 +406,44 @@ test("after a pause it posts nothing older than it is told to, however slowly it
   await eventually("a new posting", async () => (await posted()).some((epoch) => epoch >= missed.at(-1)));
   const tooOld = (await posted()).filter((epoch) => missed.slice(0, -5).includes(epoch));
   assert.deepEqual(tooOld, []);
+});
+
+test("it notices a reorganisation although a node still gives the old blocks by their numbers", async (context) => {
+  const { client, url, contract, relay } = await setUp(context);
+  const orphans = new Map();
+  let steps = 0;
+  const proxy = await startProxy(url, ({ id, method, params }, response) => {
+    // The way back to the fork is too long for one round.
+    if (method === "eth_getBlockByHash" && orphans.size > 0 && ++steps % 8 === 0) return response.end("lost");
+    const result = method === "eth_getBlockByNumber" && orphans.get(params[0]);
+    return result && response.end(JSON.stringify({ jsonrpc: "2.0", id, result }));
+  });
+  const chosen = async (least) => (await devnet.agreedThrough(least)).filter((it) => it % 5 === 0);
+  const [id, running, epochs] = [
+    await client.snapshot(),
+    relay("--every 5", ash, proxy),
+    await chosen(devnet.now() + 5),
+  ];
+  await untilPosted(contract, epochs);
+  // By its next posting it has seen those in a block.
+  await untilPosted(contract, await chosen(devnet.now() + 5));
+  running.signal("SIGSTOP");
+  const height = Number(await client.getBlockNumber({ cacheTime: 0 }));
+  for (const number of [...Array(height + 1).keys()].map((it) => toHex(it)))
+    orphans.set(number, await client.request({ method: "eth_getBlockByNumber", params: [number, false] }));
+  await client.revert({ id });
+  await client.mine({ blocks: height + 30 });
+  running.signal("SIGCONT");
+  await untilPosted(contract, epochs);
+});
+
+test("it fails for as long as no block takes its transactions", async (context) => {
+  const { client, relay } = await setUp(context);
+  await client.setAutomine(false);
+  const running = relay();
+  await running.says("no block has taken the transaction");
+  assert.ok(!running.output.split("no block has taken").at(-1).includes("working again"));
+  await client.setAutomine(true);
+  await client.mine({ blocks: 1 });
+  await eventually("its recovery", () => running.output.split("no block has taken").at(-1).includes("working again"));
 });

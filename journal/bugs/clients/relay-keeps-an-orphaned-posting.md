@@ -11,4 +11,4 @@ Our first version began that search anew after a failed call, and an endpoint th
 
 **Cost.** One call for each block but the first that the chain has grown in a round, where it made at most one. On Ethereum that is nearly always none.
 
-**Test.** "it does so even if a node behind its endpoint still gives the old blocks by their numbers", in `contracts/test/relay.test.js`.
+**Test.** "it notices a reorganisation although a node still gives the old blocks by their numbers", in `contracts/test/relay.test.js`.
