@@ -66,8 +66,10 @@ A set of digests must never give one batch in this release and another in the la
 **That last step has a price.** A mesh of 17 honest validators with 8 liars absent looks the same as one of 9 honest and 8 liars, whose other 8 never installed the release.
 If the liars then leave, the second halts until those 8 upgrade. We prefer that to a rule that a liar can turn off. A record of the switch in a batch would not help, since the last release must compute that batch too.
 
-By reading, one narrow halt is new. A validator that cannot go back restarts in an outage, and hears f liars say that they cannot either, while the honest rest are on trial. It names a cause, the rest ignore its digest, and the liars fall silent.
-It lasts until one liar takes part, or until f of the rest complete their upgrades by hand.
+One narrow halt is new, and open. A validator that cannot go back, such as one with a new disk, hears f liars say that they cannot either, and only f of the honest rest, who are on trial.
+In an outage it then names a cause, the rest ignore its digest, and the liars fall silent. That lasts until a liar takes part, or the rest complete their upgrades by hand.
+Ending a trial on any digest with a cause would cure it, but would let one liar take every validator's way back.
+`a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore` is expected to fail.
 
 ### Votes that liars backdate
 

@@ -114,3 +114,41 @@ fn epochs_can_be_troubled_from_the_moment_that_a_running_network_completes_its_u
     assert_eq!(mesh.listing(before), Some((0, Listing::Counted)));
     assert_withheld(&mesh, after);
 }
+
+#[test]
+fn votes_that_were_taken_before_an_upgrade_was_complete_count_after_a_power_cut() {
+    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+    mesh.run_to(1, 5);
+    let vote = mesh.vote(0, 0, 1);
+    mesh.run_to(1, 10);
+    mesh.start(0..4);
+    mesh.complete_upgrade(0..4);
+    mesh.run_to(1, 20);
+    mesh.stop(0..4);
+    mesh.run_to(3, 0);
+    mesh.start(0..4);
+    mesh.run_to(4, 0);
+    assert_withheld(&mesh, vote);
+}
+
+/// Open bug: journal/troubled-epochs.md, "The switch". Validator 0 has a new disk, and so cannot go back.
+/// Validator 3 lies: it tells only that one that it cannot either, and then leaves.
+#[test]
+#[should_panic(expected = "the mesh has halted")]
+fn a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore() {
+    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+    mesh.network = Box::new(|now, (from, to), _| (from != 3 || to == 0).then_some(now));
+    mesh.complete_upgrade([0, 3]);
+    mesh.run_to(1, 0);
+    mesh.stop([2]);
+    mesh.run_to(1, 30);
+    mesh.stop([3]);
+    mesh.run_to(3, 0);
+    mesh.start([2]);
+    mesh.run_to(6, 0);
+    let will_end = [1, 2].map(|it| mesh.status(it).is_left_on_trial) == [true; 2];
+    assert!(
+        will_end || mesh.has_results(3).is_some(),
+        "the mesh has halted"
+    );
+}
