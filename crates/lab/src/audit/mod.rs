@@ -72,7 +72,7 @@ pub fn stalls_that_ended(record: &RunRecord) -> Vec<Violation> {
     findings.into_violations()
 }
 
-/// Only those of the [`figures`] that compare the results with the votes that were sent.
+/// Only those of the [`figures()`] that compare the results with the votes that were sent.
 pub fn results(record: &RunRecord) -> ResultFigures {
     turnout::by_epoch(record).into_values().sum()
 }
