@@ -237,3 +237,71 @@ The reviewer is again a model that wrote none of these changes. It read them, an
 | `a_mesh_that_goes_back_to_its_backups_makes_no_rival_and_can_be_rescued` | It kills the validators once their key folders record the batch, and no longer once they serve it. It failed once, when a kill fell between the two. A record must follow the archive's sync, or a power cut would pass for a lost disk, so that moment exists in `20459948` too. | It now asks all four validators, where it asked one. Its new twin, `so_can_one_in_which_a_key_folder_has_recorded_no_batch…`, plays the failed case every time: that validator stays `starting`, no rival is made, and the rescue keeps every batch. The reviewer read it and agrees: the two are stricter about all that is promised. They no longer demand the word `recovering` of a validator that has no record by which to know, and no promise does either, with all four disks rolled back. |
 | `a_patient_request_that_the_quicker_line_turns_out_queues_again…` | Deleted with the function that tried two lines in turn. | Rightly deleted, since a vote now queues once. It has no unit test as a successor. The scenes `room` and `room-light` check that a stated wait is kept. |
 | `as_many_submitters_as_may_connect_can_all_wait_for_their_outcomes` | It became `…_behind_a_proxy`. | Stricter: each request has 4 kB of headers and holds 12 kB, where it had 0.9 and 5. |
+
+## Since `428e5a6f`
+
+The reviewer read the old and the new form of every test, checker rule and scene that changed, and ran none. Changes that only add a field or follow a new signature are left out.
+
+### Counting
+
+| test | change | verdict |
+|---|---|---|
+| `an_epoch_has_results_only_if_it_took_votes_for_a_quarter_of_its_length`, `a_power_cut_makes_nobody_forget…`, `the_time_after_a_cut_in_one_direction_is_no_attendance` | Replaced by `an_outage_at_any_second_lets_no_early_vote_decide_and_calls_none_late`. | The old ones demanded [two bugs](bugs/counting/README.md). Stricter: five faults, which include theirs, at ten moments and of two lengths. |
+| `an_epochs_attendance_is_written_before_its_first_parcel` | Deleted. | Rightly, since nothing writes that record. |
+| `the_time_that_a_suspended_mesh_takes_to_set_its_clock…` | The vote is counted and its result withheld, where it was late. | As strict. |
+| `nobody_says_that_it_missed_an_epoch_until_a_quorum_cannot_go_back`, `validators_whose_upgrade_can_be_taken_back_void_no_epoch` | An outage's epoch is now void on trial. | They demanded [a bug](bugs/counting/liar-keeps-the-old-rule.md). Stricter, though the second no longer has a liar. |
+| `f_validators_that_stay_on_trial…`, `epochs_can_be_void_from_the_moment…` | They demand a withheld result, in place of a late vote. | As strict. |
+| `a_restart_does_not_bring_back_the_earlier_rules` | Now `a_liar_in_a_bare_quorum_cannot_keep_the_earlier_rules_even_across_a_restart`. The validator on trial completes its upgrade before the batch. | As strict about the rule. It no longer shows a batch while that validator stays on trial, which [the design gives up](troubled-epochs.md#the-switch). |
+| `votes_that_were_taken_before_an_upgrade_was_complete_count_after_a_power_cut` | The vote is counted, and its result withheld. | Its first successor was **weaker,** with no completion and no power cut. Restored. |
+| `with_a_mere_quorum_it_stays_for_good…`, `batches_keep_it_although_its_quorum_falters_at_each` | The trial ends after 50 epochs. | They demanded the endless trial. As exact. |
+| `a_liar_that_backdates_votes_decides_no_epoch_of_an_outage_and_voids_no_other` | Split in two. A third of its 40 seeds now pause. | As strict, and the second half plays every attack. The four new attacks shift the liars of all drawn seeds. |
+| The planted bug for `a_rescue_gives_no_result…` | Deleted with the code that it changed. | **Weaker:** nothing now shows that this test can fail. Six new ones cover the rest of the rule. |
+| `the_network_goes_on_and_honours_every_receipt`, `a_fleet_waits_for_a_fate_through_an_outage_of_every_server` | A lone vote in an epoch that an outage cut short is withheld, and not `backed`. | They demanded [a bug](bugs/counting/early-vote-decides.md). As exact. |
+| `groups_are_plain_until_the_label_is_raised…`, `a_folder_that_may_go_back_to_an_earlier_format_gets_no_index` | They write the old forms themselves, and read them. | As strict about reading. The writers are gone, and `428e5a6f` reads the new forms. |
+| `but_not_if_a_liar_may_have_backdated_it`, and *overdue_counted* in all three checkers | Among liars an overdue vote may be listed, but its project must get no hash. | Stricter. Liars used to excuse everything. |
+| *wrong_late_mark*, `audit --other-traffic`, `on_time` | A void epoch fails in a new network, a stranger is not excused, and a late entry is not on time. | Stricter. |
+| *result_without_quorum* | It looks for a hash. In Python and JavaScript an epoch with a quorum for under a quarter of its length may have hashes if most keys voted. | **Weaker,** as the new rule is. *minority_result* and *outage_unnoticed* judge those hashes, and many more. |
+| *void_without_cause*, now *withheld_without_cause* | It judges by the epoch itself, and load no longer excuses it as a timing. But one slow or refused request at one sound validator, at any time in the epoch, excuses all withholding. The audit also excuses a batch that is 3.6 s late, and Python's doctor lost its lie about slow agreements. | **Weaker than the rule needs.** That takes over f validators, counts waits only in the last call, and ignores slow agreements. |
+| The same, in the simulator | It is not judged under tight limits, since seed 1369 failed. | **Weaker.** That seed had a real overload, but the exception covers every such run. |
+
+### Copies, key folders and upgrades
+
+| test | change | verdict |
+|---|---|---|
+| `a_mesh_that_goes_back_to_its_backups…` and its twin, `a_network_that_is_restored_whole…`, `nor_if_the_log_has_been_down_since_their_backups` | The wait for the key folders is gone, all must say `recovering`, and the last must pass. | Restored, and stricter. |
+| Six tests of moved validators, in `eras/copies.rs` | Deleted. | Rightly: they demanded that a copy votes, which was [the bug](bugs/disks/restored-quorum-passes-for-intact.md). A move is now a restart, and is tested on real processes. |
+| The other tests there, and `nor_does_it_together_with_an_old_data_folder` | They mark a copy as a start does. | The same assertions. |
+| `a_network_that_is_moved_whole…` | It uses `tidemark move` with the log down, and tries five misuses. | Stricter, but **weaker** in one clause: it no longer cuts the power after the move. |
+| `a_log_says_that_it_is_a_copy_until…`, `a_log_that_has_lost_both_folders…`, the scenes `disk-full-*` | `vouch --moved` is gone. | As strict. |
+| `two_validators_that_once_started_without_their_disks…`, the scene `disks-found` | The disks are renamed away and back, and no longer copied. | As strict. They stand for a volume that was not mounted, and a copy is now a lost disk. |
+| `a_mesh_that_has_made_rivals…`, `replay_a_rescue_that_was_called_off`, `assert_fetching_makes_no_witness`, `backups_that_are_restored_after_a_handover…` | They delete the stamps after restoring. | As strict. The stamps would otherwise hide the guards that these test. |
+| `still_files`, in `operators/committee.rs` | It leaves out the stamp, which a running validator renews. | As strict. |
+| `disks/failing.rs` | More syncs and writes fail in turn. | As strict: the stamps add those. |
+| `a_copy_is_noticed_but_a_rename_or_a_new_mode_is_not` | Moved to `store/tests/store/stamp.rs`. | As strict. |
+| `a_full_file_keeps_what_the_log_needs_first…` | Replaced by three, in which a full file holds all that it is given. | It demanded [the bug](bugs/rescues/full-key-folder-settles-batches.md). Stricter about what is held. The file may pass its bound by the batches on their way. |
+| `history_is_scarce_while_a_keeper_is_not_ready…` | One keeper, or a silent validator, among pruners is scarce. | It demanded [the bug](bugs/operating/status-passes-with-one-copy.md). Stricter. |
+| `beside_the_earlier_rule…`, `the_earlier_rule_never_gives_up…`, `nor_does_one_during_a_switch_to_a_release_with_long_turns`, half of `with_no_fault_all_adopt…` | Deleted. | Rightly: they played upgrades from `30db6329`, which are refused. |
+| `without_a_quorum_it_goes_back…`, `liars_who_connect_in_the_new_format…`, `a_quorum_that_falters…` | They have short turns, and the last two switch in an odd epoch. | The same limits. A switch in an even epoch is not tested there. |
+| The schedules in `upgrade/rule/schedules.rs` | They keep a draw that has no use, so that their seeds stay the same. | As strict. With other draws, 5 of 12,000 schedules took about seven epochs where six are allowed. That is an open bug, and not a new one. |
+
+### Clients and gateways
+
+| test | change | verdict |
+|---|---|---|
+| `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early` | It must pass. | Stricter. |
+| `the_log_cannot_show_a_rescue_that_was_called_off` | It is expected to fail with `MaybeReplaced`, and not `Replaced`. | As strict: its body is the same. |
+| TypeScript's forged headers | An amendment is in force only from the epoch that its batch opens. | The old ones were unlike real headers, whose open epochs never change their terms. No assertion changed. |
+| The scene `revoke-again` | After `revoke NUMBER` is refused, it writes the line that the refusal names. | As strict. It still begins with the order that a stale registry would pass over. |
+| Every founding in the tests | It states `--compute-time 0s`. | The same genesis. |
+| `a_genuine_claim_of_another_epoch_is_in_doubt` | Now `a_genuine_claim_is_new_once_in_any_epoch_that_the_validator_takes`. | It demanded [the bug](bugs/gateways/late-votes-pass-for-waste.md). Stricter: both edges are tried. |
+| `the_validator_sees_few_requests_no_forgery_and_one_replay_of_each_bundle` | 100 replays may reach the validator in up to 99 requests, and no longer just once. | It demanded the cache that gave [a wrong receipt](bugs/gateways/acked-receipt-for-a-listed-vote.md). **Weaker:** the new bound holds if any two merge. The hostile test at a gateway bounds what replays cost. |
+| `hostile_clients_get_clear_errors…`, `tests/api` | They also run through gateways. | The same assertions. |
+
+### The promises
+
+| promise | change | verdict |
+|---|---|---|
+| 2, and the receipt's warning | The exception for void epochs is gone. So are those for liars' late votes, withheld acks, late outages, moves, and a full key folder. | Restored. What still breaks them is listed as a bug. |
+| D105 | It covers every outage and overload. An epoch with a quorum for under a quarter of its length may now give a hash, if most keys voted. | Stronger, but for that case. |
+| D106 | A quorum must have taken votes *without strain*. | **Weaker:** an overload, or receipts that are 1.5 s overdue in the last call, now costs close results. That is the price of D105. |
+| D73 | `verify` says `REPLACED` only once a batch proves the rescue, and until then that it cannot tell. | Later than before, so that it is never false. |
