@@ -16,7 +16,8 @@ won, and our wrong guesses.
 | [common-subset.md](common-subset.md) | "vote on each" against "pick one" |
 | [favourite.md](favourite.md) | who proposes the subset, and what liars can do about it |
 | [open-epochs.md](open-epochs.md) | a bounded backlog, gaps, and validators that forget |
-| [void-epochs.md](void-epochs.md) | no result for an epoch in which honest voters could not vote |
+| [void-epochs.md](void-epochs.md) | no result for an epoch in which honest voters could not vote. Largely superseded by the next |
+| [troubled-epochs.md](troubled-epochs.md) | withholding the results that missing votes could change, and the switch to that rule |
 | [liars-costs.md](liars-costs.md) | one allowance, one verdict and one fetcher, and gluts at the cutoff |
 | [timers.md](timers.md) | each crate's timers in one place |
 | [libraries.md](libraries.md) | what we did not write |
@@ -42,7 +43,8 @@ won, and our wrong guesses.
 | [readers-and-rescues.md](readers-and-rescues.md) | readers believe only what cannot be replaced |
 | [redeeming.md](redeeming.md) | a receipt stays redeemable after a rescue |
 | [what-cannot-be-known.md](what-cannot-be-known.md) | which losses after more than f faults no program can prevent |
-| [copies.md](copies.md) | how a restored folder knows that it is a copy |
+| [copies.md](copies.md) | the first design for copies, which lost |
+| [moves.md](moves.md) | why a move is explicit, and any other copy is a lost disk |
 | [quorum.md](quorum.md) | one rule for whether there is a quorum |
 | [spare-handovers.md](spare-handovers.md) | what the anchor log keeps apart from its data |
 
@@ -57,6 +59,7 @@ won, and our wrong guesses.
 | [review-of-admission.md](review-of-admission.md) | what a hostile review of admission and bundles found |
 | [voting-first.md](voting-first.md) | voting before the API, when the processor is full |
 | [unread-overload.md](unread-overload.md) | an overload that the API cannot even read |
+| [signs-of-strain.md](signs-of-strain.md) | how an overload is noticed, and whom a validator believes |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1. The budget has since gone |
 | [spreading.md](spreading.md) | clients that spread, and share what they learn |
 | [one-rule.md](one-rule.md) | one rule of failover in the client, in place of the budget and the survey |
@@ -65,6 +68,7 @@ won, and our wrong guesses.
 | [storms.md](storms.md) | a server in a storm of calls: the order of handshakes and evictions, and vouchers for gateways |
 | [client-packets.md](client-packets.md) | every packet of a lone client's epoch, and why a receipt does not fit one |
 | [gateways.md](gateways.md) | a keyless front that the validator need not know of or trust |
+| [gateway-limits.md](gateway-limits.md) | when a gateway gives its validator up, where clients wait, and whose credit pays |
 | [serving.md](serving.md) | what a lone client costs a server: wake-ups, slots, handshakes and a small certificate |
 | [uplink.md](uplink.md) | one order for the uplink, with no stated rate |
 | [slowest-of-seventeen.md](slowest-of-seventeen.md) | why eight failures slowed a wave and lost votes |
@@ -116,6 +120,7 @@ won, and our wrong guesses.
 | [building-on-it.md](building-on-it.md) | a new user's trial, and each client's times |
 | [operators-trial.md](operators-trial.md) | a new operator's trial of every drill, from the guides alone |
 | [time-to-compute.md](time-to-compute.md) | giving snapshotters time between a block and its cutoff |
+| [holding-votes.md](holding-votes.md) | by whose clock a held vote leaves, and when it is looked up and signed |
 | [starting.md](starting.md) | how clients start in a large network, on a slow link or behind a proxy |
 | [light-start.md](light-start.md) | starting from a summary of the genesis |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
@@ -143,6 +148,7 @@ won, and our wrong guesses.
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side |
 | [changed-tests.md](changed-tests.md) | each test that changed with a fix, and whether it is as strict |
 | [outside-checks.md](outside-checks.md) | earlier checks from outside, with their failures and void runs |
+| [full-turnout.md](full-turnout.md) | holding each result to all the votes that were sent |
 | [contradictions.md](contradictions.md) | where two documents disagreed, and which stands |
 | [links.md](links.md) | delays, cuts and processes without root |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
@@ -160,47 +166,91 @@ won, and our wrong guesses.
 
 [The README](../README.md#known-issues), [the known issues](../docs/known-issues.md) and [the fault model's limits](../docs/promises.md#what-is-not-promised) say what each means for a user. An *expected failure* is a test that CI runs, and that passes only while the bug shows.
 A fix was *tried* if one was built and fell short. After a *partial* one, the rest was not tried. Where *none is possible*, the page gives the argument.
+Some pages say "fixed" of the bug that they are about, and name what is left. A row with no link has no page yet.
 
 ### Lost data and wrong answers, with at most 8 faulty validators
 
-None is known.
+No lost receipt or second batch is known.
+
+| bug | a fix | expected failure |
+|---|---|---|
+| [While an honest validator is down, liars' votes from after the cutoff count](troubled-epochs.md#votes-that-liars-backdate) | partial | `nor_does_one_for_which_they_hold_them_open_for_less`, `nor_one_that_only_their_delayed_digests_list` |
+| [A troubled epoch can give a hash in an exact tie, or if the loss follows the hash](troubled-epochs.md#the-margin) | tried | none, since it is a matter of odds |
+| [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md) | partial | none |
+| [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `tests/known/run lost-record-cancels-a-vote` |
+| [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
+| [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 
 ### Lost data and wrong answers, after more than 8 have failed
 
-These are [the limits of the fault model](../docs/promises.md#what-is-not-promised). *The last resort* is a rescue that gives up batches of which no signer has a copy, even in its key folder.
+Most of these are [the limits of the fault model](../docs/promises.md#what-is-not-promised). *The last resort* is a rescue that gives up batches of which no signer has a copy, even in its key folder.
 
 | bug | a fix | expected failure |
 |---|---|---|
 | [A rescue replaces a last batch that no honest signer held](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | the rest is fixed | `and_a_last_batch_that_was_final_only_there` |
+| [The last resort replaces final and even settled batches, and loses their receipts](held-batches.md) | partial | the outside scenes that must fail |
+| [After the last resort, replaced batches were served for 4.9 s, where 3 are allowed](outside-checks.md) | not tried | none |
+| [After a rescue, a receipted vote is never listed unless its disk returns or its receipt is posted](redeeming.md) | partial | none |
+| [New disks never redeem a receipt if no validator keeps the batches since the rescue](bugs/rescues/new-disks-never-redeem.md) | the rest is fixed | `and_even_if_none_does` |
+| [With short epochs, a slow disk that starts with the rest of a rescue misses its receipts' deadline](bugs/rescues/slow-starter-loses-its-receipts.md) | partial | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
+| [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | `votes_that_were_saved_under_swapped_numbers_get_their_receipts` |
+| [A batch's entries are lost if every holder deletes them or loses its disk](bugs/rescues/entries-need-a-recipe.md) | not tried | none |
 | [The last resort undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | the rest is fixed | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left` |
 | [After the last resort, a receipted vote is lost if its bundle names a project that was undone](bugs/rescues/orphan-is-lost-with-its-bundle.md) | the rest is fixed | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
 | [A committee that the last resort has replaced gives void receipts until it hears of that](bugs/rescues/replaced-committee-gives-void-receipts.md) | the rest is fixed | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
 | [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | tried | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |
 | [A liar can pass off a settled batch that the last resort replaced](bugs/rescues/liar-passes-off-a-replaced-batch.md) | the rest is fixed | `nor_one_that_the_last_resort_replaced_although_it_was_settled` |
 | [The contract keeps a batch that the last resort gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
-| [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | only block snapshots remain | `block_snapshots_make_no_rival_…` |
-| [A move and a restore look alike](copies.md) | none is possible | `a_moved_validator_completes_a_bare_quorum_without_the_log`, `nor_if_the_log_has_been_down_since_their_backups` |
+| [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | block snapshots, and backups with no stamps, remain | `block_snapshots_make_no_rival_although_the_log_is_down` |
+| [A backup that is written back into the same files passes for the original, if it is under an epoch old](bugs/disks/backup-written-back-within-an-epoch.md) | not tried | `so_does_a_backup_that_is_written_into_the_same_files` |
+| [An old copy of the spare handovers, or a fresh `new-network`, puts the founders back in office at the log](copies.md) | not tried | none |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | only block snapshots remain | `nor_does_a_block_snapshot_of_both_folders` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
 | [A quorum of retired keys can forge its own era, for a reader who is offline or has heard of no handover](bugs/handovers/retired-keys-forge-their-era.md) | the rest is fixed | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
 | [A retired committee's keys can plant forgeries in a log that has heard of no handover](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `nor_do_they_in_a_log_that_has_heard_of_no_handover` |
 | [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible | "retired shares cannot name another successor before their handover is posted" |
 
+### Security holes
+
+| bug | a fix | expected failure |
+|---|---|---|
+| [A flood of the peer port drops peers' packets](bugs/bounds/flood-of-the-peer-port.md) | not tried | `strangers_packets_leave_room_for_a_peers` |
+| [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
+| [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
+| [Connections' memory is bounded only as counted](serving.md) | partial | none |
+| [A server that cannot accept calls as fast as they come closes them all, and the anchor log gives validators no standing](storms.md) | partial | none |
+| [A forger can push every honest vote off the standby](one-queue.md) | not tried | none |
+| [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
+| [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
+| [A flood from many addresses can delay a newcomer's introduction](bugs/bounds/newcomers-wait-behind-strangers.md) | not tried | `nor_does_a_newcomer_wait_behind_strangers` |
+| [On a slow validator, a burst of forgeries gets honest requests refused](bugs/load/forgeries-pass-for-a-queue.md) | not tried | `nor_do_they_keep_out_a_request_meanwhile` |
+| [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
+| [The name `tidemark-mesh` is not reserved on PyPI](bugs/clients/python-name-is-a-strangers.md) | it needs a person | none |
+| [A withdrawn gateway key passes for its validator for two more days](gateways.md) | not tried | none |
+| [A validator's own log was not checked for escape codes in names](bugs/operating/name-steers-the-terminal.md) | not tried | none |
+
 ### Halts and hangs
 
 | bug | a fix | expected failure |
 |---|---|---|
+| [Slow agreements starve most epochs](void-epochs.md) | partial | none |
+| [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
+| [On very thin links, a storm of copies can last for ever](bugs/load/overload-on-thin-links-collapses.md) | partial | none |
+| [A peer's path that blocks UDP, or is too narrow, is never healed](paths.md) | partial | none |
+| [The mesh pauses if over f key folders fill while the log is down](bugs/rescues/full-key-folder-settles-batches.md) | it is the price of a fix | none |
+| [An upgrade that completes without its absentees halts if liars then leave](troubled-epochs.md#the-switch) | it is the price of a fix | none |
+| [In an outage during an upgrade, liars can have a new disk send a digest that the rest ignore](troubled-epochs.md#the-switch) | not tried | `a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore` |
+| [After many faults in an upgrade, 5 of 12,000 drawn schedules take seven epochs to regain a quorum, and not six](changed-tests.md#since-428e5a6f) | not tried | none |
 | [Liars can leave a few validators in the new format after an upgrade has gone back](bugs/operating/liars-strand-a-few-upgraders.md) | not tried | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` |
-| [`30db6329` can give an upgrade up just after another validator has completed it](bugs/operating/old-rule-gives-up.md) | none is possible | `the_earlier_rule_never_gives_up_after_an_adoption` |
-| [SIGHUP at the instant of a switch from or to `30db6329` kills a validator](bugs/operating/sighup-during-a-switch.md) | partial | `nor_does_one_during_a_switch_to_a_release_with_long_turns` |
 | [After a slow check, a validator left a program that had begun to work again](bugs/operating/slow-check-leaves-a-working-program.md) | tried | `it_decides_again_after_a_slow_check_and_does_not_repeat_that` |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
 | [One unreadable sector can keep a server from starting, if it is among the amendments, the handovers, or the log's records of rivals and rescues](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_among_the_handovers_stops_no_start` |
+| [The anchor log does not start if its only batch is damaged, or it can read none of its last 32](bugs/disks/unreadable-sector-stops-the-start.md) | not tried | none |
+| One flipped bit in `LABEL` keeps any server from starting | not tried | none |
+| A newcomer that loses its data folder stays `recovering`, since only a seat can sit out | not tried | none |
+| A disk that is replaced just before a handover sits out in both eras | not tried | none |
 | [A new disk that starts during a failed upgrade can take just over five epochs to vote](bugs/history/new-disk-takes-over-five-epochs.md) | partial | none |
-| [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
-| [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
-| [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
 | [Gaps go on after a long spell of slow agreements has ended](bugs/stalls/gaps-outlast-a-slow-spell.md) | not tried | `votes_count_soon_after_a_long_spell_of_slow_agreements_has_ended` |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
 | [On slow links or with long leads, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
@@ -208,30 +258,47 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
 | [A change of committee that only some validators hold back keeps out another](bugs/handovers/half-held-change-still-blocks.md) | not tried | `a_change_of_committee_that_only_some_withhold_keeps_out_no_other` |
+| [If a header is lost everywhere, an emptied log never anchors again](bugs/history/emptied-log-never-resumes.md) | partial | none |
+| [So it is if an amendment's signature is lost everywhere](bugs/registry/unsigned-amendment-strands-the-log.md) | partial | none |
+| [On a starved machine, most rescues miss the two epochs for resuming](bugs/tests/rescue-check-measures-its-neighbours.md) | not tried | none |
+| [In a large crowd, a liar or one passing refusal holds an outcome for 18 s, and the log's turn takes minutes](patient-outcomes.md) | not tried | none |
+| [`verify --wait` never ends without the log, nor `submit --wait` while the log is cut off from the validators](bugs/clients/verify-wait-skips-the-log.md) | not tried | none |
+| Validators that restart in an outage without the log call no old batch settled | not tried | none |
+| [A reader who knows one URL can be denied all service](bugs/rescues/named-log-tells-of-a-called-off-rescue.md) | partial | none |
+| [A light client cannot start while fewer than f + 1 validators answer](light-start.md) | not tried | none |
+| [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
+| [Over plain HTTP, two tabs can use up a browser's connections to a server](bugs/clients/followers-block-a-pages-reads.md) | partial | "two tabs leave one of a server's six connections free" |
+| [A new client's first `fate` or `wait` waits for founders who have left](bugs/clients/new-fleet-waits-out-the-founders.md) | partial | `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly` |
 
 ### Timely votes that do not count
 
 | bug | a fix | expected failure |
 |---|---|---|
 | [When 8 fail under a crowd that is too large, handshakes fill the processors](where-the-time-goes.md) | partial | none, since it takes many machines |
+| [In an outage a crowd calls without end, and three more epochs are spoilt](one-handshake.md) | not tried | none, since it takes many machines |
+| [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
+| [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
+| [While an upgrade can be taken back, a void epoch calls timely votes late](troubled-epochs.md#the-switch) | the rest is fixed | pinned by `an_outages_epoch_is_void_while_more_than_f_can_go_back` |
+| [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
+| [Whoever holds enough registered keys can push honest votes out](bugs/load/many-keys-crowd-out-votes.md) | partial | none |
+| [A fleet or a library learns of a revoked key only when it sends the vote](bugs/clients/held-vote-fails-late.md) | partial | none |
+| Within 2 s of a handover, TypeScript chooses the committee by its clock, and not by the vote's epoch | fixed in the other clients | none |
+| [At a gateway, one vote that waits for another lane holds up all that were merged with it](gateways.md) | not tried | none |
+| A vote that is refused just before its epoch begins is not kept on standby | not tried | none |
+| One validator down and one link cut pass for an overload, so refused votes are not kept | not tried | none |
 | [A bare quorum that returns beside frozen validators counts 97% of a herd](one-queue.md) | not tried | none |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | none |
 | [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
 | [Votes for the epochs that a rescue reopens are late](bugs/rescues/votes-for-reopened-epochs-are-late.md) | not tried | `a_vote_for_an_epoch_that_a_rescue_has_reopened_is_on_time` |
-| [With short epochs, a slow disk that starts with the rest of a rescue misses its receipts' deadline](bugs/rescues/slow-starter-loses-its-receipts.md) | partial | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
-| [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
 | [An overload leaves more in flight at the cutoff than the gate did](bugs/load/overload-queues-at-the-cutoff.md) | not tried | `in_an_overload_little_is_left_queueing_at_the_cutoff`, `it_is_gone_although_cutoffs_pass_meanwhile` |
 | [On thin links and a busy machine, receipts come long after their wait](bugs/load/thin-links-delay-receipts.md) | partial | none |
 | [After an outage or a start, a slow mesh opens an epoch too late for its votes](bugs/load/epoch-opens-too-late.md) | tried | `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted` |
 | [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | partial | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
 | [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |
-| [On a slow validator, a burst of forgeries gets honest requests refused](bugs/load/forgeries-pass-for-a-queue.md) | not tried | `nor_do_they_keep_out_a_request_meanwhile` |
 | [At ten times the size, liars with long tails delay a batch by seconds](bugs/load/gluts-outgrow-the-uplink.md) | not tried | `liars_that_have_earned_long_tails_keep_the_lag_under_three_seconds_on_half_the_uplink` |
 | [After an outage, a key's timely vote is refused if its late ones use its allowance at every live validator at once](bugs/load/late-votes-fill-every-lane.md) | partial | `so_do_those_that_go_to_them_all_at_once` |
-| [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | `votes_that_were_saved_under_swapped_numbers_get_their_receipts` |
 | [A client's first vote can be late on a slow link, if it starts from the whole genesis](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
-| [A vote that is signed by mistake for an epoch two ahead bars the true one](bugs/clients/early-vote-bars-its-epoch.md) | tried | `a_vote_two_epochs_ahead_of_a_true_clock_is_too_early` |
 
 ### The rest
 
@@ -239,23 +306,26 @@ These are [the limits of the fault model](../docs/promises.md#what-is-not-promis
 |---|---|---|
 | [On a starved machine, a refusal for want of a quorum is late](../tests/outside/RESULTS.md) | not tried | none, since it takes a starved machine |
 | [Receipts take longer in an overload of the processors than they did](one-queue.md) | tried | none, since it is a matter of speed |
-| [A restored validator that has no record of a later batch says `starting`](changed-tests.md) | not tried | pinned by `so_can_one_in_which_a_key_folder_has_recorded_no_batch_since_the_backup` |
-| [A flood of the peer port drops peers' packets](bugs/bounds/flood-of-the-peer-port.md) | not tried | `strangers_packets_leave_room_for_a_peers` |
-| [A flood from many addresses can delay a newcomer's introduction](bugs/bounds/newcomers-wait-behind-strangers.md) | not tried | `nor_does_a_newcomer_wait_behind_strangers` |
-| [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
-| [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
+| [Seventeen outside runs broke a promise of time, and passed when played again](outside-checks.md) | the cause is unknown | none |
+| [`/readyz` says 200 for 3 s while acks are withheld, and a hung disk holds a request for 15 s](quorum.md) | partial | none |
+| [After a long freeze, validators say `busy` for 0.3 s under no load](bugs/load/a-thaw-passes-for-an-overload.md) | partial | none |
+| [Readers are not held back on a thin or dropping uplink, at remote gateways, at observers or at the log](uplink.md) | partial | none |
+| [A lying favourite makes single epochs take over 3 s](bugs/load/lying-favourite-slows-an-epoch.md) | not tried | none |
+| [Liars' forks cost 6 s and 190 MB once a day](bugs/load/forks-cost-memory-once-a-day.md) | not tried | none |
+| [An honest peer that reads very many small messages slowly loses its link](bugs/bounds/liars-link-pins-gigabytes.md) | not tried | none |
+| [At a full server, followers take the places of idle voters](bugs/bounds/followers-evict-voters.md) | not tried | `followers_do_not_take_the_places_of_voters_at_a_full_server` |
+| [Browsers and Node.js do not leave the address of a gateway that has lost its validator](bugs/gateways/clients-stay-with-a-cut-off-gateway.md) | fixed in the other clients | none |
+| [`score` over a rescue reads every batch up to the present](redeeming.md) | not tried | none |
+| In large runs, offers to the anchor log time out | the cause is unknown | none |
+| Once an amendment has given a founder's address, its URL in `mesh.json` is ignored | not tried | none |
+| `gateways` below `[peers]`, and `--limit compute_ms`, are refused with a misleading reason | not tried | none |
+| `genesis --summary /dev/stdout` prints nothing, and as root replaces the link | not tried | none |
 | [A full server can end an address's only stream](bugs/bounds/a-full-server-refuses-followers.md) | tried | `an_address_keeps_its_only_stream_however_long_the_server_is_full` |
-| [Over plain HTTP, two tabs can use up a browser's connections to a server](bugs/clients/followers-block-a-pages-reads.md) | partial | "two tabs leave one of a server's six connections free" |
-| [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
-| [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [A later name cannot be looked up while every server is down](bugs/clients/no-names-without-servers.md) | none is possible | `a_new_client_finds_a_later_name_while_every_server_refuses` |
 | [A restarted validator, or a newcomer, knows of no submitter's debt](bugs/bounds/restart-forgives-debts.md) | not tried | `nor_does_a_restart` |
 | [When every link is slow, each submission is sent round several times](bugs/load/slow-links-multiply-copies.md) | tried | `when_every_link_is_slow_each_submission_is_still_sent_round_about_once` |
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
-| [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
-| [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
-| [A new client's first `fate` or `wait` waits for founders who have left](bugs/clients/new-fleet-waits-out-the-founders.md) | partial | `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly` |
 | [A fleet of over 256 keys downloads 4 GB a day once its store is full](bugs/clients/full-fleet-downloads-every-batch.md) | partial | none |
 | [A Python fleet that is closed straight after each vote may never delete old ones](bugs/clients/short-runs-never-tidy.md) | partial | none |
 
@@ -267,6 +337,8 @@ No [unconfirmed report](bugs/unconfirmed.md) is left.
 
 Each has a page in the folder of its cause. [The earliest](bugs/early.md) share one page.
 
+- [A result came from only some of the votes](bugs/counting)
+- [A gateway differed from its validator](bugs/gateways)
 - [A server answered from what it last knew](bugs/freshness)
 - [A rescue lost, repeated or revived something](bugs/rescues)
 - [A disk was old, damaged or failing](bugs/disks)
