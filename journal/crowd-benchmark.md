@@ -228,7 +228,7 @@ What is the largest crowd that holds on new seeds, does memory stay level, and d
 
 ### The figures
 
-[performance.md](../docs/performance.md#a-crowd-of-lone-clients) has the table. No audit of the ten runs found a broken promise. **300,000 held on four seeds, and 350,000 on two of three.** We tried no size between them, or between 350,000 and 400,000.
+[The table](#each-run-behind-the-published-figures) is below. No audit of the ten runs found a broken promise. **300,000 held on four seeds, and 350,000 on two of three.** We tried no size between them, or between 350,000 and 400,000.
 
 | 8 frozen, 2 gateways | seed | third crest, s into its epoch | counted in that epoch | calls a client in epochs 1 to 5 |
 |---|---|---|---|---|
@@ -257,3 +257,25 @@ We ran two crowds on one 32-core machine, with the third trial's program, while 
 |---|---|---|---|
 | `--rtt data/world-rtt.csv` | 14.8 s | 21.8 | 34% |
 | `--validators 7 --scale 2.8 --gateways 2 --uplink-mbit 200` | 17.5 s | 10.2 | 49% |
+
+## Each run behind the published figures
+
+[The results](../docs/performance.md#a-crowd-of-lone-clients) give ranges over these runs of `3da8b220`.
+
+| clients | seed | counted | receipt p99 | outcome p99 | worst lag | kB sent for a client and epoch | MB, with gateways |
+|---|---|---|---|---|---|---|---|
+| *8 frozen: the aims* | | (99.9%) | (6,000) | | (2,000) | (6) | (4,000) |
+| 300,000 | 91 | 99.99% | **6,747** | 4,289 | **2,014** | **6.5** | 1,493 |
+| | 92 | all | 5,640 | 3,977 | **2,383** | **6.5** | 1,373 |
+| | 93 | 99.998% | 5,918 | 6,155 | **3,200** | **6.7** | 1,476 |
+| for 25 epochs | 94 | all | 5,559 | 4,415 | 1,786 | **6.2** | 1,781 |
+| 350,000 | 91 | all | **6,758** | 5,971 | **2,303** | **7.2** | 1,938 |
+| | 92 | **99.40%** | **6,823** | 5,083 | **2,067** | **7.1** | 1,780 |
+| | 93 | all | 5,821 | 4,190 | 1,832 | **6.9** | 1,689 |
+| 400,000 | 91 | **97.5%** | **10,188** | 11,832 | **3,716** | **7.2** | 2,226 |
+| *None down: the aims* | | (99.99%) | (2,000) | (3,000) | (1,000) | (5.5) | (4,000) |
+| 400,000 | 91 | all | **5,368** | **3,241** | **1,832** | **7.6** | 1,593 |
+
+In two runs the load was up to 134 ms late at the p99, in the first epoch only: 350,000 with seed 93, and 400,000 with none down.
+Over the 25 epochs, a validator's two gateways together grew from 960 to 1,250 MB. [gateway-limits.md](gateway-limits.md) has the cause.
+The results' other tables are of `28c2648f`, and the runs on older processors are of `428e5a6f`.
