@@ -2,7 +2,8 @@
 
 Each key folder is on a disk of 72 KiB, and the anchor log goes down. The validators must stop before they
 make a batch that their key folders lack, say why, and go on by themselves once the log is back. They are
-restarted meanwhile, and must not take that for room. With --control each disk has 20 MiB, and nothing may stop.
+restarted meanwhile, and must not take that for room. One also loses its data folder.
+With --control each disk has 20 MiB, and nothing may stop.
 """
 
 import glob
@@ -69,7 +70,10 @@ def play() -> tuple[bool, str]:
     if len(holders) < 3:
         return True, f"epoch {settled} has a successor, and only the key folders {holders} hold it"
     m.say("with no room:", [i for i in ALL if m.has_no_room(i)])
-    m.start("anchor")
+    lost = next(i for i in ALL if i != shown)
+    m.kill(lost)
+    m.wipe(lost)
+    m.start(lost, "anchor")
     resumes = m.all_ready(ALL, 120) and m.within(60, lambda: m.vote(0))
     return not resumes, f"with the log back, the validators are {[m.state(i) for i in ALL]}"
 

@@ -9,6 +9,7 @@ The data folders alone were then lost, and the rescue replaced those batches.
 
 **Fix.** Every batch that the protocol hands over is copied. When the file takes as much of its disk as it leaves free, the shell tells the protocol, which then neither votes nor fetches later batches.
 The validator is `behind`, and its log, its status, `/readyz` and the alert `TidemarkSeatUntaken` give the cause. It goes on by itself once the log has taken its batches, or the disk has room.
+The first version swept only what the archive had seen anchored. A new disk beside a full key folder fetches nothing, so it would have waited for ever. A full file now goes by the log's last header too.
 The fixed bound of 1 GiB is gone. [The design](../../held-batches.md#the-bound) has the other options.
 
 **Tests.** `tests/known/full-key-folder-settles-batches.py`, on real processes with small disks. `a_validator_with_no_room_beside_its_key_neither_signs_nor_takes_batches_until_it_has_some`,

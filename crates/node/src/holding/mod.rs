@@ -39,6 +39,9 @@ pub struct Holding {
     /// The epochs whose batches may be neither anchored nor in the copy, in order.
     lacking: Vec<Range<u64>>,
     has_room: bool,
+    /// How far the anchor log has shown the protocol that it is. The archive knows that only of its own
+    /// batches, and a new disk gets none while the copy is full.
+    pub anchored_before: Epoch,
     /// Whether the last try to copy older batches found no room for them.
     leaves_some_out: bool,
     /// When the copy was last tidied, and where the archive ended then.
@@ -57,6 +60,7 @@ impl Holding {
             held,
             lacking: before(history.next()),
             has_room: false,
+            anchored_before: Epoch(0),
             leaves_some_out: false,
             tidied: (Instant::now(), history.next()),
         };
@@ -117,8 +121,13 @@ impl Holding {
         self.tidied = (Instant::now(), next);
         self.notice_another_writer(history)?;
         let is_due = earlier.0 / SWEEP_EPOCHS != next.0 / SWEEP_EPOCHS;
-        if is_due || self.leaves_some_out || self.held.is_full()? {
-            let last = Deposit::last_anchored(&history.genesis(), history.anchored_before());
+        let is_full = self.held.is_full()?;
+        if is_due || self.leaves_some_out || is_full {
+            let anchored_before = match is_full {
+                true => self.anchored_before.max(history.anchored_before()),
+                false => history.anchored_before(),
+            };
+            let last = Deposit::last_anchored(&history.genesis(), anchored_before);
             if !self.held.sweep(last)? {
                 self.lacking = before(history.next());
             }

@@ -230,6 +230,20 @@ fn a_full_file_holds_all_that_it_is_given_and_has_room_again_once_that_is_anchor
 }
 
 #[test]
+fn a_full_file_beside_a_new_disk_has_room_again_once_the_log_has_its_batches() {
+    let (lost, new) = (Folders::with_chain_of(100), Folders::with_chain_of(0));
+    lost.finalize(&mut lost.open(u64::MAX), 0..100);
+    fs::copy(&lost.path, &new.path).unwrap();
+    let holding = &mut new.open(lost.file().len());
+    assert!(!holding.has_room);
+    holding.anchored_before = Epoch(98);
+    holding.tidy(&new.history).unwrap();
+    assert!(holding.has_room);
+    fs::copy(&new.path, &lost.path).unwrap();
+    assert_eq!(lost.held(), [98, 99]);
+}
+
+#[test]
 fn a_start_on_a_full_disk_has_no_room_until_the_last_batch_is_held() {
     let folders = Folders::with_chain_of(10);
     folders.history.append(&folders.chain).unwrap();

@@ -80,6 +80,11 @@ impl Follower {
         self.sources.scarce(era, false).end
     }
 
+    /// The first epoch that the anchor log lacked when it last answered.
+    pub fn anchored_before(&self) -> Epoch {
+        self.anchored.unwrap_or_default()
+    }
+
     /// The archive may delete the batches before this epoch.
     pub fn keep_from(&self) -> Epoch {
         self.keep_from

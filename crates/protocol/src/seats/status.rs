@@ -45,6 +45,8 @@ pub struct ProcessStatus {
     pub keep_from: Epoch,
     /// The history is complete without the batches before this epoch.
     pub kept_from: Epoch,
+    /// The anchor log has shown that it holds the batches before this epoch, although the archive may not.
+    pub anchored_before: Epoch,
     /// Whether it has learned of a rescue. It then does nothing more, since it may hold batches and
     /// eras that the rescue replaced. The shell must start it afresh, and at each start must cut the
     /// archive where [`tidemark_types::Genesis::replaced_from`] says.
@@ -115,6 +117,7 @@ impl<M: Machine> Seats<M> {
             obstacle: self.obstacle.or(no_room),
             keep_from: self.follower.keep_from(),
             kept_from: self.follower.kept_from(),
+            anchored_before: self.follower.anchored_before(),
             must_restart: self.must_restart,
         }
     }
