@@ -35,7 +35,9 @@ pub enum Record {
     InEra(u64, Box<Record>),
     /// Something that limits how many forks peers can have us store in an epoch.
     ForkNote(Epoch, Box<ForkNote>),
-    /// Only `validator 6` wrote this, and it is ignored.
+    /// Whether this validator took an epoch's votes for a quarter of it. Only the last release reads the
+    /// answer, and takes an epoch with parcels but no such record for attended. So we write `false` while
+    /// we are [on trial](crate::Tuning::is_on_trial).
     Attendance(Epoch, bool),
 }
 

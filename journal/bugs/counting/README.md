@@ -17,3 +17,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After a sleep of under a second, a vote that was over 1 s late counted](short-sleep-takes-an-overdue-vote.md) | the simulator |
 | [Every audit passed a minority's hash](audit-passes-a-minoritys-hash.md) | a run on separate machines |
 | [`audit --other-traffic` passed a batch that lists a stranger](other-traffic-excuses-strangers.md) | a review |
+| [A stopped epoch gave early dissenters the result, if most keys had voted](early-votes-pass-for-a-sample.md) | an independent test of troubled epochs, before their release |
+| [A mesh that went back from an upgrade counted an outage's epoch](going-back-forgets-an-outage.md) | an independent test of troubled epochs, before their release |
+| [One validator completed a long trial alone, and the rest went back without it for good](lone-validator-ends-its-trial.md) | an independent test of troubled epochs, before their release |

@@ -12,6 +12,8 @@
 //! away. So it also settles once it has worked for [long](LONGEST_TRIAL), or more than f peers have. Nobody can
 //! have given up then, but a member that cannot run it counts among the faulty until it can.
 
+use tidemark_types::Epoch;
+
 use super::contact::{Contact, MEETING_MS};
 use super::plan::{Findings, LONG_TURN, Plan, Program, Programs, Release, Side, Stage};
 
@@ -117,7 +119,12 @@ impl Trial<'_> {
     fn findings(&self) -> Findings {
         let Findings { in_use, retry_at } = self.plan.findings;
         let may_be_adopted = match self.side {
-            Side::Next => self.contact.batches_with_all(self.plan.epoch) > 0,
+            // Each member times its long trial from its own start, so another may end before ours.
+            Side::Next => {
+                let soonest = self.plan.epoch.0 + LONGEST_TRIAL - SETTLING;
+                self.contact.batches_with_all(self.plan.epoch) > 0
+                    || self.contact.batches_with_quorum(Epoch(soonest)) > 0
+            }
             Side::Current => self.programs.are_alike() && self.has_made_batch(),
         };
         Findings {

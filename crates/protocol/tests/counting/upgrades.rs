@@ -39,6 +39,24 @@ fn an_overdue_vote_is_late_on_trial_too_and_the_upgrade_can_still_be_taken_back(
     assert!((0..4).all(|it| !has_used_new_rules(&mesh, it)));
 }
 
+/// The earlier release would take an epoch that has parcels and no such record for attended.
+#[test]
+fn a_validator_on_trial_says_once_of_each_epoch_that_it_has_not_attended_it() {
+    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+    insist_after_an_outage(&mut mesh);
+    mesh.start(0..4);
+    mesh.run_to(10, 0);
+    for host in &mesh.hosts {
+        let written = Vec::from_iter(host.data.wal.iter().filter_map(|it| match it {
+            Record::Attendance(epoch, false) => Some(*epoch),
+            _ => None,
+        }));
+        assert!(written.is_sorted_by(|a, b| a < b));
+        let mut lanes = host.data.wal.iter().filter_map(Record::lane);
+        assert!(lanes.all(|(epoch, _)| written.contains(&epoch)));
+    }
+}
+
 #[test]
 fn an_outages_epoch_is_void_while_more_than_f_can_go_back() {
     for settled in [0..0, 0..1] {

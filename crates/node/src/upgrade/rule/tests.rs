@@ -307,6 +307,17 @@ fn batches_keep_it_although_its_quorum_falters_at_each() {
     );
 }
 
+/// It restarted during the trial, so a peer that did not may have settled.
+#[test]
+fn one_that_goes_back_late_in_a_long_trial_tries_the_next_program_again() {
+    for (last, retries) in [(50, false), (59, true)] {
+        let mut programs = ready();
+        let sees = |ms| (ms < last * EPOCH + 1000).then_some((Quorum, ms / EPOCH));
+        assert_eq!(run(&mut programs, new(), 40 * EPOCH, sees), None);
+        assert_eq!(programs.next.unwrap().findings.retry_at.is_some(), retries);
+    }
+}
+
 #[test]
 fn the_next_program_settles_at_once_if_more_than_f_peers_have() {
     let mut contact = Contact::new(false, SWITCH);
