@@ -33,7 +33,7 @@ pub fn summary(accounts: &[&[EpochSummary]], faults: usize) -> Vec<String> {
         "Epochs {} to {} listed {entries} votes, {late} of them late, and gave {results} results, {split} of them no-consensus.",
         first.epoch, last.epoch
     )];
-    if let troubled @ 1.. = sum(|it| it.troubled.into()) {
+    if let troubled @ 1.. = sum(|it| (it.troubled && it.totals.no_consensus > 0).into()) {
         lines.push(format!(
             "WARNING: {troubled} of those epochs may have lost votes, so some of the no-consensus results may be \
              withheld. See TidemarkEpochsTroubled in docs/operators.md."
@@ -76,6 +76,12 @@ mod tests {
     fn troubled_epochs_are_warned_of_unless_only_a_liar_names_them() {
         let (calm, mut troubled) = (account(0..5, 0), account(0..5, 0));
         troubled[3].troubled = true;
+        assert_eq!(
+            summary(&[&troubled, &troubled], 1).len(),
+            1,
+            "it withheld nothing"
+        );
+        troubled[3].totals.no_consensus = 1;
         let said = summary(&[&calm, &troubled, &troubled], 1);
         assert!(said[1].starts_with("WARNING: 1 of those epochs may have lost votes"));
         assert_eq!(summary(&[&troubled, &calm, &calm], 1).len(), 1);

@@ -266,7 +266,9 @@ async fn the_rust_clients_example_gets_a_receipt_and_learns_its_fate() {
     let network = Network::founded();
     let (folder, _processes) = (&network.outsider.folder, network.start());
     let (mesh, key) = (folder.join("mesh.json"), folder.join("0.key"));
-    let fate = crate::example::snapshot(&mesh, &key, std::time::SystemTime::now(), b"my snapshot")
+    // The mesh may have started too late in the present epoch for that to have results.
+    let next_epoch = std::time::SystemTime::now() + std::time::Duration::from_secs(2);
+    let fate = crate::example::snapshot(&mesh, &key, next_epoch, b"my snapshot")
         .await
         .unwrap();
     // It is late if the epoch happened to end just then.
