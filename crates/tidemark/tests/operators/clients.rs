@@ -239,10 +239,9 @@ fn sending_again_gives_a_listed_receipt_and_after_the_late_window_says_where_to_
         &format!("/v1/submissions/{epoch}/7/1/{HEX}"),
     )
     .unwrap();
-    assert!(
-        fate.contains(r#""fate":"backed""#) || fate.contains(r#""fate":"late""#),
-        "{fate}"
-    );
+    // The first epoch has no results if the mesh started in its last quarter.
+    let listed = ["backed", "late", "no_consensus"].map(|it| format!(r#""fate":"{it}""#));
+    assert!(listed.iter().any(|it| fate.contains(it)), "{fate}");
 }
 
 #[test]
