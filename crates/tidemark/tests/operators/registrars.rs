@@ -138,8 +138,11 @@ fn two_holders_see_and_sign_a_change_and_nothing_less_is_taken() {
 fn a_draft_that_is_submitted_again_is_awaited_until_no_rescue_can_undo_it() {
     let root = tempfile::tempdir().unwrap();
     let ([ann, bob, _], keys) = &holders(&root);
-    let flags = format!("{keys} --registrar-threshold 2");
-    let network = Network::founded_with(SystemTime::now(), &flags);
+    // The second run must have time to end within the epoch, or it could not end too soon.
+    let mut network = Network::introduced();
+    let flags = format!("--epoch-ms 6000{keys} --registrar-threshold 2");
+    network.finish = network.finish.replace("--epoch-ms 2000", &flags);
+    let network = network.found();
     let (desk, mut processes) = (&network.outsider, network.start());
     introduce(&network, [ann, bob]);
     desk.write("orders.txt", "revoke 1");
