@@ -15,7 +15,7 @@ use tidemark_protocol::Tuning;
 use tidemark_types::api::{
     BINARY, CROWD_HEADER, CompactReply, MAX_SUBMISSIONS, SubmitRequest, WAIT_HEADER,
 };
-use tidemark_types::{BusyReason, Submission, ValidatorSet, decode, encode, spacer};
+use tidemark_types::{BusyReason, Submission, ValidatorSet, bundles, decode, encode, spacer};
 use tokio::time::timeout;
 
 use crate::contact::{Contact, successful, unreachable};
@@ -100,13 +100,15 @@ impl VoteCarrier {
     }
 }
 
-/// The parts' submissions in one list, and where each part starts. Neighbours with one signature would
+/// The parts' submissions in one list, and where each part starts. Neighbours with one signature might
 /// be read as one bundle, so that a forger could spoil the other's. A spacer keeps them apart.
 fn join(parts: &[Part]) -> (Vec<Submission>, Vec<usize>) {
-    let (mut submissions, mut starts) = (Vec::new(), Vec::new());
+    let (mut submissions, mut starts) = (Vec::<Submission>::new(), Vec::new());
     for part in parts {
-        let last = submissions.last().filter(|_| !part.is_genuine);
-        submissions.extend(last.and_then(|it| spacer(it, &part.bundle[0])));
+        let (last, next) = (&submissions[*starts.last().unwrap_or(&0)..], &part.bundle);
+        if !part.is_genuine && bundles(&[last, &next[..1]].concat()).count() == 1 {
+            submissions.extend(last.last().and_then(|it| spacer(it, &next[0])));
+        }
         starts.push(submissions.len());
         submissions.extend(&part.bundle);
     }
@@ -131,9 +133,7 @@ fn request(parts: &[Part], submissions: &[Submission]) -> Request<Bytes> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_types::{
-        Claim, Epoch, Hash, ProjectId, RefusalCode, Signature, SubmitterId, bundles,
-    };
+    use tidemark_types::{Claim, Epoch, Hash, ProjectId, RefusalCode, Signature, SubmitterId};
 
     use super::*;
     use crate::upstream::Validator;

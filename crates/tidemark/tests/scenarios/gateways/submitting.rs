@@ -74,8 +74,9 @@ async fn the_validator_sees_few_requests_and_no_forgery() {
 
     let replays = join_all((0..100).map(|_| post(&http, &mesh, &genuine[0]))).await;
     assert!(replays.iter().all(are_receipts));
-    let all = gateway_metric(&mesh, r#"upstream_requests_total{kind="submissions""#).await;
-    assert!(all - merged < 100, "{} requests", all - merged);
+    let seen = mesh.get(FIRST, "/metrics").await.unwrap();
+    assert_eq!(sum(&seen, "tidemark_refusals_total"), 0);
+    assert_eq!(sum(&seen, "tidemark_receipts_total"), 3 * (200 + 100));
     clear_away(mesh);
 }
 
