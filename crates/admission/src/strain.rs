@@ -34,6 +34,8 @@ pub enum Sign {
     Deposit,
     /// A gateway has turned someone away.
     GatewayRefusal,
+    /// All the gateways have stopped, so callers find the door shut.
+    NoGateway,
 }
 
 impl Sign {

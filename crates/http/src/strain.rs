@@ -29,9 +29,11 @@ impl Strain {
     /// The last sign that kept someone waiting and the last that turned someone away, each with its time.
     pub fn last(&self) -> [Option<(Instant, Sign)>; 2] {
         // No news from starved threads, or from a gateway, is no proof of calm.
+        let mut gateways = self.gateways.lock();
         let silences = [
             (Sign::Threads, *self.served_at.lock()),
-            (Sign::GatewayWait, self.gateways.lock().silent_since()),
+            (Sign::GatewayWait, gateways.silent_since()),
+            (Sign::NoGateway, gateways.deserted_since),
         ];
         for (sign, since) in silences {
             self.note_wait(sign, since.map_or(Duration::ZERO, |it| it.elapsed()));
@@ -79,7 +81,7 @@ pub(crate) struct Watched {
 }
 
 impl Watched {
-    /// The time since which a report has been missing for longest.
+    /// Forgets those that have stopped, and gives the oldest of the others' last reports.
     fn silent_since(&mut self) -> Option<Instant> {
         let stopped = self.heard.extract_if(|_, (_, it)| it.strong_count() == 0);
         if let Some(at) = stopped.map(|(_, (at, _))| at).max()
@@ -87,8 +89,7 @@ impl Watched {
         {
             self.deserted_since = Some(at);
         }
-        let reports = self.heard.values().map(|(at, _)| *at);
-        reports.chain(self.deserted_since).min()
+        self.heard.values().map(|(at, _)| *at).min()
     }
 }
 

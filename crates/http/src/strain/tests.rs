@@ -190,7 +190,7 @@ async fn a_silent_gateway_is_a_sign_and_so_is_the_loss_of_the_last_but_not_of_on
 
     drop(last);
     advance(100 * LONG_WAIT).await;
-    assert_eq!(showing(&validator.strain), [Sign::GatewayWait]);
+    assert_eq!(showing(&validator.strain), [Sign::NoGateway]);
 
     let _again = report(&first);
     advance(LONG_WAIT / 2).await;

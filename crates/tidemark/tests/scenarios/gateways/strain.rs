@@ -2,11 +2,13 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_http::{Reporter, STRAIN_HEADER, ServerLimits, Strain, finish, listen, serve};
 use tidemark_lab::mesh::Mesh;
 use tidemark_protocol::Sign;
 use tidemark_types::Hash;
+use tokio::time::sleep;
 
 use super::{FIRST, http, settings, start, sum, until};
 use crate::harness::clear_away;
@@ -20,8 +22,18 @@ async fn strained_seconds(mesh: &Mesh, sign: Sign) -> u64 {
 async fn a_validator_misses_its_gateway_and_hears_one_without_a_key_only_if_its_url_leads_there() {
     let (mesh, _) = start("gateway-strained", 1, 1).await;
     let config = settings(&mesh, 0);
-    mesh.gateways(FIRST).for_each(|it| mesh.kill_gateway(it));
-    let is_missed = async || strained_seconds(&mesh, Sign::GatewayWait).await > 0;
+    let real = mesh.gateways(FIRST).next().unwrap();
+    // One that is killed before its first report cannot be missed, and so gets another life.
+    let is_missed = async || {
+        sleep(Duration::from_millis(500)).await;
+        mesh.kill_gateway(real);
+        sleep(Duration::from_secs(3)).await;
+        let is_missed = strained_seconds(&mesh, Sign::NoGateway).await > 0;
+        if !is_missed {
+            mesh.launch_gateway(real).unwrap();
+        }
+        is_missed
+    };
     until("the gateway is missed", is_missed).await;
 
     // Without its socket, a gateway is as good as on another machine.
