@@ -81,14 +81,19 @@ fn deposit_for(size: usize) -> i64 {
 pub struct Deposit {
     credit: Arc<Credit>,
     /// The bucket that lent it, unless the connection paid.
-    lender: Option<Arc<AtomicI64>>,
+    lender: Option<Lender>,
     /// How much has not been returned, and how many of the request's items that stands for.
     left: i64,
     items: i64,
 }
 
+struct Lender {
+    bucket: Arc<AtomicI64>,
+    useful: Arc<AtomicI64>,
+}
+
 impl Deposit {
-    fn new(credit: &Arc<Credit>, lender: Option<Arc<AtomicI64>>, size: i64) -> Self {
+    fn new(credit: &Arc<Credit>, lender: Option<Lender>, size: i64) -> Self {
         Self {
             credit: credit.clone(),
             lender,
@@ -111,6 +116,9 @@ impl Deposit {
     pub fn repay(&mut self, useful: usize) {
         let useful = self.give_back(useful);
         self.credit.change(useful);
+        if let Some(lender) = &self.lender {
+            lender.useful.fetch_add(useful, Relaxed);
+        }
     }
 
     /// Returns the share of the submissions that the server refused through no fault of theirs.
@@ -128,8 +136,8 @@ impl Deposit {
         let items = items.min(self.items as usize) as i64;
         let share = self.left * items / self.items.max(1);
         (self.left, self.items) = (self.left - share, self.items - items);
-        if let Some(bucket) = &self.lender {
-            bucket.fetch_add(share * PARTS, Relaxed);
+        if let Some(lender) = &self.lender {
+            lender.bucket.fetch_add(share * PARTS, Relaxed);
             self.credit.borrowed.fetch_sub(share, Relaxed);
         } else {
             self.credit.change(share);
@@ -160,8 +168,8 @@ pub struct RateLimit<T> {
     /// For each address, how many requests are held, and their total size.
     addresses: HashMap<IpAddr, (u32, i64)>,
     arrivals: u64,
-    /// How much has been lent in all.
-    lent: i64,
+    /// How many of the submissions that it has lent for have proved genuine and new.
+    useful: Arc<AtomicI64>,
     has_shut_out: bool,
 }
 
@@ -181,7 +189,7 @@ struct Held<T> {
     size: i64,
     since: u64,
     due: i64,
-    lent_before: i64,
+    useful_before: i64,
 }
 
 impl<T> RateLimit<T> {
@@ -196,7 +204,7 @@ impl<T> RateLimit<T> {
             lent_to_each: 0,
             addresses: HashMap::default(),
             arrivals: 0,
-            lent: 0,
+            useful: Arc::default(),
             has_shut_out: false,
         }
     }
@@ -212,7 +220,7 @@ impl<T> RateLimit<T> {
         self.refill(now);
         (!self.is_holding() && self.draw(0, size)).then(|| {
             credit.borrowed.fetch_add(size, Relaxed);
-            Deposit::new(credit, Some(self.buckets[0].clone()), size)
+            Deposit::new(credit, Some(self.lender(0)), size)
         })
     }
 
@@ -235,7 +243,7 @@ impl<T> RateLimit<T> {
             size,
             since: now,
             due: self.lent_to_each + *asked,
-            lent_before: self.lent,
+            useful_before: self.useful.load(Relaxed),
         };
         if size <= CAPACITIES[1] {
             self.by_address.insert((held.due, rank));
@@ -284,20 +292,25 @@ impl<T> RateLimit<T> {
             held.credit.borrowed.fetch_sub(held.size, Relaxed);
         }
         self.has_shut_out |= !is_paid && self.deserved_better(rank, &held);
-        let lender = bucket.map(|it| self.buckets[it].clone());
+        let lender = bucket.map(|it| self.lender(it));
         let deposit = is_paid.then(|| Deposit::new(&held.credit, lender, held.size));
         let refusal = BusyReason::WastedWork.retry_after(PATIENCE_MS);
         (held.waker, deposit.ok_or(refusal))
     }
 
     /// Whether a refused request shows that honest ones are refused too. That is so if none could have
-    /// ranked higher. It is also so if it has wasted nothing, and useful work was what kept the buckets empty:
-    /// whatever they lent beyond their refill had been returned.
+    /// ranked higher. It is also so if it has wasted nothing, and useful work was what kept the buckets empty.
     fn deserved_better(&self, rank: Rank, held: &Held<T>) -> bool {
-        let refill = self.per_second * (self.refilled_at - held.since) as i64 / PARTS;
-        let returned = self.lent - held.lent_before - refill;
+        let useful = self.useful.load(Relaxed) - held.useful_before;
         (rank.overdraft, rank.size, rank.same_address) == (SMALL, SMALL, 0)
-            || held.credit.free.load(Relaxed) >= 0 && 2 * returned >= CAPACITIES.iter().sum()
+            || held.credit.free.load(Relaxed) >= 0 && 2 * useful >= CAPACITIES.iter().sum()
+    }
+
+    fn lender(&self, bucket: usize) -> Lender {
+        Lender {
+            bucket: self.buckets[bucket].clone(),
+            useful: self.useful.clone(),
+        }
     }
 
     /// Whether a refusal since the last call has been a [sign](crate::Sign::Deposit) of strain.
@@ -315,10 +328,9 @@ impl<T> RateLimit<T> {
     }
 
     /// Only this takes from a bucket, so the balance cannot fall between the two steps.
-    fn draw(&mut self, bucket: usize, size: i64) -> bool {
+    fn draw(&self, bucket: usize, size: i64) -> bool {
         let is_enough = self.buckets[bucket].load(Relaxed) >= size * PARTS;
         self.buckets[bucket].fetch_sub(i64::from(is_enough) * size * PARTS, Relaxed);
-        self.lent += i64::from(is_enough) * size;
         is_enough
     }
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tidemark_api::Deposits;
+use tidemark_api::{Deposit, Deposits};
 use tidemark_http::Account;
 use tokio::time::sleep;
 
 /// Empties the limit, and has a second request from one address wait in vain, while smaller ones from
-/// there go ahead of it. Returns whether its refusal was a sign.
-async fn is_sign(others_are_useful: bool) -> bool {
+/// there go ahead of it, and come to this `end`. Returns whether its refusal was a sign.
+async fn is_sign(end: fn(Deposit)) -> bool {
     let (limit, caller) = (Deposits::new(1000), || {
         Account::stranger([10, 0, 0, 1].into())
     });
@@ -17,8 +17,7 @@ async fn is_sign(others_are_useful: bool) -> bool {
     let others = async {
         loop {
             sleep(Duration::from_millis(20)).await;
-            let checked = unchecked.pop().filter(|_| others_are_useful);
-            checked.into_iter().for_each(|mut it| it.repay(500));
+            unchecked.pop().into_iter().for_each(end);
             unchecked.extend(limit.take(&caller(), 500).await);
         }
     };
@@ -32,8 +31,10 @@ async fn is_sign(others_are_useful: bool) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_is_a_sign_if_useful_work_has_taken_the_deposits_and_not_if_junk_has() {
-    assert!(is_sign(true).await);
-    assert!(!is_sign(false).await);
+    assert!(is_sign(|mut it| it.repay(500)).await);
+    assert!(!is_sign(drop).await);
+    // That is what becomes of the deposit of a client that has hung up.
+    assert!(!is_sign(Deposit::refund).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -110,8 +110,19 @@ impl Hearing {
         self.has_stranger.notified().await;
     }
 
-    /// Believes the name in a reply that came from the validator's public URL, if it has one.
+    /// Counts the validator as deserted from now, since something else should answer at its public URL.
+    pub fn expect_a_gateway(&self) {
+        self.strain.gateways.lock().deserted_since = Some(Instant::now());
+    }
+
+    /// Whether clients may have no way in. The public URL should then be tried.
+    pub fn is_deserted(&self) -> bool {
+        self.strain.gateways.lock().deserted_since.is_some()
+    }
+
+    /// Notes that the validator's public URL answers, and believes the name in its reply, if it has one.
     pub fn found(&self, reply: &HeaderMap) {
+        self.strain.gateways.lock().deserted_since = None;
         let name = (reply.get(NAME_HEADER)).and_then(|it| it.to_str().ok()?.parse().ok());
         let mut found = self.found.lock();
         if let Some(name) = name.filter(|it| !found.contains(it)) {

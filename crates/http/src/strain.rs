@@ -76,7 +76,7 @@ pub(crate) struct Watched {
     /// When each last reported, and on which connection. One that has hung up has stopped, and its clients
     /// go to the others. One that is only silent is starved or frozen, and its clients wait.
     pub heard: HashMap<Hash, (Instant, Weak<dyn Send + Sync>)>,
-    /// When the last of them stopped, unless a vote has since shown that clients have another way in.
+    /// When the last of them stopped, unless a vote or the public URL has since shown that clients have a way in.
     pub deserted_since: Option<Instant>,
 }
 

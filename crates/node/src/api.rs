@@ -33,6 +33,7 @@ pub async fn serve(
             handle,
             key.public(),
             founders.collect(),
+            ports.addresses().unwrap_or_default(),
             hearing,
         ));
     }

@@ -1,10 +1,13 @@
 //! Finds the gateways that have no key and run on other machines. Whatever answers at the validator's own
-//! public URL faces its clients, so its [reports of strain](Hearing) are believed.
+//! public URL faces its clients, so its [reports of strain](Hearing) are believed. And while no gateway
+//! reports, that URL shows whether they were retired, or have left the clients with no way in.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::http::{Request, Response};
+use futures_util::FutureExt;
 use tidemark_client::{Server, try_elsewhere, unix_ms};
 use tidemark_history::urls::url_of;
 use tidemark_http::Hearing;
@@ -15,11 +18,25 @@ use tokio::time::{sleep, timeout};
 use crate::Handle;
 use crate::timers::{HANDSHAKE, LOG_RETRY};
 
-/// Runs for ever. Anyone can send a report that we doubt, so our calls are spaced out.
-pub async fn find(handle: Handle, key: PublicKey, founders: Vec<String>, hearing: Arc<Hearing>) {
+/// Runs for ever. Anyone can send a report that we doubt, so our calls are spaced out. `ports` are our own.
+pub async fn find(
+    handle: Handle,
+    key: PublicKey,
+    founders: Vec<String>,
+    ports: Vec<SocketAddr>,
+    hearing: Arc<Hearing>,
+) {
+    let public = || public_server(&handle, key, &founders);
+    // After a power cut, the gateways may come back later than we do.
+    if public().is_some_and(|it| ports.iter().all(|ours| ours.port() != it.place().1)) {
+        hearing.expect_a_gateway();
+    }
     loop {
-        hearing.until_doubted().await;
-        if let Some(reply) = call_ourselves(&handle, key, &founders).await {
+        if (hearing.until_doubted().now_or_never().is_some() || hearing.is_deserted())
+            && let Some(server) = public()
+            && let Some(reply) = call(server).await
+            && !reply.status().is_server_error()
+        {
             hearing.found(reply.headers());
         }
         sleep(LOG_RETRY).await;
@@ -38,16 +55,15 @@ pub fn mesh_ms(handle: &Handle) -> Option<u64> {
     matches!(status.state, State::Ready | State::Voting).then_some(now_ms)
 }
 
-/// Each call makes a new connection, to the name's next address, and so may reach another of the gateways that share the URL.
-async fn call_ourselves(
-    handle: &Handle,
-    key: PublicKey,
-    founders: &[String],
-) -> Option<Response<Bytes>> {
+fn public_server(handle: &Handle, key: PublicKey, founders: &[String]) -> Option<Server> {
     let genesis = handle.history.genesis();
     let council = genesis.newest().membership.council();
     let member = council.validators.iter().find(|it| it.key == key)?;
-    let server = Server::at(url_of(&genesis, council, member, founders)?).ok()?;
+    Server::at(url_of(&genesis, council, member, founders)?).ok()
+}
+
+/// Each call makes a new connection, to the name's next address, and so may reach another of the gateways that share the URL.
+async fn call(server: Server) -> Option<Response<Bytes>> {
     try_elsewhere(&server.url().parse().ok()?);
     let request = Request::get("/livez").body(Bytes::new()).ok()?;
     timeout(HANDSHAKE, server.forward(request)).await.ok()?.ok()

@@ -132,6 +132,7 @@ impl Desk {
                         > cutoff_ms,
                     class,
                     is_repeat: false,
+                    is_first: false,
                     is_unjudged: ticket != Ticket::UNATTENDED,
                     crowd,
                     deferred: false,

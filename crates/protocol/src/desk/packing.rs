@@ -57,6 +57,7 @@ impl Desk {
             return waiter.refuse(cx, &mut self.answers, refusal);
         }
         self.note_sighting(cx, &mut waiter);
+        waiter.is_first = packed + queued == 0;
         // One that has missed its cutoff here may take a free place in the next epoch, but wait for none.
         let is_cut_off = waiter.bundle.epoch() < open.epoch && waiter.has_missed_cutoff(cx);
         let waits_until = waiter.waits_until.map(|it| if is_cut_off { 0 } else { it });

@@ -12,9 +12,10 @@ use crate::context::Context;
 use crate::event::Event;
 use crate::peers::Peers;
 
-/// Whether this is one of its submitter's first few votes for the epoch in progress, and is no replay.
+/// Whether this is its submitter's first bundle for the epoch in progress, or is among its first few votes,
+/// and is no replay.
 fn is_ordinary(cx: &Context, entry: &Entry<Waiter>) -> bool {
-    !entry.is_extra
+    (!entry.is_extra || entry.item.is_first)
         && !entry.item.is_repeat
         && entry.item.bundle.epoch() == cx.genesis.epoch_at(cx.unix_ms)
 }

@@ -56,6 +56,26 @@ fn a_submitters_votes_beyond_its_first_few_are_no_sign() {
 }
 
 #[test]
+fn a_submitters_first_bundle_is_a_sign_although_it_has_more_than_a_few_votes() {
+    let mut scene = Scene::idle(Limits {
+        parcel_submissions: 8,
+        lead_submissions: 8,
+        ..Limits::for_submitters(20)
+    });
+    scene.offer(0, 4, None);
+    scene.offer(1, 4, None);
+    scene.pass(80);
+    let claims = Vec::from_iter((0..6).map(|hash| claim(2, 0, hash)));
+    scene.offer_request(Request {
+        submissions: scene.network.bundle(&claims),
+        ..scene.votes(2, 0, None)
+    });
+    (0..40).for_each(|_| scene.pass(80));
+    assert_eq!(scene.overdue(), [Ticket(2)]);
+    assert!(scene.strain().0);
+}
+
+#[test]
 fn a_refusal_on_arrival_is_a_sign_only_if_real_votes_fill_the_queue_and_the_client_would_wait() {
     let mut scene = Scene::overloaded();
     scene.fill_with_forgeries(PATIENT);

@@ -15,7 +15,10 @@ use crate::harness::clear_away;
 
 async fn strained_seconds(mesh: &Mesh, sign: Sign) -> u64 {
     let series = format!("tidemark_strained_seconds_total{{sign=\"{sign:?}\"}}");
-    sum(&mesh.get(FIRST, "/metrics").await.unwrap(), &series)
+    sum(
+        &mesh.get(FIRST, "/metrics").await.unwrap_or_default(),
+        &series,
+    )
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -59,5 +62,27 @@ async fn a_validator_misses_its_gateway_and_hears_one_without_a_key_only_if_its_
     until("it is found", is_believed).await;
     let is_heard = async || strained_seconds(&mesh, Sign::GatewayRefusal).await > 0;
     until("its strain is counted", is_heard).await;
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_starts_without_its_gateway_misses_it_until_its_url_answers() {
+    let (mesh, _) = start("gateway-missing", 1, 1).await;
+    mesh.kill(&[FIRST]);
+    mesh.launch(FIRST).unwrap();
+    mesh.gateways(FIRST).for_each(|it| mesh.kill_gateway(it));
+    let missed = async || strained_seconds(&mesh, Sign::NoGateway).await;
+    until("the gateway is missed", async || missed().await > 0).await;
+
+    // Its operator does without gateways from now on.
+    let site = finish("proxy", Default::default());
+    let port = listen(settings(&mesh, 0).listen).unwrap();
+    tokio::spawn(serve(port, site, ServerLimits::default(), drop, pending()));
+    let has_calmed = async || {
+        let before = missed().await;
+        sleep(Duration::from_secs(2)).await;
+        before > 0 && missed().await == before
+    };
+    until("it is no longer missed", has_calmed).await;
     clear_away(mesh);
 }
