@@ -39,6 +39,23 @@ pub enum Sign {
 }
 
 impl Sign {
+    /// Every sign.
+    pub const ALL: [Self; 13] = [
+        Self::Accept,
+        Self::Handshake,
+        Self::Read,
+        Self::Threads,
+        Self::Queue,
+        Self::Receipt,
+        Self::GatewayWait,
+        Self::Full,
+        Self::Stale,
+        Self::Eviction,
+        Self::Deposit,
+        Self::GatewayRefusal,
+        Self::NoGateway,
+    ];
+
     /// Whether someone was turned away, and may never come back. Otherwise someone is only kept waiting.
     pub fn turns_away(self) -> bool {
         self >= Self::Full

@@ -28,7 +28,7 @@ pub async fn find(
 ) {
     let public = || public_server(&handle, key, &founders);
     // After a power cut, the gateways may come back later than we do.
-    if public().is_some_and(|it| ports.iter().all(|ours| ours.port() != it.place().1)) {
+    if public().is_some_and(|it| !ports.iter().any(|ours| leads_to(&it, ours))) {
         hearing.expect_a_gateway();
     }
     loop {
@@ -53,6 +53,12 @@ pub fn mesh_ms(handle: &Handle) -> Option<u64> {
         epoch => genesis.start_ms(epoch),
     };
     matches!(status.state, State::Ready | State::Voting).then_some(now_ms)
+}
+
+fn leads_to(server: &Server, ours: &SocketAddr) -> bool {
+    let (host, port, _) = server.place();
+    let is_here = host.trim_matches(['[', ']']).parse() == Ok(ours.ip());
+    port == ours.port() && (is_here || ours.ip().is_unspecified())
 }
 
 fn public_server(handle: &Handle, key: PublicKey, founders: &[String]) -> Option<Server> {

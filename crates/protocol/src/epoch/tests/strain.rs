@@ -58,12 +58,13 @@ fn a_submitters_votes_beyond_its_first_few_are_no_sign() {
 #[test]
 fn a_submitters_first_bundle_is_a_sign_although_it_has_more_than_a_few_votes() {
     let mut scene = Scene::idle(Limits {
-        parcel_submissions: 8,
-        lead_submissions: 8,
+        parcel_submissions: 12,
+        lead_submissions: 12,
         ..Limits::for_submitters(20)
     });
-    scene.offer(0, 4, None);
-    scene.offer(1, 4, None);
+    for submitter in [0, 1, 3] {
+        scene.offer(submitter, 4, None);
+    }
     scene.pass(80);
     let claims = Vec::from_iter((0..6).map(|hash| claim(2, 0, hash)));
     scene.offer_request(Request {
