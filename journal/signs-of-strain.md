@@ -93,9 +93,13 @@ The command, Python, TypeScript, relay and contract of the last release each ver
 - *One time stamp is enough.* A vote that is kept waiting early in an epoch is still counted, but a client that is turned away may never return. So there are two, and only the second counts throughout.
 - *A wait should scale with the epoch.* With epochs of a second, an eighth is any machine's hiccup. With epochs of a minute, clients hang up first.
 - *A long queue is a lack of room.* Our clients wait until the cutoff, so a crest's queue of 3 s loses nothing. Only a refusal counts as turning away.
+- *What the rate limit lent beyond its refill must have been useful.* The deposit of a client that has hung up comes back too, so 90 malformed requests gave a sign. Only genuine, new votes count now. An independent test found this, and the next two.
+- *A bundle of six is a greedy key's.* If every key sent one, no vote was ordinary, and a calm epoch counted 54% and signed "1 of 1" against 20. A key's first bundle is now always ordinary.
+- *A validator can remember that it had gateways.* It forgot in a restart, and so called an epoch calm while all of them were down. And if they were retired it stayed strained. It now asks its own public URL in both cases.
 
 ## Open
 
+- A validator that restarts without its gateways misses them only if the network publishes their URL as its own, and it has a `directory`.
 - The crest of a real crowd on separate machines was not measured, nor a full uplink.
 - Packets that are lost on their way to us show only if our peers' parcels are slowed too.
 - Behind a proxy all clients have one address, so evictions are no sign there. A proxy's own overload is not seen at all.
