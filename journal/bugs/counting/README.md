@@ -20,3 +20,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A stopped epoch gave early dissenters the result, if most keys had voted](early-votes-pass-for-a-sample.md) | an independent test of troubled epochs, before their release |
 | [A mesh that went back from an upgrade counted an outage's epoch](going-back-forgets-an-outage.md) | an independent test of troubled epochs, before their release |
 | [One validator completed a long trial alone, and the rest went back without it for good](lone-validator-ends-its-trial.md) | an independent test of troubled epochs, before their release |
+| [A stranger's hang-ups passed for strain](hang-ups-pass-for-strain.md) | an independent test of troubled epochs |
+| [An overload went unseen if every key sent six votes](six-votes-hide-an-overload.md) | an independent test of troubled epochs |
+| [A validator forgot dead gateways in a restart, and missed retired ones for ever](restart-forgets-dead-gateways.md) | an independent test of troubled epochs |
