@@ -41,6 +41,7 @@ None of these was built, except where it says so.
 | A stamp that records its own birth, renewed by a rename | A backup of hard links keeps the old file alive. It cannot record its own time of change. And its temporary file would make running backups fail. |
 | One line in the stamp, overwritten in place | We wrote this first. The tests of failing disks tore it, and a sound disk counted as lost. It now has a line for each token, and the line in use never changes. |
 | Make the next token in advance, to save a step | We wrote this too. A backup of hard links shares that token and the stamp, and so was valid again after one renewal. |
+| Without times of birth, the time of change alone | We wrote this too. On `ramfs` a hard link to the spent token changed in the very tick in which the next was made, and passed for it. The time of its last write tells them apart. |
 | Renew with every sync | It would close the last gap, but triples the syncs before a receipt. |
 
 ## What it costs

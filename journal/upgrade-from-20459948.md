@@ -2,7 +2,7 @@
 
 This release changes the peers' format, the write-ahead log, the key folder and the anchor log's folder. The tests of upgrades switch between two copies of one program,
 so none showed that the released program's files and clients survive. [`released-network-is-upgraded.py`](../tests/known/released-network-is-upgraded.py) does, on real processes.
-Its head says what it needs. Someone who had written none of the release wrote it, from the changelog's steps.
+It has since moved on to the next upgrade, and its head says what it needs. Someone who had written none of the release wrote it, from the changelog's steps.
 
 ## The method
 

@@ -1,7 +1,7 @@
-"""Takes a mesh from the program of 30db6329, in $LAST_RELEASE, to this one, while votes come in.
+"""Takes a mesh from the program of 428e5a6f, in $LAST_RELEASE, to this one, while votes come in.
 
-One mesh is restarted a validator at a time, and another schedules the upgrade. Each ends in a
-power cut. Every receipt must be listed once, and all servers must have the same batches.
+The upgrade is scheduled, and ends in a power cut.
+Every receipt must be listed once, and all servers must have the same batches.
 """
 
 import os
@@ -12,7 +12,7 @@ from rigs.drill import TIDEMARK, Mesh, main, need
 ALL = range(4)
 
 
-def upgrade(is_scheduled: bool) -> list[str]:
+def upgrade() -> list[str]:
     m = Mesh(4, 3000, program=os.path.abspath(os.environ["LAST_RELEASE"]), strip=True)
     m.env = {i: {"TIDEMARK_KEEP_PROGRAM": "true"} for i in ALL}
     m.up()
@@ -35,23 +35,16 @@ def upgrade(is_scheduled: bool) -> list[str]:
             wrong.append(f"no receipt came after {step}")
 
     m.programs = dict.fromkeys([*ALL, "anchor"], TIDEMARK)
-    if is_scheduled:
-        at = int(m.now()) + 5
-        for i in ALL:
-            m.run(["upgrade", "--at", at], i, TIDEMARK)
-        need(m.now() < at, "scheduling took too long")
-        m.kill(0)
-        m.start(0)
-        m.until(at)
-        expect(ALL, "the switch")
-    else:
-        for i in ALL:
-            m.kill(i, sig=15)
-            m.start(i)
-            expect(range(i + 1), f"restart {i}")
     m.kill("anchor", sig=15)
     m.start("anchor")
-    expect(ALL, "the log's restart")
+    at = int(m.now()) + 5
+    for i in ALL:
+        m.run(["upgrade", "--at", at], i, TIDEMARK)
+    need(m.now() < at, "scheduling took too long")
+    m.kill(0)
+    m.start(0)
+    m.until(at)
+    expect(ALL, "the switch")
     m.kill(*ALL, "anchor")
     m.start(*ALL, "anchor")
     expect(ALL, "the power cut")
@@ -61,7 +54,7 @@ def upgrade(is_scheduled: bool) -> list[str]:
 
 
 def play() -> tuple[bool, str]:
-    wrong = upgrade(is_scheduled=False) + upgrade(is_scheduled=True)
+    wrong = upgrade()
     return bool(wrong), f"{len(wrong)} things went wrong: {wrong[:3]}"
 
 

@@ -1,4 +1,4 @@
-"""Takes a network in use from 20459948 to this release, by the changelog's steps.
+"""Takes a network in use from 428e5a6f to this release, by the changelog's steps.
 
 $LAST_CHECKOUT is a checkout of that release, in which `cargo build --workspace` has run, and
 `npm run build` in clients/typescript. The TypeScript client of this checkout must be built too.
@@ -64,7 +64,7 @@ class Release:
     module: str
 
 
-OLD = Release("old", LAST, LAST / "target/debug", "tidemark")
+OLD = Release("old", LAST, LAST / "target/debug", "tidemark_mesh")
 NEW = Release("new", PROJECT, Path(TIDEMARK).parent, "tidemark_mesh")
 
 
@@ -431,7 +431,7 @@ def go_back(m: Network) -> None:
     need(m.now() < at, "scheduling took too long")
     m.until(at + 2.5)
     statuses = [m.status(i) for i in early]
-    has_worked = all(it.get("next") == at + 2 and "tidemark/9" in it["formats"] for it in statuses)
+    has_worked = all(it.get("next") == at + 2 and "tidemark/10" in it["formats"] for it in statuses)
     m.expect(has_worked, f"the bare quorum is at {[it.get('next') for it in statuses]}")
     m.kill(early[0])
     is_back = m.within(8, lambda: m.state(MEMBERS[0]) == "ready")
@@ -449,7 +449,7 @@ def switch(m: Network, draw: random.Random) -> None:
     m.restart(MEMBERS[0])
     need(m.now() < at - 1, "scheduling took too long")
     m.until(at - 0.5)
-    m.expect(all("tidemark/8" in m.status(i)["formats"] for i in MEMBERS), "one switched early")
+    m.expect(all("tidemark/9" in m.status(i)["formats"] for i in MEMBERS), "one switched early")
     victims = draw.sample(MEMBERS, F)
     for moment, i in sorted((at + draw.uniform(-0.1, 0.4), i) for i in victims):
         m.until(moment)

@@ -36,7 +36,8 @@ use crate::{Config, Handle};
 #[derive(Clone)]
 pub struct Stamps {
     key_folder: Arc<KeyFolder>,
-    start_ms: u64,
+    /// Before this time, no key has signed anything, even if its peers' clocks were a little ahead.
+    idle_until_ms: u64,
     beside_key: Stamp,
     in_data: Stamp,
     key_birth: BirthRecord,
@@ -57,11 +58,12 @@ struct Findings {
 impl Stamps {
     pub fn new(config: &Config, identity: &Identity) -> Self {
         let (network, key) = (identity.genesis.hash(), identity.key.public());
+        let charter = identity.genesis.charter();
         let name = format!("network-{network:.8}.stamp");
         let (beside_key, data) = (|it| config.key.with_file_name(it), &config.data_dir);
         Self {
             key_folder: identity.key_folder.clone(),
-            start_ms: identity.genesis.charter().start_ms,
+            idle_until_ms: charter.start_ms.saturating_sub(charter.epoch_ms.into()),
             beside_key: Stamp::at(beside_key(format!("{name}-{:.8}", key.to_string()))),
             in_data: Stamp::with_companion(data.join("last-stamp"), Wal::end_mark_in(data)),
             key_birth: BirthRecord(beside_key(name)),
@@ -120,7 +122,7 @@ impl Stamps {
             // A key folder with no trace of `init` or of a start is a backup from just after the ceremony.
             found.is_doubted |= is_blank && records.is_empty();
             // No backup can lack anything before the network has begun.
-            if records == [Record::first_start()] && unix_ms() < self.start_ms {
+            if records == [Record::first_start()] && unix_ms() < self.idle_until_ms {
                 return Ok(self.renew(false)?);
             }
             if found.has_forgotten && !records.is_empty() {

@@ -174,7 +174,15 @@ impl Stamp {
         let about = |path: &Path| unless_missing(fs::metadata(path), path);
         // No copy can keep the time of the last change either. But a new owner or mode does not keep it,
         // so it is used only where there is nothing better.
-        let changed = |it: &Metadata| (it.ctime() as u64, it.ctime_nsec() as u128);
+        // A hard link to a spent token has changed just as the next was made, but was written earlier.
+        let ns =
+            |seconds: i64, ns: i64| (i128::from(seconds) * 1_000_000_000 + i128::from(ns)) as u128;
+        let changed = |it: &Metadata| {
+            (
+                ns(it.mtime(), it.mtime_nsec()) as u64,
+                ns(it.ctime(), it.ctime_nsec()),
+            )
+        };
         let token = about(&self.tokens()[index])?;
         let mut births =
             Vec::from_iter(token.map(|it| Birth::lasting(&it).unwrap_or(changed(&it))));

@@ -3,7 +3,7 @@
 **Status:** open.  **Found by:** the design of [the stamps](../../moves.md).
 
 **How it could show.** A quorum is backed up while it runs, and stops within an epoch. Each backup is then written into the very files from which it was made, as `cp` and `rsync --inplace` do.
-The receipts of those last seconds are lost. Plain `rsync`, `tar` and a restore into another folder all show, since they replace files.
+The receipts of those last seconds are lost. Plain `rsync`, `tar` and a restore into another folder all show, since they replace files. Without times of birth, `rsync` does not.
 
 **Cause.** No stamp was renewed meanwhile, and every file has its old birth and its old bytes. Only the times of change differ, as they do after a `chown`.
 

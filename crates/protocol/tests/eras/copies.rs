@@ -109,3 +109,17 @@ fn one_copy_recovers_without_the_log_and_is_then_as_good_as_any_in_a_power_cut()
     world.run_for(2);
     assert!(world.hosts[0].data.next() > epoch);
 }
+
+/// An open bug: see journal/bugs/disks/newcomer-on-a-new-disk-never-recovers.md.
+#[test]
+#[should_panic(expected = "it is still recovering")]
+fn a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself() {
+    let mut world = World::new();
+    world.start(&[4]);
+    world.run_for(2);
+    assert!(!world.has_forgotten(4));
+    world.wipe(&[4]);
+    world.start(&[4]);
+    world.run_for(20);
+    assert!(!world.has_forgotten(4), "it is still recovering");
+}

@@ -116,7 +116,8 @@ impl Amend {
     }
 }
 
-const IF_BENCHED: &str = "wait until they are ready, or add --allow-benching";
+const IF_BENCHED: &str = "wait until they are ready, or add --allow-benching. A newcomer whose disk is new gets ready \
+                          only after `tidemark init`, on an empty data folder";
 
 impl Copies {
     async fn show(self) -> Result<ExitCode> {
