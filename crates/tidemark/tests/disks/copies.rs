@@ -150,6 +150,11 @@ async fn a_network_that_is_moved_whole_goes_on_at_once_and_the_move_works_only_o
     rig.launch(&[Node::Anchor]);
     rig.expect_kept(&receipt).await;
 
+    // After a power cut, a bare quorum of them resumes without the log.
+    rig.mesh.kill(&everyone());
+    rig.launch(&VALIDATORS[..3]);
+    rig.receipt().await;
+
     rig.mesh.kill(&everyone());
     for (home, grant) in homes.iter().zip(&grants) {
         shell(

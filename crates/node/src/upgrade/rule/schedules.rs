@@ -254,6 +254,22 @@ fn the_honest_regain_a_quorum_by_themselves_whoever_has_scheduled_what() {
     assert!(ends.iter().all(|&it| it > SEEDS / 10), "{ends:?}");
 }
 
+/// An open bug: see journal/bugs/operating/reunion-takes-a-seventh-epoch.md.
+#[test]
+#[should_panic(expected = "takes over six epochs")]
+fn so_do_they_within_six_epochs_under_ten_times_as_many_seeds() {
+    for seed in SEEDS..10 * SEEDS {
+        let mut mesh = Mesh::new(seed, true, seed.is_multiple_of(3));
+        mesh.suffer();
+        let is_in_time = mesh.unites_within(6);
+        assert!(
+            is_in_time || mesh.unites_within(6),
+            "seed {seed} stays split"
+        );
+        assert!(is_in_time, "seed {seed} takes over six epochs");
+    }
+}
+
 #[test]
 fn if_all_have_scheduled_it_none_is_left_out_and_all_settle_alike() {
     for seed in 0..SEEDS {
