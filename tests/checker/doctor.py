@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from copy import deepcopy
 from dataclasses import replace
 from itertools import permutations
@@ -428,6 +429,11 @@ def withheld_without_cause(facts: Facts) -> Doctored:
 
     yield "the first healthy epoch", withheld(facts.anchored)
     yield "the last healthy epoch", withheld(reversed(facts.anchored))
+    for phase, end in pace.stretched(facts):
+        slow = range(facts.genesis.epoch_at(phase.done) + 1, facts.genesis.epoch_at(end))
+        # A starved machine can make them all look overloaded.
+        with suppress(NothingToDoctor):
+            yield "one of slow agreements", withheld(slow)
 
 
 @against(liveness.refused_within_two_seconds)

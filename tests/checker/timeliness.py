@@ -8,7 +8,7 @@ from counting import STOPPED, STRAINED, extra_numbers, is_withheld, tally, troub
 from facts import Facts
 from liveness import REFUSAL_BOUND, RESUME_BOUND
 from proofs import Claim
-from record import ANCHOR, Phase
+from record import ANCHOR, Exchange, Phase
 from safety import CLOCK_SLACK, Evidence
 
 OVERTIME = 1  # seconds after its cutoff, for which a vote may still be taken as timely
@@ -16,6 +16,7 @@ SHARE = 0.25  # of an epoch: a vote that is sent this long before its cutoff is 
 FAILOVER = 3  # seconds that a client needs to get past faulty validators, however short the epochs
 TRANSIT = 0.1  # seconds for which packets that were sent before a fault may still arrive
 SILENCE = 1.5  # seconds for which a vote may wait without being a sign of overload
+PROMPT = 0.5  # seconds: a validator that gives every receipt sooner is plainly not strained
 CLOSING = 3.6  # seconds after its cutoff, by which a calm epoch is closed
 UNJUDGED = 1 / 24  # of an epoch, at its end, which the validators' verdicts leave out
 #: The manners of a client that goes on trying, and the refusals after which it may.
@@ -151,7 +152,7 @@ def faulty(facts: Facts, phase: Phase) -> set[int]:
 
 
 def is_healthy(facts: Facts, epoch: int) -> bool:
-    """Whether it opened in time, at most f validators were faulty, and the others kept nobody waiting."""
+    """Whether it opened in time, at most f validators were faulty, and the others had no overload."""
     genesis, phases = facts.genesis, facts.record.phases
     start, cutoff = genesis.cutoff(epoch - 1), genesis.cutoff(epoch)
     openings = (
@@ -171,12 +172,31 @@ def is_healthy(facts: Facts, epoch: int) -> bool:
     committee = facts.committee_of(epoch)
     forgot = (p.lost_disks for p in phases if since < p.begun < facts.anchored[epoch].answered)
     absent = set().union(*forgot, *(faulty(facts, phase) for phase in during))
-    return len(committee & absent) <= (len(committee) - 1) // 3 and not any(
-        request.answered - request.asked >= SILENCE
+    quorum, sound = len(committee) - (len(committee) - 1) // 3, committee - absent
+    waits = [
+        (request.server, request.asked, wait_of(facts, request))
         for request in facts.record.exchanges
-        if request.route == "submit" and start - SILENCE < request.asked < cutoff
-        if request.server in committee - absent
-    )
+        if request.route == "submit" and start - SILENCE < request.asked < until
+        if request.server in sound
+    ]
+
+    def prompt_after(moment: float) -> set[int]:
+        near = [(server, wait) for server, asked, wait in waits if 0 <= asked - moment < SILENCE]
+        return {server for server, _ in near} - {server for server, wait in near if wait >= PROMPT}
+
+    # We see only some of a validator's strain. So one sign of it casts doubt on all of them, which only
+    # a quorum's prompt receipts remove.
+    signs = (asked for _, asked, wait in waits if wait >= SILENCE and asked < cutoff)
+    return len(sound) >= quorum and all(len(prompt_after(it)) >= quorum for it in signs)
+
+
+def wait_of(facts: Facts, request: Exchange) -> float:
+    """The round trip is no wait, once every link has been slow for long enough to get used to."""
+    phase = facts.phase_at(request.asked)
+    is_usual = len(phase.slow) > facts.genesis.faults
+    is_usual &= request.asked > phase.done + RESUME_BOUND * facts.genesis.length
+    wait = request.answered - request.asked - 2 * phase.delay * is_usual
+    return max(wait, PROMPT) if "busy" in str(request.body) else wait
 
 
 def healthy_epochs_withhold_nothing(facts: Facts) -> Evidence:

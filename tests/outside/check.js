@@ -46,6 +46,8 @@ const FLIGHT_MS = 1500;
 const OVERTIME_MS = 1000;
 /** A vote may wait this long without being a sign of overload. */
 const SILENCE_MS = 1500;
+/** A validator that gives every receipt sooner than this is plainly not strained. */
+const PROMPT_MS = 500;
 /** A calm epoch is closed by this long after its cutoff. */
 const CLOSING_MS = 3600;
 /** Packets that were sent before a fault may arrive for this long. */
@@ -622,7 +624,7 @@ class Audit {
     return [STRAINED, STOPPED].includes(cause) && digests.length > 0 && keys === registered && (whole.hollow || voters === listed) && wholeVoters <= voters && voters <= keys;
   }
 
-  /** Whether an epoch opened in time, a sound quorum was there throughout, and none of those kept us waiting. */
+  /** Whether an epoch opened in time, a sound quorum was there throughout, and it had no overload. */
   wasHealthy(epoch) {
     const { net, genesis: { epoch_ms: epochMs } } = this;
     const [era, start, cutoff] = [net.eraOf(epoch), net.time(epoch), net.time(epoch + 1)];
@@ -633,8 +635,14 @@ class Audit {
     const isFit = (i) => (state) => state.up.has(i) && this.isSound(state)(i) && this.quorate(state, era, { of: i, fit: this.isSound(state) });
     const fit = this.members(era).filter((i) => within(this.spans(`fit ${era.number} ${i}`, isFit(i), true), since, cutoff + CLOSING_MS)
       && !this.losses(i).some(({ at }) => start < at && at < this.finalAt(epoch)));
-    const waited = ({ validator, sent, at }) => fit.includes(validator) && start - SILENCE_MS < sent && sent < cutoff && at - sent >= SILENCE_MS;
-    return fit.length >= era.quorum && this.finalAt(opener) < start && !this.all('ask').some(waited);
+    const asks = this.all('ask').filter(({ validator, sent }) => fit.includes(validator) && start - SILENCE_MS < sent && sent < cutoff + SILENCE_MS);
+    // We see only some of a validator's strain. So one sign of it casts doubt on all of them, which only a quorum's prompt receipts remove.
+    const signs = asks.filter(({ sent, at }) => sent < cutoff && at - sent >= SILENCE_MS);
+    const isRefuted = (sign) => fit.filter((i) => {
+      const near = asks.filter(({ validator, sent }) => validator === i && sign.sent <= sent && sent < sign.sent + SILENCE_MS);
+      return near.length && near.every(({ sent, at, items }) => at - sent < PROMPT_MS && items[0].code !== 'busy');
+    }).length >= era.quorum;
+    return fit.length >= era.quorum && this.finalAt(opener) < start && signs.every(isRefuted);
   }
 
   /** Promise 5: nothing is both begun and finished without a quorum, liars included, and requests are refused. */

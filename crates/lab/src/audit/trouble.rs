@@ -2,10 +2,10 @@
 //!
 //! An outage must show in the header, and a healthy epoch must withhold nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidemark_types::{BatchHeader, Epoch, Listing, ProjectResult, RefusalCode};
+use tidemark_types::{BatchHeader, Epoch, Listing, ProjectResult, RefusalCode, ValidatorSet};
 
 use super::history::receipt;
 use super::{Findings, Kind, Timeline};
@@ -14,6 +14,8 @@ use crate::record::{RecordedBatch, RunRecord, SendOutcome, Sent};
 /// Validators ride out a shorter loss of their quorum, and a vote may wait this long without being a
 /// sign of overload.
 const SILENCE_MS: u64 = 1500;
+/// A validator that gives every receipt sooner than this is plainly not strained.
+const PROMPT_MS: u64 = 500;
 /// Packets that were sent before a fault may still arrive for this long.
 const TRANSIT_MS: u64 = 500;
 /// An epoch is troubled if validators take longer than this after its cutoff to close it.
@@ -159,8 +161,7 @@ fn check_outages(
     }
 }
 
-/// Whether the epoch opened in time, at most f validators were faulty, and no client of the others saw
-/// any sign of an overload.
+/// Whether the epoch opened in time, at most f validators were faulty, and the others had no overload.
 fn was_healthy(record: &RunRecord, timeline: &Timeline, epoch: Epoch) -> bool {
     let (genesis, conditions) = (&record.genesis, &record.conditions);
     let from_ms = (genesis.start_ms(epoch)).saturating_sub(conditions.clock_skew_ms);
@@ -183,20 +184,76 @@ fn was_healthy(record: &RunRecord, timeline: &Timeline, epoch: Epoch) -> bool {
         _ => resumed_ms,
     };
 
-    let faulty = faulty_since(sound_ms);
-    let shows_overload = |sent: &Sent| match sent.outcome {
-        SendOutcome::Receipt { wait_us, .. } => u64::from(wait_us / 1000) >= SILENCE_MS,
-        SendOutcome::Refused(code) => code == RefusalCode::Busy,
-        SendOutcome::Unanswered => true,
-    };
-    let mut sends = (record.sends.iter())
-        .filter(|it| (settled_ms..to_ms).contains(&it.at_ms))
-        .filter(|it| !it.forged && !faulty.contains(it.first));
     let anchored_ms = |epoch| Some(record.anchored.iter().find(|it| it.epoch == epoch)?.at_ms);
     let mut headers = record.batches.iter().map(|it| &it.header);
     let opener = headers.find(|it| it.schedule.open.iter().any(|it| it.epoch == epoch));
-    is_sound_since(sound_ms)
-        && (opener.and_then(|it| anchored_ms(it.epoch))).is_some_and(|it| it <= from_ms)
-        && anchored_ms(epoch).is_some_and(|it| it <= genesis.cutoff_ms(epoch) + CLOSING_MS)
-        && !sends.any(shows_overload)
+    if !is_sound_since(sound_ms)
+        || (opener.and_then(|it| anchored_ms(it.epoch))).is_none_or(|it| it > from_ms)
+    {
+        return false;
+    }
+
+    let mut service = Service::of(
+        record,
+        settled_ms..to_ms + CLOSING_MS,
+        faulty_since(sound_ms),
+    );
+    service.doubted.retain(|second| *second <= to_ms / 1000);
+    if anchored_ms(epoch).is_none_or(|it| it > genesis.cutoff_ms(epoch) + CLOSING_MS) {
+        service.doubted.insert(to_ms / 1000);
+    }
+    let quorum = genesis.committee().quorum();
+    (service.doubted.iter()).all(|it| service.prompt_from(*it).len() >= quorum)
+}
+
+/// How the validators that were not faulty served the clients that tried them first, by the second.
+///
+/// Clients see only some of a validator's strain. So one sign of it casts doubt on all of them, which only
+/// a quorum's prompt receipts remove. A long wait is a sign at any time, since it may be a pause.
+#[derive(Default)]
+struct Service {
+    doubted: BTreeSet<u64>,
+    /// Those that were asked, and those of them that were not always prompt.
+    seconds: BTreeMap<u64, [ValidatorSet; 2]>,
+}
+
+impl Service {
+    fn of(record: &RunRecord, span: Range<u64>, faulty: ValidatorSet) -> Self {
+        let sends = record.sends.iter().filter(|it| !it.forged);
+        let waits = sends.filter_map(|sent| {
+            let wait_ms = match sent.outcome {
+                SendOutcome::Receipt { wait_us, .. } => u64::from(wait_us / 1000),
+                SendOutcome::Refused(RefusalCode::Busy) | SendOutcome::Unanswered => u64::MAX,
+                SendOutcome::Refused(_) => return None,
+            };
+            Some((sent.first, sent.at_ms, wait_ms))
+        });
+        let signs = record
+            .strains
+            .iter()
+            .map(|&(who, at_ms)| (who, at_ms, u64::MAX));
+        let mut service = Self::default();
+        for (who, at_ms, wait_ms) in waits.chain(signs) {
+            if span.contains(&at_ms) && !faulty.contains(who) {
+                let [asked, slow] = service.seconds.entry(at_ms / 1000).or_default();
+                asked.insert(who);
+                if wait_ms >= PROMPT_MS {
+                    slow.insert(who);
+                }
+                if wait_ms >= SILENCE_MS {
+                    service.doubted.insert(at_ms / 1000);
+                }
+            }
+        }
+        service
+    }
+
+    /// Those that were asked in this second and in the next, and were always prompt.
+    fn prompt_from(&self, second: u64) -> ValidatorSet {
+        let [first, next] = [second, second + 1].map(|it| {
+            let [asked, slow] = self.seconds.get(&it).copied().unwrap_or_default();
+            asked - slow
+        });
+        first & next
+    }
 }

@@ -35,6 +35,8 @@ pub struct RunRecord {
     pub reports: Vec<EpochReport>,
     /// When validators reported that they were ready. Only the reports after a lost disk matter.
     pub recoveries: Vec<RecoveryReport>,
+    /// When validators showed signs of strain that no client need have seen. Only the simulator notes any.
+    pub strains: Vec<(ValidatorId, u64)>,
     /// What the anchor log held at the end, in order.
     pub batches: Vec<RecordedBatch>,
     /// The registry that was in force in each epoch, where the recorded batches show which it was.

@@ -211,6 +211,7 @@ impl RunRecord {
             anchored,
             reports,
             recoveries,
+            strains: Vec::new(),
             batches,
             registries,
             conditions: conditions.unwrap_or_default(),

@@ -130,6 +130,7 @@ fn honest() -> RunRecord {
         anchored: Vec::new(),
         reports: Vec::new(),
         recoveries: Vec::new(),
+        strains: Vec::new(),
         batches: Vec::new(),
         registries: (0..EPOCHS)
             .map(|it| (Epoch(it), genesis.registry().clone()))

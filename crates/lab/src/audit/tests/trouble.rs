@@ -74,7 +74,7 @@ fn numbers_that_do_not_fit_the_batch_or_the_registry_are_caught() {
 }
 
 #[test]
-fn withholding_is_caught_unless_over_f_validators_were_faulty_or_a_client_saw_an_overload() {
+fn withholding_is_caught_unless_over_f_validators_were_faulty_or_may_have_been_overloaded() {
     let is_caught = |doctor: fn(&mut RunRecord)| {
         let kinds = found(|record| {
             record.batches[6].header.schedule.open[0].epoch = Epoch(9);
@@ -91,6 +91,27 @@ fn withholding_is_caught_unless_over_f_validators_were_faulty_or_a_client_saw_an
     assert!(is_caught(|it| play(it, at(9, 500), kill(&[0]))));
     assert!(!is_caught(|it| play(it, at(9, 500), kill(&[0, 1]))));
     assert!(!is_caught(slow_receipt));
+    fn serve_promptly(record: &mut RunRecord, validators: &[u32]) {
+        for (&submitter, epoch) in validators.iter().flat_map(|it| [(it, 9), (it, 10)]) {
+            let vote = claim(epoch, 1, submitter, RED);
+            record.sends.push(receipted(vote, at(epoch, 0)));
+        }
+    }
+    assert!(is_caught(|it| {
+        slow_receipt(it);
+        serve_promptly(it, &[1, 2, 3]);
+    }));
+    assert!(!is_caught(|it| {
+        slow_receipt(it);
+        serve_promptly(it, &[0, 2, 3]);
+    }));
+    assert!(!is_caught(|it| it.anchored[9].at_ms += 4_000));
+    assert!(is_caught(|it| {
+        it.anchored[9].at_ms += 4_000;
+        let votes = (0..6).map(|it| (claim(10, 1, it % 3, RED), at(10 + u64::from(it / 3), 0)));
+        it.sends
+            .extend(votes.map(|(vote, at_ms)| receipted(vote, at_ms)));
+    }));
     assert!(is_caught(|it| {
         slow_receipt(it);
         play(it, at(9, 0), kill(&[0]));
