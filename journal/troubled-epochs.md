@@ -92,6 +92,9 @@ None of those was built. The bytes of an honest late lane and of a backdated one
 
 ## Wrong guesses
 
+- *If over half of the keys voted before an outage, their votes are a fair sample.* An independent test of this rule had 400 keys vote on a quick project before the outage and on a slow one after it. Every key looked whole, and three early dissenters won "3 of 3".
+  An outage takes the late votes, and not a random share. So a stopped epoch now publishes only what most of all the keys back, which in a large network is nothing. That also ends most of what liars gain by holding a lane open for long.
+  A strained epoch can still lose votes in that way, if an overload begins midway and lets almost nothing through.
 - *A digest that is sealed without a quorum of closed lanes shows an outage.* With epochs of 100 ms it was sealed after 50 ms, which any hiccup outlasts. That wait is now at least 3.6 s, if the validator saw no outage.
 - *Restarts in turn always leave a quorum in each slice.* Not among four, if the next is stopped as soon as the last is ready: one has not told of its last moments, and the other claims only whole slices. A test of the registry showed it. We first overlooked the start of every absence, which also hid a partition that began 3 s before the cutoff. Now a heartbeat vouches for the time until the next, which can take that back.
 - *Strain just after a cutoff belongs to the next epoch.* It is the last epoch's rush, so a sign in the first slice is ignored.

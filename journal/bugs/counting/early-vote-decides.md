@@ -6,7 +6,7 @@
 
 **Cause.** Any quarter of an epoch counted as attendance.
 
-**Fix.** [Troubled epochs](../../troubled-epochs.md): an epoch whose last call had no quorum gives no result unless most keys voted.
+**Fix.** [Troubled epochs](../../troubled-epochs.md): an epoch whose last call had no quorum gives only hashes that most of all the keys back.
 
 **Cost.** See [the design](../../troubled-epochs.md#what-it-costs).
 

@@ -36,13 +36,14 @@ pub struct Trouble {
 impl Trouble {
     /// Whether a hash is published that so many of a project's counted submitters back.
     pub fn lets_stand(self, backers: u32, submitters: u32) -> bool {
-        let [backers, submitters, keys, voters, whole] =
-            [backers, submitters, self.keys, self.voters, self.whole].map(u128::from);
+        let [backers, submitters, keys, whole] =
+            [backers, submitters, self.keys, self.whole].map(u128::from);
         let Some(margin) = (2 * backers).checked_sub(submitters + 1) else {
             return false;
         };
-        // The few votes that get through an outage are the early ones, or the liars' choice.
-        let is_sample = self.cause == Cause::Strained || 2 * voters > keys;
+        // The votes that get through an outage are no sample, however many: they are the early ones, or
+        // the liars' choice.
+        let is_sample = self.cause == Cause::Strained;
         let doubt = DEVIATIONS.pow(2) * submitters * keys.saturating_sub(whole);
         2 * backers > keys || is_sample && margin.pow(2) * keys > doubt
     }
@@ -100,9 +101,8 @@ mod tests {
     }
 
     #[test]
-    fn an_outage_gives_no_result_unless_most_keys_voted() {
-        assert!(!among_1000(Stopped, 500, 500).lets_stand(500, 500));
-        assert_eq!(fewest_unanimous(among_1000(Stopped, 501, 501)), 7);
+    fn an_outage_gives_no_result_without_proof_however_many_keys_voted() {
+        assert_eq!(fewest_unanimous(among_1000(Stopped, 1000, 1000)), 501);
     }
 
     #[test]
