@@ -46,7 +46,7 @@ A cell is *wrong / withheld / due*. The machine was shared, with a load average 
 | paused for 2.5 s | 0 / 33 / 7,332 | 0 / 144 / 7,345 |
 | cut for 4 s | | 0 / 52 / 7,337 |
 
-In the first column, an outage from seconds 0 to 5 on took all of its epoch's 200 results. From second 6 or 7 on it took 15 to 20, and later 9 at most. The epoch in which an outage ended lost up to 3.
+These runs predate the rule that a stopped epoch publishes only what most of the keys back. In the first column, an outage from seconds 0 to 5 on took all of its epoch's 200 results. From second 6 or 7 on it took 15 to 20, and later 9 at most. The epoch in which an outage ended lost up to 3.
 With cuts at seconds 2, 3, 4 and 6, `428e5a6f` gave one hash for an exact tie, and 402 of 2,583 results were missing. These workloads have few dissenters, so they seldom show a wrong hash.
 
 In the simulator, 90 voters split three to two in most projects:

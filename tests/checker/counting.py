@@ -26,8 +26,8 @@ class Trouble(NamedTuple):
         if 2 * backers > self.keys:
             return True
         lead = 2 * backers - submitters
-        is_sample = self.cause == STRAINED or 2 * self.voters > self.keys
-        return is_sample and (lead - 1) ** 2 * self.keys > 9 * submitters * (self.keys - self.whole)
+        is_far_ahead = (lead - 1) ** 2 * self.keys > 9 * submitters * (self.keys - self.whole)
+        return self.cause == STRAINED and is_far_ahead
 
 
 def extra_numbers(header: Json) -> list[int]:

@@ -17,7 +17,7 @@ import replaced
 import rescue
 import safety
 import timeliness
-from counting import STOPPED, STRAINED, Trouble, trouble_of
+from counting import STOPPED, STRAINED, Trouble
 from encoding import Json
 from facts import Facts
 from proofs import Claim
@@ -410,9 +410,7 @@ def false_trouble(facts: Facts) -> Doctored:
 
 @against(timeliness.no_result_without_a_quorum)
 def results_of_an_outage(facts: Facts) -> Doctored:
-    troubles = {epoch: trouble_of(facts.header(epoch)) for epoch in facts.anchored}
-    few_voted = (e for e, it in troubles.items() if not it or 2 * it.voters <= it.keys)
-    swallowed = first(sorted({*timeliness.swallowed_epochs(facts)}.intersection(few_voted)))
+    swallowed = first(timeliness.swallowed_epochs(facts))
     results = calm_line(facts)[0].body["results"]
     yield "a result", edit(facts, facts.anchored[swallowed], "results", lambda _: results)
     interrupted = facts.anchored[first(timeliness.interrupted_epochs(facts))]

@@ -131,12 +131,9 @@ def interrupted_epochs(facts: Facts) -> Iterator[int]:
 
 def no_result_without_a_quorum(facts: Facts) -> Evidence:
     for epoch in swallowed_epochs(facts):
-        trouble = trouble_of(facts.header(epoch))
-        # Clients that wait can all get in during what is left of the epoch.
-        if not trouble or 2 * trouble.voters <= trouble.keys:
-            for result in facts.anchored[epoch].body["results"]:
-                if result["hash"]:
-                    yield f"epoch {epoch} had no quorum to speak of, and has the result {result}"
+        for result in facts.anchored[epoch].body["results"]:
+            if result["hash"]:
+                yield f"epoch {epoch} had no quorum to speak of, and has the result {result}"
     for epoch in interrupted_epochs(facts):
         if facts.header(epoch)["digests"] and not trouble_of(facts.header(epoch)):
             yield f"epoch {epoch} had an outage, and its header states no trouble"

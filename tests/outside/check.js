@@ -603,8 +603,7 @@ class Audit {
       const outages = this.outages(net.eraOf(epoch)).filter(({ from, to }) => to - from > REFUSE_MS);
       const lostMs = outages.reduce((sum, { from, to }) => sum + Math.max(0, Math.min(to, cutoff) - Math.max(from + LINK_MS, start)), 0);
       if (4 * (epochMs - lostMs) < epochMs) {
-        // Clients that wait can all get in during what is left of the epoch.
-        const hashes = 2 * trouble?.voters > trouble?.keys ? 0 : whole.results.filter(({ hash }) => hash !== null).length;
+        const hashes = whole.results.filter(({ hash }) => hash !== null).length;
         if (hashes) this.flag('result_without_quorum', `epoch ${epoch} had a quorum for ${epochMs - lostMs} ms, and has ${hashes} hashes`, cutoff);
         this.count('epochs that an outage swallowed');
       }

@@ -10,9 +10,9 @@ function troubleOf({ schedule: { order, handicaps_ms: numbers } }) {
 }
 
 /** Whether a troubled epoch publishes the hash of a strict majority. */
-function stands({ cause, keys, voters, whole }, backers, submitters) {
+function stands({ cause, keys, whole }, backers, submitters) {
   const isFarAhead = BigInt(2 * backers - submitters - 1) ** 2n * BigInt(keys) > 9n * BigInt(submitters) * BigInt(keys - whole);
-  return 2 * backers > keys || ((cause === STRAINED || 2 * voters > keys) && isFarAhead);
+  return 2 * backers > keys || (cause === STRAINED && isFarAhead);
 }
 
 /** One project's result, from the list of hashes that each of its submitters signed. */

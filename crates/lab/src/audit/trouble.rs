@@ -52,10 +52,10 @@ impl StatedTrouble {
     /// Whether the hash of this strict majority is published.
     pub(super) fn publishes(self, majority: &ProjectResult) -> bool {
         let [backers, submitters] = [majority.backers, majority.submitters].map(i128::from);
-        let [keys, voters, whole] = [self.keys, self.voters, self.whole].map(i128::from);
+        let [keys, whole] = [self.keys, self.whole].map(i128::from);
         let lead = 2 * backers - submitters;
         2 * backers > keys
-            || (self.cause == Self::STRAINED || 2 * voters > keys)
+            || self.cause == Self::STRAINED
                 && (lead - 1).pow(2) * keys > 9 * submitters * (keys - whole)
     }
 }

@@ -4,7 +4,7 @@
 //! So this counts an epoch's *full turnout*: the votes that honest clients sent a quarter of an epoch
 //! or more before the cutoff, together with any later ones that the batch counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 
 use serde::Serialize;
@@ -47,6 +47,8 @@ struct Comparison {
     stated: Option<Hash>,
     /// The result of the full turnout.
     due: ProjectResult,
+    /// Whether that has a vote that the batch does not count.
+    lacks_votes: bool,
 }
 
 impl Comparison {
@@ -80,14 +82,14 @@ pub(super) fn by_epoch(record: &RunRecord) -> BTreeMap<Epoch, ResultFigures> {
 }
 
 /// A troubled epoch goes by how large a lead is, so it may by chance give a hash in an exact tie. The
-/// figures count those, and every other wrong hash is a violation.
+/// figures count those, and every other wrong hash is a violation. If no vote is missing, `tally` reports it.
 pub(super) fn check(record: &RunRecord, findings: &mut Findings) {
     let is_troubled = |batch: &RecordedBatch| StatedTrouble::of(&batch.header).is_some();
     let least_ms = |batch: &RecordedBatch| if is_troubled(batch) { 0 } else { FAILOVER_MS };
     for (batch, projects) in compare(record, least_ms) {
-        for project in projects.iter().filter(|it| it.is_wrong()) {
+        for project in projects.iter().filter(|it| it.lacks_votes && it.is_wrong()) {
             if !(project.is_tie() && is_troubled(batch)) {
-                let (epoch, Comparison { stated, due }) = (batch.header.epoch, project);
+                let (epoch, Comparison { stated, due, .. }) = (batch.header.epoch, project);
                 findings.add(
                     Kind::MinorityResult,
                     format_args!(
@@ -117,15 +119,24 @@ fn compare(
         let ample_ms = least_ms(batch).max((genesis.charter().epoch_ms / 4).into());
         let sends = sends.remove(&epoch).unwrap_or_default().into_iter();
         let timely = sends.filter(|it| left_ms(it) + ample_ms <= genesis.cutoff_ms(epoch));
-        let mut votes = Vec::from_iter(timely.map(|it| &it.claim));
-        votes.extend(counted.map(|it| &it.claim));
+        let mut votes = Vec::from_iter(counted.map(|it| &it.claim));
         votes.sort_unstable();
+        let missing = timely.map(|it| &it.claim);
+        let missing = Vec::from_iter(missing.filter(|it| votes.binary_search(it).is_err()));
+        let lacking = BTreeSet::from_iter(missing.iter().map(|it| it.project));
+        votes.extend(missing);
+        votes.sort();
         let stated: BTreeMap<_, _> =
             (batch.results.iter().map(|it| (it.project, it.hash))).collect();
         let projects = votes.chunk_by(|a, b| a.project == b.project).map(|votes| {
             let due = tally::majority(votes);
             let stated = stated.get(&due.project).copied().flatten();
-            Comparison { stated, due }
+            let lacks_votes = lacking.contains(&due.project);
+            Comparison {
+                stated,
+                due,
+                lacks_votes,
+            }
         });
         Some((batch, projects.collect()))
     })

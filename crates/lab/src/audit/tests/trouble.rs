@@ -37,7 +37,7 @@ fn a_troubled_batch_must_withhold_a_small_lead_and_publish_most_of_the_keys() {
 }
 
 #[test]
-fn a_lead_stands_at_over_three_deviations_and_in_an_outage_only_if_most_keys_voted() {
+fn a_lead_stands_at_over_three_deviations_and_in_an_outage_only_with_most_of_the_keys() {
     let publishes = |numbers: [u32; 4], backers, submitters| {
         let mut header = honest().batches.remove(0).header;
         header.schedule.handicaps_ms.extend(numbers);
@@ -50,8 +50,8 @@ fn a_lead_stands_at_over_three_deviations_and_in_an_outage_only_if_most_keys_vot
     };
     assert!(!publishes([1, 900, 850, 850], 2, 2));
     assert!(publishes([1, 900, 851, 851], 2, 2));
-    assert!(!publishes([2, 900, 450, 450], 50, 50));
-    assert!(publishes([2, 900, 451, 0], 50, 50));
+    assert!(!publishes([2, 900, 900, 900], 450, 450));
+    assert!(publishes([2, 900, 451, 0], 451, 451));
     assert!(publishes([1, 900, 50, 0], 50, 50));
 }
 
