@@ -147,7 +147,12 @@ fn check_outages(
     let judged_until_ms = (cutoff_ms - epoch_ms / SLICES).saturating_sub(skew_ms);
     let shows = |it: &&Range<u64>| {
         let noticed_ms = it.start.saturating_add(SILENCE_MS + TRANSIT_MS);
-        noticed_ms.max(start_ms + skew_ms) < it.end.min(judged_until_ms)
+        // A network that has yet to take its first vote has not started. Only its last call is judged.
+        let mut receipts = record.sends.iter().filter_map(receipt);
+        let is_unstarted = it.start < genesis.cutoff_ms(Epoch(0))
+            && receipts.all(|(held_ms, _)| it.start < held_ms);
+        let unjudged_ms = u64::from(is_unstarted) * (epoch_ms * 3 / 4 - epoch_ms / SLICES);
+        noticed_ms.max(start_ms + unjudged_ms + skew_ms) < it.end.min(judged_until_ms)
     };
     if record.conditions.is_new_network
         && !batch.header.is_gap()

@@ -138,6 +138,21 @@ fn an_outage_of_over_two_seconds_must_show_in_a_new_networks_header() {
 }
 
 #[test]
+fn before_a_networks_first_receipt_only_an_outage_in_the_last_call_must_show() {
+    let is_caught = |from_ms, to_ms| {
+        let kinds = found(|record| {
+            record.conditions.is_new_network = true;
+            play(record, from_ms, kill(&[0, 1]));
+            play(record, to_ms, restart(&[0, 1]));
+        });
+        kinds.contains(&Kind::OutageUnnoticed)
+    };
+    assert!(!is_caught(at(0, 149), at(2, 700)));
+    assert!(is_caught(at(0, 149), at(2, 720)));
+    assert!(is_caught(at(0, 150), at(2, 700)));
+}
+
+#[test]
 fn a_hash_that_the_lost_votes_overturn_is_caught_and_a_tie_too_unless_the_epoch_is_troubled() {
     let is_caught = |numbers: &[u32], lost: u32, sent_ms| {
         let kinds = found(|record| {
