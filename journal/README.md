@@ -175,8 +175,9 @@ No lost receipt or second batch is known.
 | bug | a fix | expected failure |
 |---|---|---|
 | [While an honest validator is down, liars' votes from after the cutoff count](troubled-epochs.md#votes-that-liars-backdate) | partial | `nor_does_one_for_which_they_hold_them_open_for_less`, `nor_one_that_only_their_delayed_digests_list` |
-| [A troubled epoch can give a hash in an exact tie, or if the loss follows the hash](troubled-epochs.md#the-margin) | tried | none, since it is a matter of odds |
+| [A strained epoch can give a hash in an exact tie, or if the loss follows the hash](troubled-epochs.md#the-margin) | tried | none, since it is a matter of odds |
 | [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md) | partial | none |
+| [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/restart-forgets-dead-gateways.md) | the rest is fixed | none |
 | [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `tests/known/run lost-record-cancels-a-vote` |
 | [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
@@ -203,6 +204,8 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [The contract keeps a batch that the last resort gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | block snapshots, and backups with no stamps, remain | `block_snapshots_make_no_rival_although_the_log_is_down` |
 | [A backup that is written back into the same files passes for the original, if it is under an epoch old](bugs/disks/backup-written-back-within-an-epoch.md) | not tried | `so_does_a_backup_that_is_written_into_the_same_files` |
+| Sealed originals that are started again are witnesses of a rescue, which then replaces anchored batches | not tried | none |
+| `428e5a6f` starts a sealed original that was not yet upgraded | not tried | none |
 | [An old copy of the spare handovers, or a fresh `new-network`, puts the founders back in office at the log](copies.md) | not tried | none |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | only block snapshots remain | `nor_does_a_block_snapshot_of_both_folders` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
@@ -240,14 +243,16 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [The mesh pauses if over f key folders fill while the log is down](bugs/rescues/full-key-folder-settles-batches.md) | it is the price of a fix | none |
 | [An upgrade that completes without its absentees halts if liars then leave](troubled-epochs.md#the-switch) | it is the price of a fix | none |
 | [In an outage during an upgrade, liars can have a new disk send a digest that the rest ignore](troubled-epochs.md#the-switch) | not tried | `a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore` |
-| [After many faults in an upgrade, 5 of 12,000 drawn schedules take seven epochs to regain a quorum, and not six](changed-tests.md#since-428e5a6f) | not tried | none |
+| [After faults in an upgrade, the honest may need a seventh epoch to reunite](bugs/operating/reunion-takes-a-seventh-epoch.md) | not tried | `so_do_they_within_six_epochs_under_ten_times_as_many_seeds` |
+| Some backups that are copied over a key folder make a sound data folder count as lost | not tried | none |
+| Disks that were replaced under `428e5a6f`, after this release had stamped their key folders, count as lost at the switch | not tried | none |
 | [Liars can leave a few validators in the new format after an upgrade has gone back](bugs/operating/liars-strand-a-few-upgraders.md) | not tried | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` |
 | [After a slow check, a validator left a program that had begun to work again](bugs/operating/slow-check-leaves-a-working-program.md) | tried | `it_decides_again_after_a_slow_check_and_does_not_repeat_that` |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
 | [One unreadable sector can keep a server from starting, if it is among the amendments, the handovers, or the log's records of rivals and rescues](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_among_the_handovers_stops_no_start` |
 | [The anchor log does not start if its only batch is damaged, or it can read none of its last 32](bugs/disks/unreadable-sector-stops-the-start.md) | not tried | none |
 | One flipped bit in `LABEL` keeps any server from starting | not tried | none |
-| A newcomer that loses its data folder stays `recovering`, since only a seat can sit out | not tried | none |
+| [A newcomer that loses its disk before its era stays `recovering`](bugs/disks/newcomer-on-a-new-disk-never-recovers.md) | not tried | `a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself` |
 | A disk that is replaced just before a handover sits out in both eras | not tried | none |
 | [A new disk that starts during a failed upgrade can take just over five epochs to vote](bugs/history/new-disk-takes-over-five-epochs.md) | partial | none |
 | [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
@@ -317,6 +322,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [Browsers and Node.js do not leave the address of a gateway that has lost its validator](bugs/gateways/clients-stay-with-a-cut-off-gateway.md) | fixed in the other clients | none |
 | [`score` over a rescue reads every batch up to the present](redeeming.md) | not tried | none |
 | In large runs, offers to the anchor log time out | the cause is unknown | none |
+| `move --seal` fails on a full disk | not tried | none |
 | Once an amendment has given a founder's address, its URL in `mesh.json` is ignored | not tried | none |
 | `gateways` below `[peers]`, and `--limit compute_ms`, are refused with a misleading reason | not tried | none |
 | `genesis --summary /dev/stdout` prints nothing, and as root replaces the link | not tried | none |

@@ -255,14 +255,18 @@ The reviewer read the old and the new form of every test, checker rule and scene
 | `votes_that_were_taken_before_an_upgrade_was_complete_count_after_a_power_cut` | The vote is counted, and its result withheld. | Its first successor was **weaker,** with no completion and no power cut. Restored. |
 | `with_a_mere_quorum_it_stays_for_good…`, `batches_keep_it_although_its_quorum_falters_at_each` | The trial ends after 50 epochs. | They demanded the endless trial. As exact. |
 | `a_liar_that_backdates_votes_decides_no_epoch_of_an_outage_and_voids_no_other` | Split in two. A third of its 40 seeds now pause. | As strict, and the second half plays every attack. The four new attacks shift the liars of all drawn seeds. |
-| The planted bug for `a_rescue_gives_no_result…` | Deleted with the code that it changed. | **Weaker:** nothing now shows that this test can fail. Six new ones cover the rest of the rule. |
+| The planted bug for `a_rescue_gives_no_result…` | Deleted with the code that it changed. | That was **weaker.** Restored as "an epoch that a rescue reopens is calm". |
 | `the_network_goes_on_and_honours_every_receipt`, `a_fleet_waits_for_a_fate_through_an_outage_of_every_server` | A lone vote in an epoch that an outage cut short is withheld, and not `backed`. | They demanded [a bug](bugs/counting/early-vote-decides.md). As exact. |
 | `groups_are_plain_until_the_label_is_raised…`, `a_folder_that_may_go_back_to_an_earlier_format_gets_no_index` | They write the old forms themselves, and read them. | As strict about reading. The writers are gone, and `428e5a6f` reads the new forms. |
 | `but_not_if_a_liar_may_have_backdated_it`, and *overdue_counted* in all three checkers | Among liars an overdue vote may be listed, but its project must get no hash. | Stricter. Liars used to excuse everything. |
 | *wrong_late_mark*, `audit --other-traffic`, `on_time` | A void epoch fails in a new network, a stranger is not excused, and a late entry is not on time. | Stricter. |
-| *result_without_quorum* | It looks for a hash. In Python and JavaScript an epoch with a quorum for under a quarter of its length may have hashes if most keys voted. | **Weaker,** as the new rule is. *minority_result* and *outage_unnoticed* judge those hashes, and many more. |
-| *void_without_cause*, now *withheld_without_cause* | It judges by the epoch itself, and load no longer excuses it as a timing. But one slow or refused request at one sound validator, at any time in the epoch, excuses all withholding. The audit also excuses a batch that is 3.6 s late, and Python's doctor lost its lie about slow agreements. | **Weaker than the rule needs.** That takes over f validators, counts waits only in the last call, and ignores slow agreements. |
-| The same, in the simulator | It is not judged under tight limits, since seed 1369 failed. | **Weaker.** That seed had a real overload, but the exception covers every such run. |
+| *result_without_quorum* | It looks for a hash, since a withheld result has a row. | As strict. For a while it allowed hashes if most keys had voted, which hid [a bug](bugs/counting/early-votes-pass-for-a-sample.md). |
+| *void_without_cause*, now *withheld_without_cause* | It judges by the epoch itself. A slow or refused request, or a late batch, excuses withholding unless a quorum was giving prompt receipts just then. | Its first form let any one slow request excuse an epoch. It is still **weaker** than the old rule, which no overload excused, but so is D106. It proves little where clients ask fewer than a quorum in each second. Python's doctor skips its lie about slow agreements if no such epoch looks healthy. |
+| The same, in the simulator | Under tight limits, a validator's own sign of strain counts as such a request. | At first those runs were not judged at all, since seed 1369 failed. Now as strict as the audit. |
+| *outage_unnoticed*, in the audit | Until a new network's first receipt, only the last call is judged. | The check is new, and this followed the failure of seed 4440. It is the protocol's own rule for a first start, and no wider. |
+| *minority_result*, in the audit | It is reported only if a vote is missing. | As strict: *wrong_result* reports the rest. |
+| `those_who_keep_less_say_so…`, `an_observer_serves_the_past…`, `sending_again_gives_a_listed_receipt…` | A vote in the mesh's first epoch may be `no_consensus`, besides `backed` or `late`. | As strict in purpose, which is that a fate is served. `late` stood for a void first epoch. |
+| `the_rust_clients_example_gets_a_receipt…` | It votes in the next epoch. | The same assertion. It no longer votes in the epoch in which the mesh starts. |
 
 ### Copies, key folders and upgrades
 
@@ -271,7 +275,7 @@ The reviewer read the old and the new form of every test, checker rule and scene
 | `a_mesh_that_goes_back_to_its_backups…` and its twin, `a_network_that_is_restored_whole…`, `nor_if_the_log_has_been_down_since_their_backups` | The wait for the key folders is gone, all must say `recovering`, and the last must pass. | Restored, and stricter. |
 | Six tests of moved validators, in `eras/copies.rs` | Deleted. | Rightly: they demanded that a copy votes, which was [the bug](bugs/disks/restored-quorum-passes-for-intact.md). A move is now a restart, and is tested on real processes. |
 | The other tests there, and `nor_does_it_together_with_an_old_data_folder` | They mark a copy as a start does. | The same assertions. |
-| `a_network_that_is_moved_whole…` | It uses `tidemark move` with the log down, and tries five misuses. | Stricter, but **weaker** in one clause: it no longer cuts the power after the move. |
+| `a_network_that_is_moved_whole…` | It uses `tidemark move` with the log down, and tries five misuses. | Stricter. Its first form had lost the power cut after the move, which is back, with a bare quorum and no log. |
 | `a_log_says_that_it_is_a_copy_until…`, `a_log_that_has_lost_both_folders…`, the scenes `disk-full-*` | `vouch --moved` is gone. | As strict. |
 | `two_validators_that_once_started_without_their_disks…`, the scene `disks-found` | The disks are renamed away and back, and no longer copied. | As strict. They stand for a volume that was not mounted, and a copy is now a lost disk. |
 | `a_mesh_that_has_made_rivals…`, `replay_a_rescue_that_was_called_off`, `assert_fetching_makes_no_witness`, `backups_that_are_restored_after_a_handover…` | They delete the stamps after restoring. | As strict. The stamps would otherwise hide the guards that these test. |
@@ -282,7 +286,8 @@ The reviewer read the old and the new form of every test, checker rule and scene
 | `history_is_scarce_while_a_keeper_is_not_ready…` | One keeper, or a silent validator, among pruners is scarce. | It demanded [the bug](bugs/operating/status-passes-with-one-copy.md). Stricter. |
 | `beside_the_earlier_rule…`, `the_earlier_rule_never_gives_up…`, `nor_does_one_during_a_switch_to_a_release_with_long_turns`, half of `with_no_fault_all_adopt…` | Deleted. | Rightly: they played upgrades from `30db6329`, which are refused. |
 | `without_a_quorum_it_goes_back…`, `liars_who_connect_in_the_new_format…`, `a_quorum_that_falters…` | They have short turns, and the last two switch in an odd epoch. | The same limits. A switch in an even epoch is not tested there. |
-| The schedules in `upgrade/rule/schedules.rs` | They keep a draw that has no use, so that their seeds stay the same. | As strict. With other draws, 5 of 12,000 schedules took about seven epochs where six are allowed. That is an open bug, and not a new one. |
+| The schedules in `upgrade/rule/schedules.rs` | They keep a draw that has no use, so that their seeds stay the same. | As strict. With other draws, 5 of 12,000 schedules took about seven epochs where six are allowed. That is [an open bug](bugs/operating/reunion-takes-a-seventh-epoch.md), and not a new one. |
+| `last-release-is-upgraded.py`, `released-network-is-upgraded.py` | They begin on `428e5a6f`. The first upgrades the log first, and no longer restarts validators in turn. | As strict for a release with a new format between peers, which cannot be rolled out in turn. |
 
 ### Clients and gateways
 
@@ -294,7 +299,7 @@ The reviewer read the old and the new form of every test, checker rule and scene
 | The scene `revoke-again` | After `revoke NUMBER` is refused, it writes the line that the refusal names. | As strict. It still begins with the order that a stale registry would pass over. |
 | Every founding in the tests | It states `--compute-time 0s`. | The same genesis. |
 | `a_genuine_claim_of_another_epoch_is_in_doubt` | Now `a_genuine_claim_is_new_once_in_any_epoch_that_the_validator_takes`. | It demanded [the bug](bugs/gateways/late-votes-pass-for-waste.md). Stricter: both edges are tried. |
-| `the_validator_sees_few_requests_no_forgery_and_one_replay_of_each_bundle` | 100 replays may reach the validator in up to 99 requests, and no longer just once. | It demanded the cache that gave [a wrong receipt](bugs/gateways/acked-receipt-for-a-listed-vote.md). **Weaker:** the new bound holds if any two merge. The hostile test at a gateway bounds what replays cost. |
+| `the_validator_sees_few_requests_no_forgery_and_one_replay_of_each_bundle` | All 100 replays reach the validator, and no longer just one. It must refuse none. | It demanded the cache that gave [a wrong receipt](bugs/gateways/acked-receipt-for-a-listed-vote.md). As exact, but **weaker** about load: only the hostile test at a gateway now bounds what replays cost. |
 | `hostile_clients_get_clear_errors…`, `tests/api` | They also run through gateways. | The same assertions. |
 
 ### The promises
@@ -302,6 +307,6 @@ The reviewer read the old and the new form of every test, checker rule and scene
 | promise | change | verdict |
 |---|---|---|
 | 2, and the receipt's warning | The exception for void epochs is gone. So are those for liars' late votes, withheld acks, late outages, moves, and a full key folder. | Restored. What still breaks them is listed as a bug. |
-| D105 | It covers every outage and overload. An epoch with a quorum for under a quarter of its length may now give a hash, if most keys voted. | Stronger, but for that case. |
+| D105 | It covers every outage and overload. An epoch with a quorum for under a quarter of its length may now give a hash that most of all the keys back. | Stronger, but for that case, in which no missing vote could change the hash. |
 | D106 | A quorum must have taken votes *without strain*. | **Weaker:** an overload, or receipts that are 1.5 s overdue in the last call, now costs close results. That is the price of D105. |
 | D73 | `verify` says `REPLACED` only once a batch proves the rescue, and until then that it cannot tell. | Later than before, so that it is never false. |
