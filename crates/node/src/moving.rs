@@ -101,7 +101,11 @@ impl Move {
             );
             write_whole(seal, note.as_bytes())?;
         }
-        self.stamps.disown_the_data()?;
+        self.stamps.disown()?;
+        // The last release knows no seal, but refuses this label. A data folder with a ticket goes on with the copy.
+        if self.place().provenance()? != Provenance::Own {
+            self.folder.raise_label()?;
+        }
         Ok(grant_for(ticket))
     }
 
@@ -113,8 +117,9 @@ impl Move {
             "that grant is mistyped, is for another copy, or has been used, or this copy has changed \
              since it gave its ticket. Unless it has taken over already, it counts as a lost disk"
         );
-        // The data folder may be the original itself, if only the key folder moves.
+        // Either folder may be the original itself, if only the other moves.
         erase_secret(&self.stamps.seal)?;
+        erase_secret(&self.stamps.left_behind)?;
         self.stamps.renew(self.stamps.is_doubted()?)?;
         Ok(place.remove()?)
     }

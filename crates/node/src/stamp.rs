@@ -23,6 +23,7 @@ use tidemark_protocol::Record;
 use tidemark_store::{BirthRecord, Folder, Provenance, Stamp, Wal};
 use tidemark_types::Epoch;
 use tidemark_types::api::{AnchorState, AnchorStatus};
+use tidemark_types::files::{erase_secret, write_whole};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -46,6 +47,8 @@ pub struct Stamps {
     data_birth: BirthRecord,
     /// The note that the data folder has moved away.
     pub seal: PathBuf,
+    /// An empty file, which says that the key went on elsewhere after this key folder was last used.
+    pub left_behind: PathBuf,
 }
 
 /// What the stamps show, and has yet to be written down.
@@ -61,10 +64,12 @@ impl Stamps {
         let charter = identity.genesis.charter();
         let name = format!("network-{network:.8}.stamp");
         let (beside_key, data) = (|it| config.key.with_file_name(it), &config.data_dir);
+        let own_name = format!("{name}-{:.8}", key.to_string());
         Self {
+            left_behind: beside_key(format!("{own_name}.moved")),
             key_folder: identity.key_folder.clone(),
             idle_until_ms: charter.start_ms.saturating_sub(charter.epoch_ms.into()),
-            beside_key: Stamp::at(beside_key(format!("{name}-{:.8}", key.to_string()))),
+            beside_key: Stamp::at(beside_key(own_name)),
             in_data: Stamp::with_companion(data.join("last-stamp"), Wal::end_mark_in(data)),
             key_birth: BirthRecord(beside_key(name)),
             data_birth: BirthRecord(data.join("stamp")),
@@ -84,7 +89,7 @@ impl Stamps {
         let is_own = data == Own || data == Unstamped && key == Unstamped;
         Ok(Findings {
             has_forgotten: is_replaced || !is_own,
-            is_doubted: is_replaced || !matches!(key, Own | Unstamped),
+            is_doubted: is_replaced || !matches!(key, Own | Unstamped) || self.left_behind.exists(),
         })
     }
 
@@ -133,7 +138,11 @@ impl Stamps {
                 );
             }
         }
-        Ok(self.renew(found.is_doubted || self.is_doubted()?)?)
+        self.renew(found.is_doubted || self.is_doubted()?)?;
+        if self.left_behind.exists() {
+            erase_secret(&self.left_behind)?;
+        }
+        Ok(())
     }
 
     /// Takes both folders for the validator's own.
@@ -153,9 +162,20 @@ impl Stamps {
         self.beside_key.renew()
     }
 
-    /// Makes the data folder count as a copy for good.
-    pub fn disown_the_data(&self) -> tidemark_store::Result<()> {
-        self.in_data.void()
+    /// Makes the data folder count as a copy for good, and the key folder as one that may remember too little.
+    pub fn disown(&self) -> Result<()> {
+        self.in_data.void()?;
+        Ok(write_whole(&self.left_behind, &[])?)
+    }
+
+    /// Removes the stamps of folders on which the last release is running. It does not renew them, so they
+    /// would take a disk that it has long since recovered on for a backup.
+    pub fn remove(&self) -> tidemark_store::Result<()> {
+        if self.in_data.provenance()? != Provenance::Void {
+            self.beside_key.remove()?;
+            self.in_data.remove()?;
+        }
+        Ok(())
     }
 
     /// Renews the stamps in every epoch, so that a backup of a running validator shows too. It returns only

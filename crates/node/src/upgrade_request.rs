@@ -9,6 +9,8 @@ use tidemark_store::Folder;
 use tidemark_types::Epoch;
 
 use crate::identity::Identity;
+use crate::release::has_earlier_rules;
+use crate::stamp::Stamps;
 use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::upgrade::plan::{Plan, Programs, Stage};
 use crate::upgrade::programs::{Shelf, is_too_old, this_release};
@@ -23,7 +25,8 @@ pub fn check(config: &Config) -> Result<()> {
 /// Asks the running validator to switch to this program in an epoch, or else in the next, and waits
 /// until it has agreed. Returns that epoch, and the time of the switch.
 pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)> {
-    let genesis = preflight::for_restart(config)?.identity.genesis;
+    let identity = preflight::for_restart(config)?.identity;
+    let genesis = &identity.genesis;
     let (shelf, me) = (Shelf::of(config), this_release());
     let now = genesis.epoch_at(unix_ms());
     let epoch = epoch.unwrap_or(now.next());
@@ -75,6 +78,9 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
         match programs.next.map(|it| it.stage) {
             Some(Stage::Asked) => sleep(SWITCH_POLL),
             Some(Stage::Ready) => {
+                if (programs.current).is_some_and(|it| has_earlier_rules(&it.release.formats)) {
+                    Stamps::new(config, &identity).remove()?;
+                }
                 return Ok((
                     epoch,
                     SystemTime::UNIX_EPOCH + Duration::from_millis(switch_ms),

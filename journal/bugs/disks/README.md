@@ -45,3 +45,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Intact disks were taken for old ones if f + 1 validators had once started without them](unmounted-disks-taken-for-old.md) | the outside check |
 | [An unreadable sector among the attestations was never mended](unreadable-attestations-never-mend.md) | a tester on real processes |
 | [One unreadable sector kept a server from starting](unreadable-sector-stops-the-start.md) | a review, and then a tester on real processes |
+| [The key folder that a move left behind was a witness of a rescue](sealed-original-witnesses-a-rescue.md) | an independent test of moves and restores, before their release |
+| [The last release ran a sealed original, and left stamps that made sound disks look lost](last-release-and-the-stamps.md) | an independent test of moves and restores, before their release |

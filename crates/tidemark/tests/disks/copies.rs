@@ -170,6 +170,35 @@ async fn a_network_that_is_moved_whole_goes_on_at_once_and_the_move_works_only_o
     assert_all_recover(&rig, &VALIDATORS).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_folder_that_a_move_left_behind_is_no_witness_but_one_that_it_kept_is() {
+    let rig = Rig::start().await;
+    rig.receipt().await;
+    rig.mesh.kill(&everyone());
+    let [left, kept, ..] = VALIDATORS.map(|it| home(&rig, it));
+
+    let copy = left.with_extension("copy");
+    shell(COPY_OVER, &left, &copy);
+    let grant = step(&left, &["--seal", &step(&copy, &[])]);
+    step(&copy, &["--take-over", &grant]);
+    fs::remove_dir_all(left.join("data")).unwrap();
+
+    shell(COPY_OVER, &kept.join("data"), &kept.join("new"));
+    let grant = step(&kept, &["--seal", &step(&kept, &["--data-dir", "new"])]);
+    step(&kept, &["--data-dir", "new", "--take-over", &grant]);
+    shell(
+        r#"rm -r "$2" && mv "$1" "$2""#,
+        &kept.join("new"),
+        &kept.join("data"),
+    );
+
+    rig.launch(&VALIDATORS[..2]);
+    for (node, is_copy) in [(VALIDATORS[0], true), (VALIDATORS[1], false)] {
+        let status = until("its status", async || rig.status(node).await).await;
+        assert_eq!(status.is_copy, is_copy, "{node}");
+    }
+}
+
 /// Makes the second folder like the first, and changes only the files that differ, each in place. That is
 /// what `rsync --archive --delete --inplace` does.
 fn sync_in_place(from: &Path, to: &Path) {

@@ -114,6 +114,14 @@ mod tests {
         assert!(!trouble.lets_stand(0, u32::MAX) && trouble.lets_stand(u32::MAX, u32::MAX));
     }
 
+    /// Open bug: journal/troubled-epochs.md, "Wrong guesses". The 30 absent keys are the project's other voters.
+    #[test]
+    #[should_panic(expected = "five of 35")]
+    fn an_overload_that_takes_only_one_projects_later_votes_gives_it_no_result() {
+        let stands = among_1000(Strained, 970, 970).lets_stand(5, 5);
+        assert!(!stands, "five of 35 voters decide");
+    }
+
     #[test]
     fn any_trouble_can_be_put_in_a_schedule_and_taken_out_again() {
         let mut random = StdRng::seed_from_u64(1);
