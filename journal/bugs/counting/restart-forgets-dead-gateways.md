@@ -6,6 +6,6 @@
 
 **Cause.** A validator knew of its gateways only from the reports that it had heard since its start.
 
-**Fix.** While no gateway reports, it calls its own public URL four times a second, until that answers. It does so from its start, unless the URL is its own address. Gateways that the network does not publish are not missed.
+**Fix.** While no gateway reports, it calls its own public URL four times a second, until that answers. It does so from its start, unless the URL is its own address. Gateways that the network does not publish [are not missed](unpublished-gateways-are-not-missed.md).
 
 **Test.** `a_validator_that_starts_without_its_gateway_misses_it_until_its_url_answers`.
