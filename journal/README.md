@@ -164,7 +164,7 @@ won, and our wrong guesses.
 
 ## Open bugs
 
-[The README](../README.md#known-issues), [the known issues](../docs/known-issues.md) and [the fault model's limits](../docs/promises.md#what-is-not-promised) say what each means for a user. An *expected failure* is a test that CI runs, and that passes only while the bug shows.
+[The README](../README.md#known-issues), [the known issues](../docs/known-issues.md) and [the fault model's limits](../docs/promises.md#what-is-not-promised) say what each means for a user. An *expected failure* is a test that passes only while the bug shows. CI runs those, but for the scripts that `tests/known/bugs.toml` marks `by_name`.
 A fix was *tried* if one was built and fell short. After a *partial* one, the rest was not tried. Where *none is possible*, the page gives the argument.
 Some pages say "fixed" of the bug that they are about, and name what is left. A row with no link has no page yet.
 
@@ -175,10 +175,11 @@ No lost receipt or second batch is known.
 | bug | a fix | expected failure |
 |---|---|---|
 | [While an honest validator is down, liars' votes from after the cutoff count](troubled-epochs.md#votes-that-liars-backdate) | partial | `nor_does_one_for_which_they_hold_them_open_for_less`, `nor_one_that_only_their_delayed_digests_list` |
-| [A strained epoch can give a hash in an exact tie, or if the loss follows the hash](troubled-epochs.md#the-margin) | tried | none, since it is a matter of odds |
+| [A strained epoch can give a hash in an exact tie, or if the loss follows the hash](troubled-epochs.md#the-margin) | tried | `an_overload_that_takes_only_one_projects_later_votes_gives_it_no_result` |
 | [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md) | partial | none |
-| [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/restart-forgets-dead-gateways.md) | the rest is fixed | none |
+| [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/unpublished-gateways-are-not-missed.md) | the rest is fixed | `tests/known/run restart-forgets-dead-gateways` |
 | [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `tests/known/run lost-record-cancels-a-vote` |
+| [An old file that revokes and then replaces takes a later key away](bugs/registry/revoke-then-replace-passes-both-guards.md) | not tried | `tests/known/run revoke-then-replace-passes-both-guards` |
 | [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 
@@ -204,8 +205,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [The contract keeps a batch that the last resort gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | block snapshots, and backups with no stamps, remain | `block_snapshots_make_no_rival_although_the_log_is_down` |
 | [A backup that is written back into the same files passes for the original, if it is under an epoch old](bugs/disks/backup-written-back-within-an-epoch.md) | not tried | `so_does_a_backup_that_is_written_into_the_same_files` |
-| Sealed originals that are started again are witnesses of a rescue, which then replaces anchored batches | not tried | none |
-| `428e5a6f` starts a sealed original that was not yet upgraded | not tried | none |
+| [An original passes for a sound disk, although a copy of it has voted since](bugs/disks/left-behind-originals-pass-for-sound.md) | not tried | `tests/known/run left-behind-originals-pass-for-sound` |
 | [An old copy of the spare handovers, or a fresh `new-network`, puts the founders back in office at the log](copies.md) | not tried | none |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | only block snapshots remain | `nor_does_a_block_snapshot_of_both_folders` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
@@ -223,6 +223,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [Connections' memory is bounded only as counted](serving.md) | partial | none |
 | [A server that cannot accept calls as fast as they come closes them all, and the anchor log gives validators no standing](storms.md) | partial | none |
 | [A forger can push every honest vote off the standby](one-queue.md) | not tried | none |
+| [Strangers' offers shut others out of a gateway's redemptions and amendments](bugs/gateways/strangers-offers-shut-a-gateways-amendments.md) | not tried | `tests/known/run strangers-offers-shut-a-gateways-amendments` |
 | [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
 | [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [A flood from many addresses can delay a newcomer's introduction](bugs/bounds/newcomers-wait-behind-strangers.md) | not tried | `nor_does_a_newcomer_wait_behind_strangers` |
@@ -244,8 +245,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [An upgrade that completes without its absentees halts if liars then leave](troubled-epochs.md#the-switch) | it is the price of a fix | none |
 | [In an outage during an upgrade, liars can have a new disk send a digest that the rest ignore](troubled-epochs.md#the-switch) | not tried | `a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore` |
 | [After faults in an upgrade, the honest may need a seventh epoch to reunite](bugs/operating/reunion-takes-a-seventh-epoch.md) | not tried | `so_do_they_within_six_epochs_under_ten_times_as_many_seeds` |
-| Some backups that are copied over a key folder make a sound data folder count as lost | not tried | none |
-| Disks that were replaced under `428e5a6f`, after this release had stamped their key folders, count as lost at the switch | not tried | none |
+| [Restoring the key folder can make a sound data folder count as lost](bugs/disks/key-backup-copied-over-halts-the-mesh.md) | not tried | `tests/known/run key-backup-copied-over-halts-the-mesh` |
 | [Liars can leave a few validators in the new format after an upgrade has gone back](bugs/operating/liars-strand-a-few-upgraders.md) | not tried | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` |
 | [After a slow check, a validator left a program that had begun to work again](bugs/operating/slow-check-leaves-a-working-program.md) | tried | `it_decides_again_after_a_slow_check_and_does_not_repeat_that` |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
@@ -283,6 +283,11 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [In an outage a crowd calls without end, and three more epochs are spoilt](one-handshake.md) | not tried | none, since it takes many machines |
 | [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
 | [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
+| [Soon after faults or a handover, an epoch that seems healthy withholds results](bugs/counting/withheld-after-a-storm.md) | not tried | `no_healthy_epoch_withholds_a_result_after_a_storm` |
+| [With a fast clock, an outage or a new key ends a held vote for good](bugs/clients/fast-clock-ends-the-hold-for-good.md) | not tried | `tests/known/run fast-clock-ends-the-hold-for-good` |
+| [With a fast clock, `submit --key` loses a held vote to a handover](bugs/clients/fast-clock-loses-a-vote-to-a-handover.md) | not tried | `tests/known/run fast-clock-loses-a-vote-to-a-handover` |
+| [With a fast clock, TypeScript loses the vote of a key that an amendment added](bugs/clients/fast-clock-fails-an-added-key-in-typescript.md) | not tried | `tests/known/run fast-clock-fails-an-added-key-in-typescript` |
+| [One validator's fast clock fails a new key's vote in TypeScript](bugs/clients/one-validators-date-fails-a-new-keys-vote.md) | not tried | `tests/known/run one-validators-date-fails-a-new-keys-vote` |
 | [While an upgrade can be taken back, a void epoch calls timely votes late](troubled-epochs.md#the-switch) | the rest is fixed | pinned by `an_outages_epoch_is_void_while_more_than_f_can_go_back` |
 | [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
 | [Whoever holds enough registered keys can push honest votes out](bugs/load/many-keys-crowd-out-votes.md) | partial | none |
@@ -322,7 +327,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [Browsers and Node.js do not leave the address of a gateway that has lost its validator](bugs/gateways/clients-stay-with-a-cut-off-gateway.md) | fixed in the other clients | none |
 | [`score` over a rescue reads every batch up to the present](redeeming.md) | not tried | none |
 | In large runs, offers to the anchor log time out | the cause is unknown | none |
-| `move --seal` fails on a full disk | not tried | none |
+| [`move --seal` fails on a full disk](bugs/disks/full-disk-cannot-be-moved.md) | not tried | `tests/known/run full-disk-cannot-be-moved` |
 | Once an amendment has given a founder's address, its URL in `mesh.json` is ignored | not tried | none |
 | `gateways` below `[peers]`, and `--limit compute_ms`, are refused with a misleading reason | not tried | none |
 | `genesis --summary /dev/stdout` prints nothing, and as root replaces the link | not tried | none |
