@@ -14,7 +14,7 @@ def main() -> tuple[object, str]:
         now = mesh.next_epoch()
         for client in CLIENTS:
             workers.vote(client, client, now, 0 if CONTROL else 60)
-        until(mesh.time(now + 12))
+        mesh.children[-1].wait(90)  # TypeScript says why it failed only when it gives up.
         return workers.verdict(now + 10, "by this clock")
 
 

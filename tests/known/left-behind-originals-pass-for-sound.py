@@ -2,8 +2,8 @@
 
 One at a time, each validator is started from a copy, with no `tidemark move`, as when its old machine
 is out of reach. It counts as a lost disk, and recovers. Later all the copies are lost in mid-epoch,
-and the originals are started. They fetch what they lack from a founder who left and still runs, and
-vote with no rescue. With --control the copies are started again instead.
+and the originals are started. A founder who left still serves what they lack. In rare runs they
+then vote with no rescue. With --control the copies are started again instead.
 """
 
 import os
