@@ -57,3 +57,9 @@ In the simulator, 90 voters split three to two in most projects:
 | liars withhold acks and feign calm, with one honest validator away | 0 / 1,735 / 4,056 |
 | f validators away | 0 / 0 / 3,306 |
 | f liars feign trouble, beside each of the 71 attacks | 0 / 0 / 4,215 |
+
+## What is not yet shown
+
+- **Healthy runs of 25 on real processes.** With 8 down and with 8 liars, a quarter of `quarry` gave no wrong hash, but withheld 353 of 981 and 502 of 987. The machine's load was over 200, and the load ran too late to trust.
+- **`faults.js --waves` at full size** failed, at a load of up to 160: it refused, resumed and recovered too slowly, and its second handover never came. None of the 2,988 results that it compared was wrong. Both need an idle machine.
+- **Three planted bugs pass the tests that they name:** f verdicts that make a slice clear, votes that are taken without a quorum's acks, and lanes that close late. We did not run the other suites on them. The other five of this rule were caught.
