@@ -90,6 +90,34 @@ None of those was built. The bytes of an honest late lane and of a backdated one
 - Verdicts are not stored. So a power cut between the last call and the digests stops an epoch that had lost nothing, and so does a rescue. More than f restarts within one epoch can trouble it even if they come in turn, since those validators forget what the others had said.
 - A flood that strains f + 1 validators, or one beside f faulty, takes the small projects' results from a sparse epoch: see the table's last row.
 
+### Before and after
+
+We ran release builds of `428e5a6f` (before) and `c25b292c` (after) in turn, three times each, on one machine with 32 cores.
+The later commit has all the other fixes since `428e5a6f` too, so a difference need not come from this rule.
+
+```sh
+tidemark bench --workload quarry --epochs 4 --rtt data/world-rtt.csv --json
+tidemark bench --workload quarry --epochs 4 --rtt data/world-rtt.csv --json --faulty 8:crashed
+```
+
+| validators | commit | run | validators' cores | receipt p50, ms | receipt p99, ms | median lag, ms | worst lag, ms |
+|---|---|---|---|---|---|---|---|
+| all up | before | 1 | 5.55 | 241 | 313 | 521 | 525 |
+| all up | before | 2 | 5.70 | 242 | 314 | 519 | 525 |
+| all up | before | 3 | 5.59 | 240 | 313 | 516 | 524 |
+| all up | after | 1 | 5.79 | 241 | 314 | 512 | 521 |
+| all up | after | 2 | 5.66 | 241 | 313 | 515 | 523 |
+| all up | after | 3 | 5.75 | 242 | 314 | 519 | 532 |
+| 8 crashed | before | 1 | 4.92 | 286 | 390 | 736 | 1208 |
+| 8 crashed | before | 2 | 5.09 | 286 | 391 | 727 | 1203 |
+| 8 crashed | before | 3 | 4.98 | 286 | 413 | 732 | 1211 |
+| 8 crashed | after | 1 | 4.95 | 286 | 426 | 736 | 1205 |
+| 8 crashed | after | 2 | 5.00 | 286 | 402 | 816 | 1216 |
+| 8 crashed | after | 3 | 4.72 | 285 | 401 | 731 | 1208 |
+
+In every run, `receipted_share` and `on_time_share` were 1, and there were no violations. `results_wrong` and `results_withheld` were 0 in every run after; the earlier commit does not report them.
+With all up, the median of the cores rose by 3%, and with 8 crashed, so did that of the receipts' p99. The ranges overlap in both, and three runs of four epochs cannot tell so little from noise.
+
 ## Wrong guesses
 
 - *If over half of the keys voted before an outage, their votes are a fair sample.* An independent test of this rule had 400 keys vote on a quick project before the outage and on a slow one after it. Every key looked whole, and three early dissenters won "3 of 3".
