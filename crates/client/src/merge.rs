@@ -20,6 +20,7 @@ use tidemark_types::{
 };
 use tokio::time::Instant;
 
+use crate::connection::{Stages, Watchers};
 use crate::failover::Ask;
 use crate::gather::{Carrier, Gatherer};
 use crate::timers::PROMPT;
@@ -90,18 +91,21 @@ impl Client {
     }
 
     /// Sends one validator as many submissions as fit in a request. The result is `None` if it is
-    /// down, or its reply makes no sense.
+    /// down, or its reply makes no sense. With `stages` it asks for an early sign, which costs a packet.
+    /// Dropping the future cancels the request, and any call that no other request awaits.
     pub(crate) fn send(
         &self,
         roster: &EraRoster,
         ask: Ask,
         request: SubmitRequest,
         is_repeat: bool,
+        stages: Option<Stages>,
     ) -> BoxFuture<'static, Option<Said>> {
         let (validator, wait) = (ask.validator, ask.wait);
         let server = roster.server(validator);
         let Some(shared) = self.merger.as_ref().filter(|_| request.sole) else {
-            return Box::pin(post(server.clone(), request, ask.crowd, wait));
+            let watchers = Watchers(Vec::from_iter(stages));
+            return Box::pin(post(server.clone(), request, ask.crowd, wait, watchers));
         };
         let (submissions, now) = (request.submissions, self.current_epoch());
         let epochs = submissions.iter().map(|it| it.claim.epoch);
@@ -117,7 +121,7 @@ impl Client {
         let Merger {
             queues, unanswered, ..
         } = &mut *merger;
-        queues.send(kind, (submissions, wait), || {
+        queues.send(kind, (submissions, wait, stages), || {
             let cutoff_ms = self
                 .genesis()
                 .cutoff_ms(kind.epochs.0.unwrap_or(now).clamp(now, now.next()));
@@ -170,18 +174,18 @@ impl SubmissionCarrier {
 }
 
 impl Carrier for SubmissionCarrier {
-    /// Whole bundles, and how long they may queue.
-    type Part = (Vec<Submission>, Duration);
+    /// Whole bundles, how long they may queue, and who follows their progress.
+    type Part = (Vec<Submission>, Duration, Option<Stages>);
     type Answer = Said;
 
     const ROOM: usize = MAX_SUBMISSIONS;
 
-    fn size((submissions, _): &Self::Part) -> usize {
+    fn size((submissions, ..): &Self::Part) -> usize {
         submissions.len()
     }
 
     /// Neighbours with one signature are read as one bundle, so a forger could spoil the other's.
-    fn may_follow((last, _): &Self::Part, (next, _): &Self::Part) -> bool {
+    fn may_follow((last, ..): &Self::Part, (next, ..): &Self::Part) -> bool {
         let seam = last.last().zip(next.first());
         seam.is_none_or(|(last, first)| last.signature != first.signature)
     }
@@ -189,11 +193,12 @@ impl Carrier for SubmissionCarrier {
     fn send(&self, parts: Vec<Self::Part>) -> BoxFuture<'static, Option<Vec<Said>>> {
         let lengths = Vec::from_iter(parts.iter().map(Self::size));
         let wait = parts.iter().map(|it| it.1).max().unwrap_or_default();
+        let watchers = Watchers(parts.iter().filter_map(|it| it.2.clone()).collect());
         let request = SubmitRequest {
             submissions: parts.into_iter().flat_map(|it| it.0).collect(),
             sole: self.sole,
         };
-        let reply = post(self.server.clone(), request, self.crowd, wait);
+        let reply = post(self.server.clone(), request, self.crowd, wait, watchers);
         let under_way = self.pacing.as_ref().map(|(unanswered, _)| unanswered.add());
         Box::pin(async move {
             let mut answers = reply.await?.into_iter();
@@ -214,9 +219,10 @@ async fn post(
     request: SubmitRequest,
     crowd: ValidatorSet,
     wait: Duration,
+    watchers: Watchers,
 ) -> Option<Said> {
     let (body, sent) = (encode(&request).into(), request.submissions);
-    match server.submit(body, &sent, crowd, wait).await {
+    match server.submit(body, &sent, crowd, wait, watchers).await {
         Err(crate::Error::Problem(problem)) => Some(vec![Err(problem.refusal()?); sent.len()]),
         body => {
             let reply: CompactReply = decode(&body.ok()?).ok()?;

@@ -1,11 +1,14 @@
 //! Opens an HTTP/2 connection.
 
+use std::future::{Ready, ready};
 use std::net::IpAddr;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use h2::PingPong;
 use h2::client::{Builder, SendRequest};
 use hyper::Uri;
+use hyper_rustls::HttpsConnector;
 use hyper_util::rt::TokioIo;
 use tidemark_types::PublicKey;
 use tower_service::Service;
@@ -24,22 +27,27 @@ const CONNECTION_WINDOW: u32 = 5 << 20;
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 
 /// Opens a connection, which works for as long as the returned future runs. The server may prove
-/// `key` in place of a certificate.
+/// `key` in place of a certificate. `on_accepted` runs between TCP's handshake and that of TLS.
 pub(super) async fn handshake(
     uri: Uri,
     key: Option<PublicKey>,
+    on_accepted: &(dyn Fn() + Sync),
 ) -> Result<
     (
         SendRequest<Bytes>,
         PingPong,
         Option<IpAddr>,
-        impl Future<Output: Send> + Send,
+        impl Future<Output: Send> + Send + use<>,
     ),
     SendError,
 > {
     // An address may take a call, and then fail or hang in TLS.
     let mut failure = UnlessDone(Some(|| try_elsewhere(&uri)));
-    let stream = Route::usual().expecting(key).call(uri.clone()).await?;
+    let mut route = Route::usual();
+    let socket = Accepted(Some(route.call(uri.clone()).await?));
+    on_accepted();
+    let mut tls = HttpsConnector::from((socket, route.expecting(key)));
+    let stream = tls.call(uri.clone()).await?;
     failure.0.take();
     let address = route::address_of(&stream, &uri);
     let (sender, mut connection) = Builder::new()
@@ -52,6 +60,23 @@ pub(super) async fn handshake(
         .await?;
     let pings = connection.ping_pong().expect("this is the first call");
     Ok((sender, pings, address, connection))
+}
+
+/// A connector that gives the one socket which it holds.
+struct Accepted<S>(Option<S>);
+
+impl<S> Service<Uri> for Accepted<S> {
+    type Response = S;
+    type Error = &'static str;
+    type Future = Ready<Result<S, Self::Error>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Self::Error>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, _: Uri) -> Self::Future {
+        ready(self.0.take().ok_or("its socket has been taken"))
+    }
 }
 
 /// Runs its function when it is dropped, so that a wait which is cancelled counts as failed too.

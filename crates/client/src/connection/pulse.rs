@@ -15,6 +15,7 @@ use hyper::Uri;
 use parking_lot::Mutex;
 use tidemark_types::PublicKey;
 use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 use tokio::time::sleep;
 
 use super::handshake::handshake;
@@ -101,10 +102,14 @@ impl Pulse {
         Expectation(self.clone())
     }
 
-    pub async fn until_pong(&self) {
+    /// Queues a ping now, unless one is under way, and gives a future that ends with its answer.
+    pub fn ping(&self) -> Notified<'_> {
         let pong = self.has_pong.notified();
-        self.has_doubt.notify_one();
-        pong.await;
+        if let Some(pinger) = &self.pinger {
+            pinger.lock().ping(self.sent_bytes.load(Relaxed));
+            self.has_doubt.notify_one();
+        }
+        pong
     }
 
     pub fn abandon(&self) {
@@ -117,12 +122,8 @@ impl Pulse {
     pub fn ping_ahead_of(&self, bytes: usize) {
         let queued = self.queued_before(self.sent_bytes.load(Relaxed));
         let is_used_again = self.heard.load(Relaxed) > 0;
-        if is_used_again
-            && (queued..queued + bytes).contains(&SENT_BYTES_A_SECOND)
-            && let Some(pinger) = &self.pinger
-        {
-            pinger.lock().ping(self.sent_bytes.load(Relaxed));
-            self.has_doubt.notify_one();
+        if is_used_again && (queued..queued + bytes).contains(&SENT_BYTES_A_SECOND) {
+            drop(self.ping());
         }
     }
 
@@ -200,7 +201,7 @@ impl Pulse {
 
 /// Whether a server answers a ping on a new connection.
 async fn answers_afresh((uri, key): Target<'_>) -> bool {
-    let Ok((_sender, mut pings, _, connection)) = handshake(uri.clone(), key).await else {
+    let Ok((_sender, mut pings, _, connection)) = handshake(uri.clone(), key, &|| {}).await else {
         return false;
     };
     tokio::select! {

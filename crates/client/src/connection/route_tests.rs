@@ -91,6 +91,10 @@ fn route(proxy: &str, no_proxy: &str, trusted: &[CertificateDer]) -> Route {
     }
 }
 
+fn expecting(route: &Route, key: Option<&SecretKey>) -> hyper_rustls::HttpsConnector<Route> {
+    (route.clone(), route.expecting(key.map(SecretKey::public))).into()
+}
+
 async fn call(route: &Route, url: &str, protocol: &str) -> Result<(), String> {
     let outcome = route.connector(protocol).call(url.parse().unwrap()).await;
     outcome.map(drop).map_err(|it| in_plain_words(&*it))
@@ -364,7 +368,7 @@ async fn a_validator_proves_its_own_key_or_shows_a_trusted_certificate_and_nothi
         (key_server(&ours, &ours).await, None, false),
     ] {
         let url = format!("https://localhost:{port}").parse().unwrap();
-        let mut connector = route.expecting(expected.map(SecretKey::public));
+        let mut connector = expecting(&route, expected);
         assert_eq!(connector.call(url).await.is_ok(), is_accepted);
     }
 }
@@ -401,7 +405,7 @@ async fn a_gateway_is_taken_for_its_validator_only_with_that_ones_unexpired_vouc
     ] {
         let port = server_showing(tidemark_types::encode(&shown), held).await;
         let url = format!("https://localhost:{port}").parse().unwrap();
-        let mut connector = route("", "", &[]).expecting(Some(ours.public()));
+        let mut connector = expecting(&route("", "", &[]), Some(&ours));
         assert_eq!(connector.call(url).await.is_ok(), is_accepted, "{shown:?}");
     }
 }

@@ -33,6 +33,7 @@ use tokio::time::Instant;
 
 pub use self::stream::BatchStream;
 use crate::Error;
+use crate::connection::{Stages, Watchers, in_plain_words};
 use crate::eras::KnownEras;
 use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
 use crate::timers::TOLD_TIME;
@@ -188,7 +189,14 @@ impl Server {
         self.0.submissions.scheme_str() == Some("https") && !self.0.lines.is_established()
     }
 
-    /// Ends when it has answered a ping, on a connection on which it owes us a receipt.
+    /// Opens the connection for submissions unless it is open, and sends none yet. Dropping the future ends the call.
+    pub async fn call(&self, stages: Stages) -> Result<(), Error> {
+        let (connection, watchers) = (self.0.lines.main(), Watchers(vec![stages]));
+        let call = connection.call(&self.0.submissions, &watchers).await;
+        call.map_err(|error| self.unreachable(in_plain_words(&*error)))
+    }
+
+    /// Ends when it has answered a ping, on a connection that is open already.
     pub(crate) fn ping(&self) -> BoxFuture<'static, ()> {
         self.0.lines.ping()
     }

@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout};
 use super::pace::Pace;
 use super::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, parse};
 use crate::Error;
-use crate::connection::{Connection, Due, Escort, OnlyIfOpen};
+use crate::connection::{Connection, Due, Escort, OnlyIfOpen, Watchers};
 use crate::timers::{EARLIEST, LONGEST_WAIT, MEBIBYTE_TIME, OVERDUE, TIMEOUT};
 use crate::unix_ms;
 
@@ -274,8 +274,12 @@ impl Server {
         votes: &[Submission],
         crowd: ValidatorSet,
         wait: Duration,
+        watchers: Watchers,
     ) -> Result<Bytes, Error> {
         let mut request = Request::new(body);
+        if !watchers.0.is_empty() {
+            request.extensions_mut().insert(watchers);
+        }
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();
         if let Some(escort) = self.escort_for(votes) {
