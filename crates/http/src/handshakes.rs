@@ -1,69 +1,53 @@
-//! Decides which TLS handshake begins next, and when.
-//!
-//! A handshake costs as much as several requests, and brings more work. If it went ahead of the work
-//! that is waiting, those clients would give up and make handshakes elsewhere, and so feed the
-//! overload. So callers queue, and the queue slows down while the server is behind. It never stops, or
-//! whoever kept the server busy could lock newcomers out.
-//!
-//! Callers go in order while the queue is short, and otherwise newest first. In a long queue the
-//! oldest is always about to hang up, so serving that one would fill the server with handshakes that lead
-//! to nothing. See journal/storms.md.
+//! Gives callers their turns at a TLS handshake, by the rule of [`Callers`].
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_admission::Sign;
+use tidemark_admission::{Arrival, Callers, HANDSHAKE_GAP, SHORT_BACKLOG, Sign};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::Strain;
-use crate::timers::{HANDSHAKE_GAP, LONG_CALL, SHORT_BACKLOG};
 
 /// How many handshakes begin for each thread, before the requests that are ready meanwhile have run.
-const AT_ONCE: u32 = 2;
+const AT_ONCE: usize = 2;
 
-/// The callers that wait for a handshake, by their order of arrival.
-#[derive(Default)]
 pub(crate) struct Handshakes {
-    waiting: Mutex<BTreeMap<Arrival, oneshot::Sender<()>>>,
-    arrivals: AtomicU64,
+    callers: Mutex<Callers<oneshot::Sender<()>>>,
+    began_at: Instant,
     has_callers: Notify,
     strain: Arc<Strain>,
 }
-
-/// When a caller came, and a number that tells it from others who came then.
-type Arrival = (Instant, u64);
 
 /// A place in the queue. Dropping it leaves the queue.
 struct Place<'a>(&'a Handshakes, Arrival);
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.waiting.lock().remove(&self.1);
+        self.0.callers.lock().leave(self.1);
     }
 }
 
 impl Handshakes {
+    /// Call it within the runtime whose threads serve the requests.
     pub fn noting(strain: Arc<Strain>) -> Self {
+        let threads = Handle::current().metrics().num_workers() as u32;
         Self {
+            callers: Callers::new(HANDSHAKE_GAP / threads).into(),
+            began_at: Instant::now(),
+            has_callers: Notify::new(),
             strain,
-            ..Self::default()
         }
     }
 
     /// Waits for a turn, which [`give_turns`](Self::give_turns) gives. The caller may have been waiting
     /// `since` long before it was accepted.
     pub async fn wait(&self, since: Instant) {
-        let (place, (give, turn)) = (
-            Place(self, (since, self.arrivals.fetch_add(1, Relaxed))),
-            oneshot::channel(),
-        );
-        self.waiting.lock().insert(place.1, give);
+        let (give, turn) = oneshot::channel();
+        let _place = Place(self, self.callers.lock().join(since - self.began_at, give));
         self.has_callers.notify_one();
         turn.await.expect("only a turn takes it from the queue");
     }
@@ -72,30 +56,20 @@ impl Handshakes {
     /// that has left those threads will take to clear.
     pub async fn give_turns(&self, backlog: impl Fn() -> Duration) {
         let runtime = Handle::current().metrics();
-        let threads = runtime.num_workers() as u32;
-        let (gap, at_once) = (HANDSHAKE_GAP / threads, AT_ONCE * threads);
-        // When the next handshake of the newcomers' share is due.
-        let mut due = Instant::now();
         loop {
-            while self.waiting.lock().is_empty() {
+            let Some(wait) = self.longest_wait() else {
                 self.has_callers.notified().await;
-            }
+                continue;
+            };
+            self.strain.note_wait(Sign::Handshake, wait);
             let is_held_up = backlog() > SHORT_BACKLOG;
             // Tasks go to the common queue when a thread's own is full, and when another thread of the
             // process wakes them, as with a receipt. Yielding does not let those go first.
             let is_behind = is_held_up || runtime.global_queue_depth() > 0;
-            let now = Instant::now();
-            due = due.max(now - gap * (at_once - 1));
-            for _ in 0..at_once {
-                if is_behind && due > now {
-                    break;
-                }
-                let Some(next) = self.next(now) else {
-                    break;
-                };
+            let next = || self.callers.lock().next(self.began_at.elapsed(), is_behind);
+            for turn in std::iter::from_fn(next).take(AT_ONCE * runtime.num_workers()) {
                 // One that has just left needs no turn.
-                _ = next.send(());
-                due = (due + gap).min(now + gap);
+                _ = turn.send(());
             }
             match is_held_up {
                 true => sleep(HANDSHAKE_GAP).await,
@@ -104,33 +78,26 @@ impl Handshakes {
         }
     }
 
-    /// Takes the oldest caller, or the newest if the oldest has waited long.
-    fn next(&self, now: Instant) -> Option<oneshot::Sender<()>> {
-        let mut waiting = self.waiting.lock();
-        let (&(oldest, _), _) = waiting.first_key_value()?;
-        self.strain.note_wait(Sign::Handshake, now - oldest);
-        let next = match now - oldest > LONG_CALL {
-            true => waiting.pop_last(),
-            false => waiting.pop_first(),
-        };
-        next.map(|(_, turn)| turn)
+    fn longest_wait(&self) -> Option<Duration> {
+        self.callers.lock().longest_wait(self.began_at.elapsed())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
-    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use futures_util::FutureExt;
     use futures_util::future::join_all;
+    use tidemark_admission::LONG_CALL;
     use tokio::task::JoinSet;
 
     use super::*;
 
     /// Queues 100 callers, of which only so many stay. Returns how long it takes to serve those.
     async fn serve(staying: usize, backlog: Duration) -> Duration {
-        let handshakes = Handshakes::default();
+        let handshakes = Handshakes::noting(Arc::default());
         let call = async |number| {
             let mut turn = pin!(handshakes.wait(Instant::now()));
             assert!(turn.as_mut().now_or_never().is_none());
@@ -144,7 +111,7 @@ mod tests {
             _ = join_all((0..100).map(call)) => {}
             () = handshakes.give_turns(|| backlog) => {}
         }
-        assert!(handshakes.waiting.lock().is_empty());
+        assert!(handshakes.longest_wait().is_none());
         start.elapsed()
     }
 
@@ -164,7 +131,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn callers_go_in_order_unless_the_oldest_has_waited_long_and_then_newest_first() {
         for (gap, order) in [(LONG_CALL / 5, [0, 1, 2, 3]), (LONG_CALL / 3, [3, 2, 1, 0])] {
-            let (handshakes, mut callers) = (Arc::<Handshakes>::default(), JoinSet::new());
+            let (handshakes, mut callers) =
+                (Arc::new(Handshakes::noting(Arc::default())), JoinSet::new());
             for number in 0..4 {
                 let (handshakes, now) = (handshakes.clone(), Instant::now());
                 callers.spawn(async move { handshakes.wait(now).map(|()| number).await });
@@ -177,7 +145,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn work_that_waits_for_the_threads_goes_before_all_but_the_newcomers_share() {
-        let (handshakes, done) = (Arc::<Handshakes>::default(), Arc::<AtomicUsize>::default());
+        let (handshakes, done) = (
+            Arc::new(Handshakes::noting(Arc::default())),
+            Arc::<AtomicUsize>::default(),
+        );
         let (runtime, work) = (Handle::current(), done.clone());
         let receipts = move || {
             for work in std::iter::repeat_n(work, 10_000) {

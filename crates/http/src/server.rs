@@ -13,7 +13,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use rustls::server::Acceptor;
 use socket2::SockRef;
-use tidemark_admission::Sign;
+use tidemark_admission::{SHORT_BACKLOG, Sign};
 use tidemark_types::BusyReason;
 use tidemark_types::api::{Problem, RequestCode};
 use tokio::io::{AsyncRead, AsyncWrite, join};
@@ -32,7 +32,7 @@ use crate::handshakes::Handshakes;
 use crate::limits::{MAX_STREAMS, ServerLimits};
 use crate::ports::{Newcomer, Ports};
 use crate::slots::{Slot, TLS_BYTES};
-use crate::timers::{PARTING, SHORT_BACKLOG};
+use crate::timers::PARTING;
 use crate::turns::{Backlog, Paced, Turns, has_hung_up, until_hung_up};
 use crate::{Account, Certificate, Error, Site};
 

@@ -16,13 +16,6 @@ pub const SLOW_HANDSHAKE: Duration = Duration::from_secs(2);
 pub const SQUATTING: Duration = Duration::from_secs(30);
 /// A submitter is not asked to replace a connection that is younger than this.
 pub const SHORTEST_LIFE: Duration = Duration::from_mins(5);
-/// Handshakes begin freely while the work that has been admitted would clear within this time, and
-/// none waits for a thread.
-pub const SHORT_BACKLOG: Duration = Duration::from_millis(50);
-/// Otherwise each thread begins one this often, which takes about a tenth of its time.
-pub const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
-/// A caller that has queued this long for its handshake may well hang up before its receipt.
-pub const LONG_CALL: Duration = Duration::from_secs(1);
 /// How often a server looks whether its threads keep up, and a gateway compares notes with its validator.
 pub const STRAIN_POLL: Duration = Duration::from_millis(100);
 /// How long a gateway's voucher lasts. A client whose clock is in the wrong time zone still takes it.
