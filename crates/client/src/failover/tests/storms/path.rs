@@ -1,0 +1,180 @@
+//! What passes between one client and one validator, packet by packet.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rand::RngExt;
+use tidemark_types::{Refusal, ValidatorId};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::super::mesh::{ms, round_trip};
+use super::machine::{Ballot, Link, Machine, REPLY_US, REQUEST_US, State};
+use super::world::World;
+
+const LOSS: f64 = 0.005;
+/// How often a kernel repeats a call, and how much longer than a round trip it waits before it repeats data.
+const SYN_AGAIN: Duration = Duration::from_secs(1);
+const LEAST_RTO: Duration = Duration::from_millis(200);
+const BARE_BYTES: f64 = 70.0;
+const HELLO_BYTES: f64 = 850.0;
+const RECEIPT_BYTES: f64 = 2_000.0;
+const OUTCOME_BYTES: f64 = 950.0;
+
+/// One connection, from the call on.
+#[derive(Clone)]
+pub struct Path {
+    world: Arc<World>,
+    validator: ValidatorId,
+    trip: Duration,
+    pub link: Arc<Link>,
+}
+
+impl Path {
+    pub fn new(world: Arc<World>, beside: ValidatorId, validator: ValidatorId) -> Self {
+        Self {
+            world,
+            validator,
+            trip: round_trip(beside, validator),
+            link: Arc::default(),
+        }
+    }
+
+    fn machine(&self) -> &Machine {
+        &self.world.machines[self.validator.index()]
+    }
+
+    fn is_lost(&self, packets: f64) -> bool {
+        self.world.rng.lock().random_bool(LOSS * packets)
+    }
+
+    /// Waits for TCP to send these packets again, if one is lost.
+    async fn lose(&self, packets: f64) {
+        if self.is_lost(packets) {
+            sleep(2 * self.trip + LEAST_RTO).await;
+        }
+    }
+
+    async fn up(&self, packets: f64) {
+        self.lose(packets).await;
+        sleep_until(self.machine().receive(&self.world, packets) + self.trip / 2).await;
+    }
+
+    async fn down(&self, packets: f64, bytes: f64) {
+        self.lose(packets).await;
+        sleep_until(self.machine().send(&self.world, packets, bytes) + self.trip / 2).await;
+    }
+
+    /// Packets that nobody waits for, such as acknowledgements.
+    fn aside(&self, packets_in: f64, packets_out: f64) {
+        self.machine().receive(&self.world, packets_in);
+        (self.machine()).send(&self.world, packets_out, packets_out * BARE_BYTES);
+    }
+
+    /// What the work gives, unless either end closes the connection first.
+    async fn while_open<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.link.is_closed.wait() => None,
+            done = work => Some(done),
+        }
+    }
+
+    /// Ends when the validator's kernel has answered, and says whether it took the call.
+    pub async fn call(&self) -> bool {
+        let (world, machine) = (&self.world, self.machine());
+        world.count(1.0, |it| &mut it.calls);
+        let mut answered_at = None;
+        loop {
+            let in_at = machine.receive(world, 1.0);
+            if answered_at.is_none() && !self.is_lost(2.0) && machine.picks_up(world) {
+                let out = machine.send(world, 1.0, BARE_BYTES) - Instant::now();
+                answered_at = Some(in_at + out + self.trip);
+            }
+            let at = answered_at.unwrap_or(Instant::now() + 2 * SYN_AGAIN);
+            if timeout(SYN_AGAIN, sleep_until(at)).await.is_ok() {
+                return machine.state() != State::Dead;
+            }
+        }
+    }
+
+    /// The TLS handshake. Its last message goes with the first request.
+    pub async fn shake_hands(&self) -> Option<()> {
+        let it = self.clone();
+        let server = tokio::spawn(async move {
+            let (world, machine) = (&it.world, it.machine());
+            it.up(2.0).await;
+            machine.accept(world, &it.link).await;
+            let since = Instant::now();
+            machine.turn(world, &it.link).await?;
+            machine.work(0.0).await;
+            world.count(1.0, |it| &mut it.handshakes);
+            // A hello that is not answered at once is acknowledged. HTTP/2's settings are too.
+            it.aside(2.0, 1.0 + f64::from(since.elapsed() > ms(40)));
+            it.down(1.0, HELLO_BYTES).await;
+            Some(())
+        });
+        self.while_open(server).await?.ok()??;
+        self.link.is_up.store(true, Relaxed);
+        Some(())
+    }
+
+    /// Sends a vote, which the validator works on even if the client leaves.
+    pub async fn submit(
+        &self,
+        ballot: Arc<Ballot>,
+        epoch: usize,
+        wait: Duration,
+    ) -> Option<Result<(), Refusal>> {
+        let it = self.clone();
+        let server = tokio::spawn(async move {
+            let (world, machine) = (&it.world, it.machine());
+            it.up(1.0).await;
+            it.aside(0.0, 1.0);
+            it.while_open(machine.work(REQUEST_US)).await?;
+            it.link.requests.fetch_add(1, Relaxed);
+            let answer = machine.submit(world, &ballot, epoch, wait).await;
+            it.link.is_voters.fetch_or(answer.is_ok(), Relaxed);
+            it.link.requests.fetch_sub(1, Relaxed);
+            it.while_open(machine.work(REPLY_US)).await?;
+            match answer {
+                Ok(()) => it.down(2.0, RECEIPT_BYTES).await,
+                Err(_) => it.down(1.0, 300.0).await,
+            }
+            it.aside(1.5, 0.0);
+            Some(answer)
+        });
+        self.while_open(server).await?.ok()?
+    }
+
+    pub async fn ping(&self) {
+        self.up(1.0).await;
+        self.machine().work(30.0).await;
+        self.down(1.0, BARE_BYTES).await;
+        self.aside(1.0, 0.0);
+    }
+
+    /// The reply with an epoch's outcomes, which yields to all else on the uplink.
+    pub async fn outcome(&self) {
+        while self.machine().uplink.queue() > ms(15) {
+            sleep(ms(200)).await;
+        }
+        if self
+            .while_open(self.machine().work(REPLY_US))
+            .await
+            .is_some()
+        {
+            self.down(1.0, OUTCOME_BYTES).await;
+            self.aside(1.0, 0.0);
+        }
+    }
+
+    pub fn hang_up(&self) {
+        if self.link.is_closed.set(()).is_ok() {
+            match self.link.is_up.load(Relaxed) {
+                true => self.aside(4.0, 3.0),
+                false => self.aside(1.0, 1.0),
+            }
+        }
+    }
+}
