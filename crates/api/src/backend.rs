@@ -7,7 +7,7 @@ use futures_util::future::BoxFuture;
 use tidemark_history::History;
 use tidemark_http::BatchSource;
 use tidemark_protocol::{Queues, ShellInput};
-use tidemark_types::api::{Problem, RedeemRequest, State, Status};
+use tidemark_types::api::{Problem, RedeemRequest, SignedRefusal, State, Status};
 use tidemark_types::{
     Epoch, Evidence, Genesis, Receipt, Refusal, RefusalCode, SignedAmendment, Submission,
     ValidatorSet,
@@ -39,6 +39,9 @@ pub trait Intake: Send + Sync {
         wait_ms: Option<u64>,
         deposit: Deposit,
     ) -> BoxFuture<'_, Vec<Result<Receipt, Refusal>>>;
+
+    /// The latest signed refusals of the validator and its peers, if it is in an outage.
+    fn signed_refusals(&self) -> Vec<SignedRefusal>;
 
     /// Counts a refusal that did not come from [`submit`](Self::submit).
     fn count_refusal(&self, code: RefusalCode, submissions: usize);

@@ -18,8 +18,8 @@ use tidemark_admission::{Patience, Sign, WASTE_PER_THREAD};
 use tidemark_client::unix_ms;
 use tidemark_http::{Account, Format, Json, Query, RETRY_MS, Result, malformed};
 use tidemark_types::api::{
-    BINARY, CROWD_HEADER, CompactReply, MAX_SUBMISSIONS, Problem, SubmitReply, SubmitRequest,
-    WAIT_HEADER,
+    BINARY, CROWD_HEADER, CompactReply, MAX_SUBMISSIONS, PREFER_SIGNED_REFUSALS, Problem,
+    SubmitReply, SubmitRequest, WAIT_HEADER,
 };
 use tidemark_types::{
     Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet, decode, spacer,
@@ -78,6 +78,7 @@ struct Hints {
     wait_ms: Option<u64>,
     /// The time of day at which it was read.
     arrived_ms: u64,
+    wants_signed_refusals: bool,
 }
 
 impl FromRequestParts<Arc<Submitting>> for Hints {
@@ -148,6 +149,8 @@ impl Submitting {
             crowd: crowd_in(headers).unwrap_or_default(),
             wait_ms: stated_ms.map(|_| patience.left_ms()),
             arrived_ms: now_ms,
+            wants_signed_refusals: (headers.get(PREFER_SIGNED_REFUSALS.0))
+                .is_some_and(|it| it == PREFER_SIGNED_REFUSALS.1),
         })
     }
 
@@ -229,7 +232,15 @@ async fn submit_binary(
     let answers = api
         .submit(deposit, size, submissions.clone(), sole, hints)
         .await;
-    let reply = Format::binary(&CompactReply::new(&submissions, answers));
+    let is_outage =
+        |it: &Refusal| matches!(it.code, RefusalCode::NoQuorum | RefusalCode::Recovering);
+    let mut refusals = answers.iter().filter_map(|it| it.as_ref().err());
+    let is_wanted = hints.wants_signed_refusals && refusals.any(is_outage);
+    let reply = CompactReply::new(&submissions, answers);
+    let reply = match is_wanted {
+        true => Format::binary(&(reply, api.validator.signed_refusals())),
+        false => Format::binary(&reply),
+    };
     Ok((api.lateness(&submissions, hints), reply).into_response())
 }
 

@@ -14,16 +14,16 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
+use tidemark_types::api::{MAX_SUBMISSIONS, SignedRefusal, SubmitRequest};
 use tidemark_types::{
-    Epoch, Receipt, Refusal, Submission, SubmitterId, ValidatorId, ValidatorSet, decode, encode,
+    Epoch, Genesis, Receipt, Refusal, Submission, SubmitterId, ValidatorId, ValidatorSet, encode,
 };
 use tokio::time::Instant;
 
 use crate::connection::{Stages, Watchers};
 use crate::failover::Ask;
 use crate::gather::{Carrier, Gatherer};
-use crate::timers::PROMPT;
+use crate::timers::{LONGEST_HOLD, PROMPT};
 use crate::{Client, EraRoster, Server, unix_ms};
 
 /// A busy validator packs this many of a submitter's submissions in an epoch ahead of the rest.
@@ -31,8 +31,25 @@ pub const FIRST_FEW: u32 = 5;
 /// How many counts towards [`FIRST_FEW`] are kept, in about 7 MB. They then begin again.
 const MOST_COUNTS: usize = 1 << 18;
 
-/// What one validator said of each of some submissions, in order. None of it is verified.
-pub(crate) type Said = Vec<Result<Receipt, Refusal>>;
+/// What one validator said of some submissions. None of it is verified.
+pub struct Said {
+    /// One for each, in order.
+    pub answers: Vec<Result<Receipt, Refusal>>,
+    refusals: Vec<SignedRefusal>,
+}
+
+impl Said {
+    /// The validators of this era that have just signed that they can give no receipts.
+    ///
+    /// A liar can show their signatures again for [`LONGEST_HOLD`] after the outage. A slow clock would
+    /// prolong that, but not into a later `epoch`, which is that of the newest vote.
+    pub fn refusers(&self, era: &Genesis, epoch: Epoch) -> ValidatorSet {
+        let now_ms = unix_ms().max(era.start_ms(epoch));
+        let most_ms = LONGEST_HOLD.as_millis() as u64;
+        let fresh = now_ms.saturating_sub(most_ms)..=now_ms.saturating_add(most_ms);
+        SignedRefusal::signers(&self.refusals, era, fresh)
+    }
+}
 
 /// The queues of one client and its clones.
 #[derive(Default)]
@@ -201,9 +218,13 @@ impl Carrier for SubmissionCarrier {
         let reply = post(self.server.clone(), request, self.crowd, wait, watchers);
         let under_way = self.pacing.as_ref().map(|(unanswered, _)| unanswered.add());
         Box::pin(async move {
-            let mut answers = reply.await?.into_iter();
+            let Said { answers, refusals } = reply.await?;
             drop(under_way);
-            let cut = |length| answers.by_ref().take(length).collect();
+            let mut answers = answers.into_iter();
+            let cut = |length| Said {
+                answers: answers.by_ref().take(length).collect(),
+                refusals: refusals.clone(),
+            };
             Some(lengths.into_iter().map(cut).collect())
         })
     }
@@ -222,13 +243,14 @@ async fn post(
     watchers: Watchers,
 ) -> Option<Said> {
     let (body, sent) = (encode(&request).into(), request.submissions);
-    match server.submit(body, &sent, crowd, wait, watchers).await {
-        Err(crate::Error::Problem(problem)) => Some(vec![Err(problem.refusal()?); sent.len()]),
+    let (answers, refusals) = match server.submit(body, &sent, crowd, wait, watchers).await {
+        Err(crate::Error::Problem(it)) => (vec![Err(it.refusal()?); sent.len()], Vec::new()),
         body => {
-            let reply: CompactReply = decode(&body.ok()?).ok()?;
-            reply.into_answers(&sent).ok()
+            let (reply, refusals) = SignedRefusal::after_reply(&body.ok()?).ok()?;
+            (reply.into_answers(&sent).ok()?, refusals)
         }
-    }
+    };
+    Some(Said { answers, refusals })
 }
 
 #[cfg(test)]

@@ -13,9 +13,10 @@ use tidemark_client::Carrier;
 use tidemark_http::{RETRY_MS, Result, Strain};
 use tidemark_protocol::Tuning;
 use tidemark_types::api::{
-    BINARY, CROWD_HEADER, CompactReply, MAX_SUBMISSIONS, SubmitRequest, WAIT_HEADER,
+    BINARY, CROWD_HEADER, MAX_SUBMISSIONS, PREFER_SIGNED_REFUSALS, SignedRefusal, SubmitRequest,
+    WAIT_HEADER,
 };
-use tidemark_types::{BusyReason, Submission, ValidatorSet, bundles, decode, encode, spacer};
+use tidemark_types::{BusyReason, Submission, ValidatorSet, bundles, encode, spacer};
 use tokio::time::timeout;
 
 use crate::contact::{Contact, successful, unreachable};
@@ -83,9 +84,12 @@ impl VoteCarrier {
         if let (Err(_), Some(strain)) = (&reply, &self.strain) {
             strain.note(Sign::Full);
         }
-        let answers = decode::<CompactReply>(successful(&reply?)?).ok();
-        let answers = answers.and_then(|it| it.into_answers(submissions).ok());
-        Ok(answers.ok_or_else(unreachable)?)
+        let reply = SignedRefusal::after_reply(successful(&reply?)?);
+        let (reply, refusals) = reply.map_err(|_| unreachable())?;
+        if !refusals.is_empty() {
+            *self.contact.refusals.lock() = refusals;
+        }
+        Ok(reply.into_answers(submissions).map_err(|_| unreachable())?)
     }
 
     async fn deliver(&self, request: Request<Bytes>) -> Result<Response<Bytes>> {
@@ -119,6 +123,7 @@ fn join(parts: &[Part]) -> (Vec<Submission>, Vec<usize>) {
 fn request(parts: &[Part], submissions: &[Submission]) -> Request<Bytes> {
     let Terms { sole, crowd, .. } = parts[0].terms;
     let mut request = Request::post("/v1/submissions").header(CONTENT_TYPE, BINARY);
+    request = request.header(PREFER_SIGNED_REFUSALS.0, PREFER_SIGNED_REFUSALS.1);
     if let Some(wait_ms) = parts.iter().filter_map(|it| it.terms.wait_ms).min() {
         request = request.header(WAIT_HEADER, wait_ms);
     }

@@ -12,10 +12,11 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use axum::body::Bytes;
 use axum::http::{Request, Response};
+use parking_lot::Mutex;
 use tidemark_client::Server;
 use tidemark_http::{RETRY_MS, Result};
 use tidemark_types::RefusalCode;
-use tidemark_types::api::Problem;
+use tidemark_types::api::{Problem, SignedRefusal};
 use tokio::sync::Notify;
 use tracing::{debug, info, warn};
 
@@ -30,6 +31,8 @@ pub struct Contact {
     /// It is notified at each poll while the validator is lost.
     still_lost: Notify,
     named_era: AtomicU64,
+    /// The signed refusals that last came with its answers to votes.
+    pub refusals: Mutex<Vec<SignedRefusal>>,
 }
 
 impl Contact {

@@ -16,7 +16,7 @@ use tidemark_api::{Deposit, Intake};
 use tidemark_client::{Gatherer, unix_ms};
 use tidemark_http::{RETRY_MS, Strain};
 use tidemark_protocol::{Queues, Tuning, ahead_in_crowd};
-use tidemark_types::api::Problem;
+use tidemark_types::api::{Problem, SignedRefusal};
 use tidemark_types::{Epoch, Genesis, RefusalCode, Submission, ValidatorId, ValidatorSet, bundles};
 
 use crate::carrier::{Part, Terms, VoteCarrier};
@@ -234,6 +234,10 @@ impl Intake for Votes {
             self.count(&answers, began);
             answers
         })
+    }
+
+    fn signed_refusals(&self) -> Vec<SignedRefusal> {
+        self.validator.contact.refusals.lock().clone()
     }
 
     fn count_refusal(&self, code: RefusalCode, submissions: usize) {

@@ -84,6 +84,8 @@ pub enum Fault {
     BadHistory,
     #[error("sent an amendment that is not valid, or not the one that was asked for")]
     BadAmendment,
+    #[error("sent a signed refusal that does not verify")]
+    BadRefusal,
 }
 
 /// A rare path through the code. Tests count marks to prove that they reached those paths.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 pub use tidemark_admission::{Queues, Reply, Sign, Ticket};
+use tidemark_types::api::SignedRefusal;
 use tidemark_types::outcome::Outcomes;
 use tidemark_types::{
     Epoch, Evidence, FinalBatch, Genesis, Handover, Hash, Receipt, Refusal, SignedAmendment,
@@ -512,6 +513,8 @@ pub struct MachineStatus {
     pub waiting: usize,
     /// How long a submission that came now would queue.
     pub queues: Queues,
+    /// In an outage, its own signed refusal and those of its peers.
+    pub refusals: Vec<SignedRefusal>,
     /// Every other validator.
     pub peers: Vec<MachinePeerStatus>,
 }

@@ -8,9 +8,11 @@ use tidemark_fuzz::network::{GENESIS, submission};
 use tidemark_fuzz::{json, sow, to_json};
 use tidemark_types::api::{
     AnchorStatus, BatchReply, ClaimProof, CompactReply, EntriesReply, FateReply, OutcomesReply,
-    Problem, Proved, ResultReply, Settlement, Status, SubmitReply,
+    Problem, Proved, ResultReply, Settlement, SignedRefusal, Status, SubmitReply,
 };
-use tidemark_types::{Epoch, Fate, FateProof, RefusalCode, SignedHeader, decode, encode};
+use tidemark_types::{
+    Epoch, Fate, FateProof, RefusalCode, SignedHeader, ValidatorId, decode, encode,
+};
 
 fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
     let sent = submission(Epoch(0), 0);
@@ -21,7 +23,9 @@ fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
             assert_eq!(receipt.deadline(), Epoch(0));
         }
     }
-    if let Ok(reply) = decode::<CompactReply>(bytes) {
+    if let Ok((reply, refusals)) = SignedRefusal::after_reply(bytes) {
+        // No validator has signed one.
+        assert!(SignedRefusal::signers(&refusals, &GENESIS, 0..=u64::MAX).is_empty());
         let receipts = reply.into_answers(&[sent; 2]).into_iter().flatten().flatten();
         for receipt in receipts.filter(|receipt| receipt.verify(&GENESIS).is_ok()) {
             assert_eq!(receipt.deadline(), Epoch(0));
@@ -58,7 +62,7 @@ fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
     let _ = serde_json::from_slice::<AnchorStatus>(bytes);
 });
 
-fn seeds() -> [Vec<u8>; 10] {
+fn seeds() -> [Vec<u8>; 11] {
     let (batch, claim) = (&batches()[0], submission(Epoch(0), 0).claim);
     let signed = || SignedHeader::clone(&batch.signed);
     let problem = Problem::from(RefusalCode::Busy.retry_after(400));
@@ -85,12 +89,18 @@ fn seeds() -> [Vec<u8>; 10] {
         batches: vec![batch.signed.clone()],
         proofs: vec![listing],
     };
+    let forged = SignedRefusal {
+        validator: ValidatorId(0),
+        at_ms: 1,
+        signature: submission(Epoch(0), 0).signature,
+    };
     let settlement = Settlement::Followed(batches().last().unwrap().signed.clone());
     [
         encode(&CompactReply::new(
             &[submission(Epoch(0), 0); 2],
             vec![answer; 2],
         )),
+        encode(&(CompactReply::default(), vec![forged])),
         encode(&outcomes),
         encode(&(&outcomes, &settlement)),
         to_json(&settlement),

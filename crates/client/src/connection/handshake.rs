@@ -8,14 +8,14 @@ use bytes::Bytes;
 use h2::PingPong;
 use h2::client::{Builder, SendRequest};
 use hyper::Uri;
-use hyper_rustls::HttpsConnector;
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::rt::TokioIo;
 use tidemark_types::PublicKey;
 use tower_service::Service;
 
 use super::progress::try_elsewhere;
 use super::route::{self, Route, SendError};
-use super::yielding;
+use super::{known_key, yielding};
 
 /// How many requests may be sent before the server has said how many it takes. RFC 9113 advises
 /// servers to take at least this many.
@@ -25,6 +25,15 @@ pub(crate) const FIRST_STREAMS: usize = 100;
 pub(super) const REPLY_WINDOW: u32 = 2 << 20;
 const CONNECTION_WINDOW: u32 = 5 << 20;
 const MAX_HEAD_BYTES: u32 = 16 << 10;
+
+/// Where a connection leads.
+#[derive(Clone, Copy)]
+pub(super) struct Remote {
+    /// The address, unless that is for a forward proxy to choose.
+    pub address: Option<IpAddr>,
+    /// Whether it has no TLS, or the validator's key was proved. A certificate may be a proxy's.
+    pub is_direct: bool,
+}
 
 /// Opens a connection, which works for as long as the returned future runs. The server may prove
 /// `key` in place of a certificate. `on_accepted` runs between TCP's handshake and that of TLS.
@@ -36,7 +45,7 @@ pub(super) async fn handshake(
     (
         SendRequest<Bytes>,
         PingPong,
-        Option<IpAddr>,
+        Remote,
         impl Future<Output: Send> + Send + use<>,
     ),
     SendError,
@@ -49,6 +58,14 @@ pub(super) async fn handshake(
     let mut tls = HttpsConnector::from((socket, route.expecting(key)));
     let stream = tls.call(uri.clone()).await?;
     failure.0.take();
+    let is_direct = match &stream {
+        MaybeHttpsStream::Http(_) => true,
+        MaybeHttpsStream::Https(tls) => {
+            let shown = tls.inner().get_ref().1.peer_certificates();
+            (key.zip(shown.and_then(<[_]>::first)))
+                .is_some_and(|(key, shown)| known_key::signer(key, shown).is_some())
+        }
+    };
     let address = route::address_of(&stream, &uri);
     let (sender, mut connection) = Builder::new()
         .initial_window_size(REPLY_WINDOW)
@@ -59,7 +76,7 @@ pub(super) async fn handshake(
         .handshake(yielding::yielding(TokioIo::new(stream)))
         .await?;
     let pings = connection.ping_pong().expect("this is the first call");
-    Ok((sender, pings, address, connection))
+    Ok((sender, pings, Remote { address, is_direct }, connection))
 }
 
 /// A connector that gives the one socket which it holds.

@@ -45,16 +45,20 @@ struct KeyOrChain {
     chains: Arc<WebPkiServerVerifier>,
 }
 
-impl KeyOrChain {
-    /// The key that is to sign the handshake, and any voucher for it, unless what is shown is a certificate.
-    fn signer(&self, shown: &CertificateDer) -> Option<(PublicKey, Option<Voucher>)> {
-        if PublicKey::from_der(shown) == Some(self.key) {
-            return Some((self.key, None));
-        }
-        let voucher = decode::<Voucher>(shown).ok()?;
-        (voucher.validator == self.key).then_some((voucher.gateway, Some(voucher)))
+/// The key that is to sign the handshake for the validator with this `key`, and any voucher for it, unless
+/// what is shown is a certificate.
+pub(super) fn signer(
+    key: PublicKey,
+    shown: &CertificateDer,
+) -> Option<(PublicKey, Option<Voucher>)> {
+    if PublicKey::from_der(shown) == Some(key) {
+        return Some((key, None));
     }
+    let voucher = decode::<Voucher>(shown).ok()?;
+    (voucher.validator == key).then_some((voucher.gateway, Some(voucher)))
+}
 
+impl KeyOrChain {
     fn check(&self, voucher: &Voucher, now: UnixTime) -> Result<(), CertificateError> {
         let terms = Voucher::terms(&voucher.gateway, voucher.until);
         let mut schemes = PROVIDER.signature_verification_algorithms.mapping.iter();
@@ -77,7 +81,7 @@ impl ServerCertVerifier for KeyOrChain {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let Some((_, voucher)) = self.signer(shown) else {
+        let Some((_, voucher)) = signer(self.key, shown) else {
             return (self.chains).verify_server_cert(shown, intermediates, name, ocsp, now);
         };
         voucher.iter().try_for_each(|it| self.check(it, now))?;
@@ -100,7 +104,7 @@ impl ServerCertVerifier for KeyOrChain {
         shown: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        let Some((signer, _)) = self.signer(shown) else {
+        let Some((signer, _)) = signer(self.key, shown) else {
             return (self.chains).verify_tls13_signature(message, shown, signature);
         };
         let algorithms = &PROVIDER.signature_verification_algorithms;

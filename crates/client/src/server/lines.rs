@@ -71,6 +71,10 @@ impl Lines {
         self.main.iter().any(Connection::is_established)
     }
 
+    pub fn is_direct(&self) -> bool {
+        self.main.iter().any(Connection::is_direct)
+    }
+
     pub fn ping(&self) -> BoxFuture<'static, ()> {
         let pings = self.main.iter().map(|it| Box::pin(it.ping()));
         Box::pin(select_all(pings).map(drop))

@@ -196,6 +196,11 @@ impl Server {
         call.map_err(|error| self.unreachable(in_plain_words(&*error)))
     }
 
+    /// Whether it is connected with no proxy in between, which would answer pings for a frozen validator.
+    pub fn is_direct(&self) -> bool {
+        self.0.lines.is_direct()
+    }
+
     /// Ends when it has answered a ping, on a connection that is open already.
     pub(crate) fn ping(&self) -> BoxFuture<'static, ()> {
         self.0.lines.ping()

@@ -9,9 +9,9 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
-    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, PREFER_SETTLED, Piece,
-    RedeemReply, RedeemRequest, RequestCode, RollCallAnswer, StatementRequest, Status, WAIT_HEADER,
-    Wanted,
+    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, PREFER_SETTLED,
+    PREFER_SIGNED_REFUSALS, Piece, RedeemReply, RedeemRequest, RequestCode, RollCallAnswer,
+    StatementRequest, Status, WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::outcome::{OutcomeProof, Row};
@@ -267,7 +267,8 @@ impl Server {
             .ok_or(Invalid::Contents)?)
     }
 
-    /// Posts an encoded `SubmitRequest` of these `votes`. It has no timeout of its own.
+    /// Posts an encoded `SubmitRequest` of these `votes`. It has no timeout of its own. If it has
+    /// `watchers`, it asks for an early sign, and for signed refusals in an outage.
     pub(crate) async fn submit(
         &self,
         body: Bytes,
@@ -279,6 +280,8 @@ impl Server {
         let mut request = Request::new(body);
         if !watchers.0.is_empty() {
             request.extensions_mut().insert(watchers);
+            let (name, value) = PREFER_SIGNED_REFUSALS;
+            (request.headers_mut()).insert(name, HeaderValue::from_static(value));
         }
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();

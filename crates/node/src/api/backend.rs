@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use tidemark_api::{Backend, Deposit, Intake};
 use tidemark_history::History;
 use tidemark_protocol::{Queues, ShellInput};
-use tidemark_types::api::{RedeemRequest, State, Status};
+use tidemark_types::api::{RedeemRequest, SignedRefusal, State, Status};
 use tidemark_types::{
     Epoch, Evidence, Genesis, Receipt, Refusal, RefusalCode, SignedAmendment, Submission,
     ValidatorSet,
@@ -34,6 +34,10 @@ impl Intake for Handle {
         deposit: Deposit,
     ) -> BoxFuture<'_, Vec<Result<Receipt, Refusal>>> {
         Box::pin(self.submit(submissions, sole, crowd, wait_ms, Some(deposit)))
+    }
+
+    fn signed_refusals(&self) -> Vec<SignedRefusal> {
+        self.report.refusals.lock().clone()
     }
 
     fn count_refusal(&self, code: RefusalCode, submissions: usize) {

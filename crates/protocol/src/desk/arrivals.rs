@@ -217,7 +217,7 @@ impl Desk {
     /// Whether the epoch of our last outage has no batch yet. Until it has, the votes that we cannot take go
     /// on standby. A validator that is only behind keeps none. The others are serving its clients, and it
     /// would pack their votes again before it had seen the copies.
-    pub(super) fn is_in_outage(&self, ledger: &Ledger) -> bool {
+    pub fn is_in_outage(&self, ledger: &Ledger) -> bool {
         self.outage_in >= Some(ledger.first_open())
     }
 

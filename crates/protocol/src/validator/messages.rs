@@ -72,6 +72,7 @@ impl Validator {
             Message::Asked(at, notices) => self.desk.crowds.on_notices(cx, from, at, notices),
             Message::AskShare(epoch) => self.statements.on_ask(&self.ledger, from, epoch),
             Message::Share(epoch, share) => self.statements.on_share(from, epoch, share),
+            Message::Refusing(at_ms, signature) => self.refusing.hear(cx, from, at_ms, signature),
             // A message for an epoch that is not open here is dropped. We will either get it again
             // later, or fetch that epoch's final batch.
             message => {

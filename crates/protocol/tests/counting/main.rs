@@ -3,5 +3,6 @@
 mod mesh;
 mod outages;
 mod overloads;
+mod signed_refusals;
 mod slow_agreements;
 mod upgrades;

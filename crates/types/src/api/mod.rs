@@ -15,6 +15,7 @@ mod redeem;
 mod registry;
 mod roll_call;
 mod settlement;
+mod signed_refusal;
 mod status;
 mod submit;
 mod url;
@@ -37,6 +38,7 @@ pub use redeem::{RedeemReply, RedeemRequest};
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use roll_call::{AnchorHeadersReply, Progress, RollCallAnswer};
 pub use settlement::{PREFER_SETTLED, Settlement};
+pub use signed_refusal::{PREFER_SIGNED_REFUSALS, SignedRefusal};
 pub use status::{
     AnchorState, AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status,
     UpgradeStage, UpgradeStatus,

@@ -6,14 +6,16 @@ use futures_util::future::join_all;
 use reqwest::StatusCode;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use tidemark_lab::mesh::Mesh;
-use tidemark_types::api::Problem;
-use tidemark_types::{RefusalCode, ValidatorSet};
+use tidemark_lab::mesh::{Mesh, Node};
+use tidemark_types::api::{
+    BINARY, CompactReply, PREFER_SIGNED_REFUSALS, Problem, SignedRefusal, SubmitRequest,
+};
+use tidemark_types::{RefusalCode, ValidatorId, ValidatorSet, decode, encode};
 use tokio::time::sleep;
 
 use super::faults::assert_all_are_served;
 use super::submitting::{bundle, next_epoch};
-use super::{FIRST, PATIENCE, http, start, until};
+use super::{FIRST, PATIENCE, both_doors, http, start, until};
 use crate::harness::clear_away;
 
 /// Signals the first validator, and not its gateways.
@@ -107,6 +109,38 @@ async fn a_stream_of_the_next_batch_is_never_refused_as_not_final_while_the_vali
         until("streams are refused", async || !is_open().await).await;
         mesh.launch(FIRST).unwrap();
         until("a stream opens", is_open).await;
+    }
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_in_an_outage_brings_the_peers_signed_ones_by_both_doors_if_they_are_asked_for() {
+    let (mesh, _) = start("gateway-signed-refusals", 1, 1).await;
+    let (client, http) = (mesh.client().unwrap(), http());
+    next_epoch(&client).await;
+    for frozen in [2, 3].map(Node::Validator) {
+        let process = Pid::from_raw(mesh.process_id(frozen).unwrap() as i32);
+        kill_process(process.unwrap(), Signal::STOP).unwrap();
+    }
+    for door in both_doors(&mesh) {
+        let vote = async |(name, value): (&str, &str)| {
+            let request = SubmitRequest {
+                submissions: bundle(&client, 0, client.current_epoch()),
+                sole: true,
+            };
+            let post = http.post(format!("{}/v1/submissions", door.trim_end_matches('/')));
+            let post = post.header("content-type", BINARY).header(name, value);
+            let reply = post.body(encode(&request)).send().await.unwrap();
+            reply.bytes().await.unwrap()
+        };
+        let have_both_signed = async || {
+            let reply = SignedRefusal::after_reply(&vote(PREFER_SIGNED_REFUSALS).await);
+            let (list, now) = (reply.unwrap_or_default().1, tidemark_client::unix_ms());
+            let signers = SignedRefusal::signers(&list, client.genesis(), now - 2000..=now);
+            signers.iter().eq([0, 1].map(ValidatorId))
+        };
+        until("both have signed", have_both_signed).await;
+        decode::<CompactReply>(&vote(("prefer", "nothing")).await).unwrap();
     }
     clear_away(mesh);
 }
