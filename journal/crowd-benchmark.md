@@ -279,3 +279,15 @@ We ran two crowds on one 32-core machine, with the third trial's program, while 
 In two runs the load was up to 134 ms late at the p99, in the first epoch only: 350,000 with seed 93, and 400,000 with none down.
 Over the 25 epochs, a validator's two gateways together grew from 960 to 1,250 MB. [gateway-limits.md](gateway-limits.md) has the cause.
 The results' other tables are of `28c2648f`, and the runs on older processors are of `428e5a6f`.
+
+## A fifth trial: one call at a time
+
+### The question
+
+A client now makes one call at a time, in an order that its key fixes, and a validator says when it has a vote and when there is no quorum.
+Does a crowd of 400,000 then count 99.9% while its 8 busiest validators freeze at a crest? Does the first full epoch after an outage count 99%? If not, what fills first? And what does each change gain by itself?
+
+One machine cannot say. The 17 survivors have 68 cores between them, the crowd needs 320 more to send on time, and a storm of calls needs real round trips and loss.
+The smallest set-up that can is that of the second trial, with one more machine, which audits each run while the next begins.
+
+Before that, four validators and two clients' machines try out the measurements. Only real machines show how long a load takes to start, and whether its record can be gathered over lossy links between two runs.
