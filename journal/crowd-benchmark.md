@@ -291,3 +291,6 @@ One machine cannot say. The 17 survivors have 68 cores between them, the crowd n
 The smallest set-up that can is that of the second trial, with one more machine, which audits each run while the next begins.
 
 Before that, four validators and two clients' machines try out the measurements. Only real machines show how long a load takes to start, and whether its record can be gathered over lossy links between two runs.
+
+The code before the change gets two short runs at the full size. Its last table was made before epochs could be troubled, and had no profile of a gateway.
+Where does a survivor's time go now, how long is the queue on its uplink, and how is the epoch of the freeze judged?
