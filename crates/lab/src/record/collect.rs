@@ -2,7 +2,7 @@
 //! so during the run would disturb the measurements, and would not show that the batches survived
 //! its faults.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::Path;
 use std::time::Duration;
 
@@ -58,16 +58,7 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
         reports.extend(ask_everyone((known.0..end.0).map(Epoch).collect(), &[]).await);
     }
     let epochs: Vec<_> = until(end);
-    // Those that answered are the ones to ask for entries.
-    let mut sources: Vec<_> = (reports.iter())
-        .map(|(EpochReport::Final(validator, _) | EpochReport::NotFinal(validator, _))| *validator)
-        .collect();
-    sources.sort_unstable();
-    sources.dedup();
-    let mut sources = sources
-        .into_iter()
-        .map(|validator| client.validator(validator))
-        .collect();
+    let mut sources = VecDeque::from_iter(nearest_first(&reports).map(|it| client.validator(it)));
 
     let (mut headers, mut batches) = (Vec::new(), Vec::new());
     for epoch in epochs {
@@ -80,6 +71,18 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let eras = client.eras();
     let amendments = registries::download(&eras, &headers, sources.make_contiguous()).await?;
     files::save_collected(folder, &eras, &amendments, &batches, &reports)
+}
+
+/// The validators that answered, in the order of their first batches. Over a lossy link, a download from a
+/// distant one takes many times as long.
+fn nearest_first(reports: &[EpochReport]) -> impl Iterator<Item = ValidatorId> {
+    let mut answers = Vec::from_iter(reports.iter().map(|report| match *report {
+        EpochReport::Final(validator, seen) => (seen.at_ms, validator),
+        EpochReport::NotFinal(validator, _) => (u64::MAX, validator),
+    }));
+    answers.sort_unstable();
+    let mut named = BTreeSet::new();
+    (answers.into_iter().map(|it| it.1)).filter(move |it| named.insert(*it))
 }
 
 /// The first epoch that the anchor log lacks, once it has had time to reach `expected`.
@@ -208,6 +211,22 @@ mod tests {
             EpochReport::Final(..) => None,
         };
         reports.into_iter().filter_map(denial).collect()
+    }
+
+    #[test]
+    fn entries_are_asked_of_the_validator_that_answered_first() {
+        let report = |validator, at_ms| {
+            let seen = Sighting {
+                at_ms,
+                epoch: Epoch(0),
+                hash: Hash::ZERO,
+                signed: true,
+            };
+            EpochReport::Final(ValidatorId(validator), seen)
+        };
+        let denial = EpochReport::NotFinal(ValidatorId(0), Epoch(0));
+        let reports = [denial, report(1, 90), report(2, 4), report(2, 95)];
+        assert!(nearest_first(&reports).eq([2, 1, 0].map(ValidatorId)));
     }
 
     #[tokio::test(start_paused = true)]
