@@ -23,6 +23,32 @@ A liar that says "later" sends its clients to f others, whose refusals outvote i
 **A wrong guess.** We took every reply to have a `Date`. Over HTTP/2 ours had none, since each new value stayed in the connection's table of headers. The mock servers gave one, and only the test on real processes failed.
 The header is now marked as never to be indexed. Validators of the last release give none, so their Rust and Python clients go by their own clocks until the upgrade.
 
+## A fast clock
+
+That rule took care of slow clocks. Five bugs then showed that a fast one still lost votes, in two ways. Whatever failed before the epoch was final, unless the refusal was `too_early`.
+And [a fleet's repeats](bugs/clients/fast-clock-makes-a-fleet-flood-itself-out.md) used up its credit with the validators. There are now three times, in `vote_time.rs` and `dates.ts`:
+
+| for | the time | the most that f liars can do |
+|---|---|---|
+| pacing a vote, and a fleet's late window | ours, or less if f + 1 validators' refusals as `too_early` show it | hide the proof, until f + 1 honest ones have refused |
+| sending a held vote | the later of that and the median `Date` | have it sent early, and again |
+| giving a vote up, settling for a late receipt, or believing `too_late` of one validator | the earlier of that and the `Date` that f + 1 have reached | have it tried again, until f + 1 honest ones have replied, and never past the longest hold |
+
+One loop, `when_due`, takes both the look-up and the send, and repeats either while it may have failed only for being early.
+A refusal's time is dated by its request, and ages by the faster of the wall clock and the steady one. So neither a slow reply, nor a machine that sleeps, nor a clock that is put right makes it too early.
+
+| option | why not |
+|---|---|
+| Wait by the validators' `Date` | Proxies with a slow clock would delay the votes of a client whose clock is right. `too_early` is the validator's own word, and such a client never gets it from f + 1. |
+| Wait for the shortest retry time in one request's refusals | One liar among the f + 1 says zero, and the flood is back. Kept for each validator, the honest ones' times add up over requests. |
+| One vote scouts, and the rest follow it | It tells the fleet nothing of its late window, nor failover of its cutoff. |
+| Correct the clock for reads too | An earlier time lets an old batch pass for the latest. A vote can only be late by it. |
+
+Only the rule that was kept was measured. Of 90,000 votes by 5,000 keys with a clock 35 s fast, about 60% counted before, and all do now.
+
+**What is left.** A client that has heard only liars cannot know that its clock is fast. If that is by more than the time left to the cutoff, it takes a liar's late receipt or `too_late`.
+To ask f + 1 validators first would multiply the load of every late vote after an outage.
+
 ## When to look up, record and sign
 
 Doing all three only when the vote is sent looked simplest. But two processes that hold different hashes after a reorg would then draw lots, as [TypeScript's calls did](bugs/clients/ts-draws-lots-after-a-reorg.md).

@@ -31,6 +31,8 @@ class Case:
     #: The hashes of each run. A run gives them in turn, and the next begins when it has ended.
     runs: tuple[tuple[str, ...], ...] = ((FIRST,),)
     clock_ahead_s: int = 0
+    #: How far the clock jumps ahead, half way through the hold.
+    clock_step_s: int = 0
     block_ahead_epochs: int = 0
     mesh: str = "mesh.json"
     #: Whether the registrar brings the "key" or the "project" in after the vote has been given, or
@@ -46,6 +48,12 @@ CASES = [
     Case("an epoch's first block"),
     Case("a slow clock", clock_ahead_s=-10),
     Case("a fast clock", clock_ahead_s=35),
+    Case("a fast clock that is put right", clock_ahead_s=35, clock_step_s=-35),
+    Case("a clock that jumps ahead", clock_step_s=75),
+    Case("a clock that jumps back", clock_step_s=-75),
+    Case("a fast clock, and a key that is about to come", clock_ahead_s=75, new="key"),
+    Case("a fast clock, and a name that was added", clock_ahead_s=75, new="name"),
+    Case("a fast clock, and servers that return", clock_ahead_s=75, mesh="cut-off.json"),
     Case("a block that is stamped ahead", block_ahead_epochs=3),
     Case("a key that is about to replace another", new="key"),
     Case("a project that is about to be added", new="project", refused={"command": "no project"}),
@@ -124,6 +132,8 @@ def play(mesh: Mesh, number: int, case: Case, client: str, block_s: float) -> st
     key, time = f"worker-{number}/0.key", f"{block_s + case.block_ahead_epochs * EPOCH_S:.3f}"
     project = f"new-{number}" if case.new in ("project", "name") else str(number)
     env = os.environ | {"XDG_DATA_HOME": str(mesh.dir / "data"), "SKEW_S": str(case.clock_ahead_s)}
+    step_at = block_s + COMPUTE_EPOCHS * EPOCH_S / 2
+    env |= {"STEP_AT": f"{step_at:.0f}", "STEP_S": str(case.clock_step_s)}
     env["LD_PRELOAD"] = f"{env.get('LD_PRELOAD', '')} {mesh.dir / 'skew.so'}"
     said = ""
 

@@ -2,8 +2,10 @@
 // and all f + 1 by the round's end. It starts at the validator that served last.
 
 import { LARGE_CROWD } from "./crowd.js";
+import { moment } from "./dates.js";
 import { type Era, faults } from "./eras.js";
 import { ensure, explained, type Reason, TidemarkError } from "./errors.js";
+import { isHeld } from "./holding.js";
 import { Problem, reasonOf } from "./http.js";
 import type { Mesh } from "./mesh.js";
 import { compareClaims } from "./network.js";
@@ -43,10 +45,17 @@ export class Failover {
   async send(submission: Submission, signal?: AbortSignal): Promise<Receipted> {
     const giveUpMs = Date.now() + this.#mesh.patienceMs;
     if (this.#mesh.validators().length === 0) await this.#mesh.hearNews();
-    let outcome: Receipted | Era = this.#mesh.era;
+    let outcome: Receipted | Era = this.#eraFor(submission);
     while ("council" in outcome) outcome = await this.#sendTo(outcome, submission, giveUpMs, signal);
     if (this.#trouble && --this.#trouble.receipts === 0) this.#trouble = undefined;
     return outcome;
+  }
+
+  /** The validators that can still count a vote by either clock, or else those that can list it as late. */
+  #eraFor({ claim: { epoch } }: Submission): Era {
+    const { network, dates, era } = this.#mesh;
+    const own = network.eras.at(epoch);
+    return own !== era && dates.earliestMs < network.cutoffMs(epoch) ? own : era;
   }
 
   /** Gets a receipt from one era's validators, or else finds the later era to ask. */
@@ -59,7 +68,7 @@ export class Failover {
     let [free, underWay, asks, rounds, endMs, isEnding] = [enough, 0, 0, 0, 0, false];
     const count = (is: (code: string) => boolean) => [...reasons.values()].filter((it) => is(it.code)).length;
     const isBusy = () => count((it) => it === "busy") >= (trouble === "overload" ? 1 : enough);
-    const untilCutoff = () => mesh.network.cutoffMs(submission.claim.epoch) - Date.now();
+    const untilCutoff = () => mesh.network.cutoffMs(submission.claim.epoch) - mesh.dates.voteMs;
     /** Handshakes take too long to save a vote that is sent at the last moment, so a crowd does not hurry for it. */
     const hurries = !isCrowded || trouble === "outage" || untilCutoff() >= LONG_MS;
     /** The receipts that promise only a later batch, earliest first. */
@@ -101,6 +110,7 @@ export class Failover {
     const ask = async (url: string) => {
       if (!reasons.has(url)) reasons.set(url, { url, code: "silent", message: "It did not answer." });
       underWay++;
+      const askedAt = moment();
       try {
         const receipted = await this.#receiptFrom(url, submission, race.signal);
         if (receipted.deadline > submission.claim.epoch) return tryToDoBetter(url, receipted);
@@ -111,6 +121,12 @@ export class Failover {
         underWay--;
         const reason = reasonOf(url, error);
         reasons.set(url, reason);
+        if (error instanceof Problem && error.code === "too_early" && error.retryAfterMs !== undefined) {
+          const { epoch } = submission.claim;
+          mesh.dates.noteTooEarly(url, mesh.network.cutoffMs(epoch - 1) - error.retryAfterMs, askedAt);
+          // The vote is held again. Those who have put it off may have retired, and their URLs be in anyone's hands.
+          if (mesh.network.genesis.limits.compute_ms && isHeld(mesh, epoch)) return end();
+        }
         if (error instanceof Problem && error.isForGood) {
           refusals.push(reason.code);
           if (refusals.filter((it) => it === reason.code).length === enough) return end(reason);
@@ -203,7 +219,8 @@ export class Failover {
 
     const noteLoss = () => {
       if (isBusy()) [this.#trouble, mesh.served] = [{ kind: "overload", receipts: PROOFS_OF_ROOM }, undefined];
-      else if (count((it) => it !== "silent") >= enough) this.#trouble = { kind: "outage", receipts: 1 };
+      else if (count((it) => it !== "silent" && it !== "too_early") >= enough)
+        this.#trouble = { kind: "outage", receipts: 1 };
     };
 
     const giveUp = () => {

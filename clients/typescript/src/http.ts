@@ -20,6 +20,7 @@ export class Problem extends Error {
   readonly code: string;
   /** Whether the server refused, and said that asking again cannot help. */
   readonly isForGood: boolean;
+  retryAfterMs?: number;
 
   constructor(code: string, message: string, isForGood = false) {
     super(message);
@@ -97,9 +98,11 @@ export class Exchange {
   async problem(status: number): Promise<Problem> {
     const json = await this.json(16 << 10).catch(() => undefined);
     const [code, message] = [field(json, "code"), field(json, "message")];
+    const retry = field(json, "retry_after_ms");
+    const retryAfterMs = typeof retry === "number" ? retry : undefined;
     const isOverloaded = [429, 502, 503, 504].includes(status);
     return typeof code === "string" && typeof message === "string"
-      ? new Problem(code, message, typeof field(json, "retry_after_ms") !== "number")
+      ? Object.assign(new Problem(code, message, retryAfterMs === undefined), { retryAfterMs })
       : new Problem(
           isOverloaded ? "busy" : "unreachable",
           `The reply has the status ${status}, and is not from Tidemark.`,

@@ -70,7 +70,7 @@ export function checkOptions(options: MeshOptions): string[] {
 export class Mesh {
   readonly network: Network;
   readonly crowd: Crowd;
-  readonly dates = new Dates();
+  readonly dates = new Dates(this);
   readonly patienceMs: number;
   readonly maxReplyBytes: number;
   /** Whether it was given validators. If not, it stays with the servers that it was given. */

@@ -21,8 +21,8 @@ type Change = { projects: Project[]; submitters: { submitter: number; key: strin
 /** `voters` is how many submitters may vote on it, leaving out the revoked. */
 export type ListedProject = Project & { voters: number };
 
-/** `epoch` is the one for which the number must hold, if that is not the present one. */
-type Lookup = ReadOptions & { epoch?: number };
+/** `epoch` is the one for which the number must hold, if that is not the present one. It is less for a vote, if our clock turns out to be fast. */
+type Lookup = ReadOptions & { epoch?: number; voteEpoch?: number };
 
 const numberIn = (project: number | string) => (/^\d+$/.test(String(project)) ? Number(project) : undefined);
 
@@ -165,14 +165,15 @@ export class Registry {
     find: (change: Change) => number | undefined,
     kind: "project" | "submitter",
     name: string,
-    { epoch = this.#mesh.network.epochAt(), ...options }: Lookup,
+    { epoch = this.#mesh.network.epochAt(), voteEpoch = epoch, ...options }: Lookup,
   ): Promise<number> {
     const [mesh, startMs] = [this.#mesh, Date.now()];
+    const needed = () => Math.max(voteEpoch, Math.min(epoch, mesh.network.epochAt(new Date(mesh.dates.earliestMs))));
     // A rescue can undo the amendment that a header applies, and give its numbers to others from its last open epoch on.
     const amends = ({ schedule: { open } }: BatchHeader) =>
       open.at(-1)?.editions.registry.hash !== open.at(-2)?.editions.registry.hash;
     const holds = (it: BatchHeader) =>
-      epoch <= it.epoch + mesh.network.genesis.limits.window - +amends(it) &&
+      needed() <= it.epoch + mesh.network.genesis.limits.window - +amends(it) &&
       mesh.network.eras.replacedFrom(it) === undefined;
     const headerThat = (what: string, check: (it: BatchHeader) => void, orEpoch?: number) => {
       const checkFully = (it: BatchHeader, signal: AbortSignal) => {
@@ -182,7 +183,11 @@ export class Registry {
       return this.#shared(this.#headers, what, options, (options) => mesh.headerThat(checkFully, options, orEpoch));
     };
     if (!this.#header || !holds(this.#header)) {
-      this.#header = await headerThat(`for ${epoch}`, (it) => holds(it) || mesh.checkLatest(it, startMs), epoch);
+      this.#header = await headerThat(
+        `for ${epoch} ${voteEpoch}`,
+        (it) => holds(it) || mesh.checkLatest(it, startMs),
+        epoch,
+      );
     }
     if (!mesh.network.isWhole) {
       const canvass = (options: ReadOptions) => this.#canvass(kind, name, options);

@@ -5,7 +5,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { ensureInput, TidemarkError } from "./errors.js";
 import { Failover } from "./failover.js";
 import * as F from "./formats.js";
-import type { Holding } from "./holding.js";
+import { type Holding, MOST_AHEAD_MS } from "./holding.js";
 import { parseHash, parseSecretKey } from "./input.js";
 import type { Mesh } from "./mesh.js";
 import type { Network } from "./network.js";
@@ -18,9 +18,6 @@ import type { Claim, Receipted, Submission } from "./types.js";
 const SPARE_EPOCHS = 16;
 /** How many forgotten epochs are told apart from those in which nothing was signed. */
 const MOST_FORGOTTEN = 1 << 16;
-
-/** With time to compute, how far ahead of the clock a block may be, even if that is more than an epoch. */
-const MOST_AHEAD_MS = 15_000;
 
 export interface Vote {
   /** The project's name or number. */
@@ -128,9 +125,7 @@ export function submitterOf(
     const vote = `${publicKey} ${registry.foundingProject(project) ?? project} ${epoch}`;
     let turn: Promise<void> | undefined;
     const prepare = async () => {
-      // The registry may change during the hold.
-      await holding.hold(epoch, signal);
-      const lookup = { signal, epoch: Math.max(epoch, network.epochAt()) };
+      const lookup = { signal, epoch: Math.max(epoch, network.epochAt()), voteEpoch: epoch };
       const claim = {
         hash: content,
         epoch,
@@ -144,7 +139,8 @@ export function submitterOf(
     };
     const claim = await signed.inTurn(
       vote,
-      prepare(),
+      // The registry may change during the hold.
+      holding.whenDue(epoch, prepare, signal),
       (it) => signed.record(it, allowSecondHash === true, network),
       signal,
     );
@@ -152,7 +148,7 @@ export function submitterOf(
     signal?.throwIfAborted();
     const submission = sign(network, claim, seed);
     mesh.crowd.hasVoted = true;
-    const receipted = await holding.insist(epoch, () => failover.send(submission, signal), signal);
+    const receipted = await holding.whenDue(epoch, () => failover.send(submission, signal), signal);
     mesh.crowd.noteReceipt(receipted);
     return receipted;
   }

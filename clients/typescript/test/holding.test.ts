@@ -6,7 +6,7 @@ import { Client, Network } from "../src/index.js";
 import { shelfFor } from "../src/record.js";
 import { Signed } from "../src/submitter.js";
 import { charter, HASH, History, keyOf, OTHER, SEED } from "./forge.js";
-import { serveAll, telling, urls } from "./servers.js";
+import { type Handler, refusing, serveAll, telling, urls } from "./servers.js";
 
 const network = new Network(charter({ now: 100 }));
 const folder = () => `${process.env.XDG_DATA_HOME}/tidemark/signed/${network.hash}`;
@@ -40,6 +40,36 @@ test("a vote that is aborted while it is held makes way for another hash", async
   const first = submit(0, HASH, { signal: reorg.signal });
   reorg.abort("reorg");
   expect(await Promise.all([first, submit(0, OTHER)])).toEqual(["reorg", OTHER]);
+});
+
+/** Validators in their epoch 0, which by our clock was a minute ago. They refuse early votes with what `refuse` gives. */
+async function behindUs(refuse: (earlyMs: number) => Handler | undefined) {
+  const [hasty, nowMs] = [charter({ now: 60, epochMs: 1000 }), () => Date.now() - 60_000];
+  const genesis = { ...hasty, limits: { ...hasty.limits, compute_ms: 3000 } };
+  const history = new History(genesis);
+  const handle: Handler = (request, response) => {
+    response.setHeader("date", new Date(nowMs()).toUTCString());
+    const earlyMs = request.body ? history.network.cutoffMs(request.body.claim.epoch - 1) - nowMs() : 0;
+    (refuse(earlyMs) ?? telling(history))(request, response);
+  };
+  const servers = await serveAll(handle, handle, handle, handle);
+  const submitter = new Client({ genesis, validators: urls(servers) }).submitter(SEED);
+  return () => submitter.submit({ project: 0, hash: HASH, time: new Date(nowMs()) });
+}
+
+test("a fast clock is set back by f + 1 refusals, and sends no more early votes", async () => {
+  let refused = 0;
+  const vote = await behindUs((earlyMs) =>
+    earlyMs > 500 && ++refused ? refusing("too_early", { retry_after_ms: earlyMs }) : undefined,
+  );
+  await vote();
+  await vote();
+  expect(refused).toBeLessThanOrEqual(2);
+});
+
+test("a refusal is not final while the validators say that the epoch has not begun", async () => {
+  const vote = await behindUs((earlyMs) => (earlyMs > 1500 ? refusing("unknown_submitter") : undefined));
+  expect((await vote()).claim.hash).toBe(HASH);
 });
 
 test("an added key votes in the last epoch that the latest batch has opened", async () => {

@@ -12,11 +12,12 @@ use tidemark_types::{
     Claim, Epoch, Hash, MAX_BUNDLE, ProjectId, PublicKey, SecretKey, Submission, SubmitterId,
     sign_bundles,
 };
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::coop::consume_budget;
 use tokio::time::Instant;
 
-use crate::timers::{LOOK_UP, TIMEOUT};
+use crate::holding::Setback;
+use crate::timers::{LOOK_UP, QUICK_LOOK, TIMEOUT};
 use crate::{Client, Error, VoteError};
 
 /// How many names are looked up at once. Each takes a request to every validator.
@@ -99,13 +100,22 @@ impl Ballot<'_> {
     }
 }
 
+/// How a look-up has failed, if a later one could succeed.
+fn setback(why: &VoteError) -> Option<Setback> {
+    match why {
+        VoteError::LookUp(it) if it.is_denial() => Some(Setback::Denied),
+        VoteError::LookUp(it) if !it.is_for_good() => Some(Setback::Passing),
+        _ => None,
+    }
+}
+
 impl Client {
     /// Waits until a ballot is due, and signs it. [Submit](crate::Submitter::submit) the submissions together,
     /// in this order. A hash that cannot be looked up or signed fails alone.
     ///
     /// It fails sooner if no wait could help any of them, as with a second hash.
     pub async fn sign_when_due(&self, ballot: &Ballot<'_>) -> Each<Submission> {
-        let (mut turn, epoch) = (Some(Turn::take(self, ballot)), ballot.epoch);
+        let (turn, epoch) = (Mutex::new(Some(Turn::take(self, ballot))), ballot.epoch);
         self.check_not_too_early(epoch).await?;
         if self.time_to_hold(epoch).is_some() {
             let is_registry_fixed = self.is_registry_fixed(epoch);
@@ -113,7 +123,7 @@ impl Client {
                 VoteError::LookUp(it) => it.is_for_good() && (is_registry_fixed || !it.is_denial()),
                 _ => true,
             };
-            let first_look = self.record_ballot(ballot, TIMEOUT, &mut turn);
+            let first_look = self.record_ballot(ballot, TIMEOUT, &turn);
             let mut holding = Box::pin(self.hold(epoch));
             tokio::select! {
                 biased;
@@ -129,7 +139,15 @@ impl Client {
                 _ = &mut holding => {}
             }
         }
-        let (id, claims) = self.record_ballot(ballot, LOOK_UP, &mut turn).await?;
+        let setback = |each: &Each<Claim>| match each {
+            Ok((_, claims)) => claims
+                .iter()
+                .filter_map(|it| setback(it.as_ref().err()?))
+                .max(),
+            Err(why) => setback(why),
+        };
+        let look_up = || self.record_ballot(ballot, LOOK_UP, &turn);
+        let (id, claims) = self.when_due(epoch, look_up, setback).await?;
         drop(turn);
         let (allowed, mut signed) = (Vec::from_iter(claims.iter().flatten().copied()), Vec::new());
         for bundle in allowed.chunks(MAX_BUNDLE) {
@@ -145,7 +163,8 @@ impl Client {
     /// Whether a key or a name that the registry lacks now is still lacking in an epoch. Until then, an
     /// amendment may bring it in.
     pub(crate) fn is_registry_fixed(&self, epoch: Epoch) -> bool {
-        self.time_to_hold(self.fixing_epoch(epoch)).is_none()
+        let fixing = self.fixing_epoch(epoch);
+        !self.may_hold(fixing) || self.genesis().start_ms(fixing) <= self.earliest_ms()
     }
 
     /// The first epoch during which the batch that fixes this one's registry is long final.
@@ -158,18 +177,20 @@ impl Client {
         &self,
         ballot: &Ballot<'_>,
         patience: Duration,
-        turn: &mut Option<Turn<'_>>,
+        turn: &Mutex<Option<Turn<'_>>>,
     ) -> Each<Claim> {
         let (key, give_up_at) = (ballot.key.public(), Instant::now() + patience);
         let client = || self.with_patience(give_up_at - Instant::now());
-        let submitter = Box::pin(client().keep_trying(|| self.submitter_number(&key))).await;
+        // A denial waits for the last epoch's batch, which by a fast clock comes only after the key is needed.
+        let hasty = self.with_patience(QUICK_LOOK);
+        let submitter = Box::pin(client().keep_trying(|| hasty.submitter_number(&key))).await;
         let submitter = submitter.map_err(Arc::new)?;
         let claim = async |place: usize| {
             let (named, hash) = &ballot.hashes[place];
             let project = match named {
                 Named::Number(number) => *number,
                 Named::Name(name) => {
-                    Box::pin(client().keep_trying(|| self.existing_project(name))).await?
+                    Box::pin(client().keep_trying(|| hasty.existing_project(name))).await?
                 }
             };
             Ok::<_, Error>(Claim {
@@ -181,7 +202,8 @@ impl Client {
         };
         let claims = stream::iter(0..ballot.hashes.len()).map(claim);
         let claims: Vec<_> = claims.buffered(NAMES_AT_ONCE).collect().await;
-        if let Some(turn) = turn {
+        let mut turn = turn.lock().await;
+        if let Some(turn) = &mut *turn {
             turn.comes().await;
         }
         let found = Vec::from_iter(claims.iter().flatten().copied());

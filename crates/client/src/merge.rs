@@ -20,6 +20,7 @@ use tidemark_types::{
 };
 use tokio::time::Instant;
 
+use crate::clock::Moment;
 use crate::connection::{Stages, Watchers};
 use crate::failover::Ask;
 use crate::gather::{Carrier, Gatherer};
@@ -243,6 +244,7 @@ async fn post(
     watchers: Watchers,
 ) -> Option<Said> {
     let (body, sent) = (encode(&request).into(), request.submissions);
+    let asked_at = Moment::now();
     let (answers, refusals) = match server.submit(body, &sent, crowd, wait, watchers).await {
         Err(crate::Error::Problem(it)) => (vec![Err(it.refusal()?); sent.len()], Vec::new()),
         body => {
@@ -250,6 +252,7 @@ async fn post(
             (reply.into_answers(&sent).ok()?, refusals)
         }
     };
+    server.note_too_early(&sent, &answers, asked_at);
     Some(Said { answers, refusals })
 }
 

@@ -1,4 +1,5 @@
-/* Puts a process's time of day SKEW_S seconds ahead, when it is preloaded. */
+/* Puts a process's time of day SKEW_S seconds ahead, when it is preloaded. From the true time STEP_AT on,
+   if that is set, it is STEP_S seconds further ahead. */
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -11,8 +12,10 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (!real)
         real = dlsym(RTLD_NEXT, "clock_gettime");
     int code = real(clock, time);
-    if (clock == CLOCK_REALTIME)
-        time->tv_sec += atol(getenv("SKEW_S"));
+    if (clock == CLOCK_REALTIME) {
+        int has_stepped = getenv("STEP_AT") && time->tv_sec >= atol(getenv("STEP_AT"));
+        time->tv_sec += atol(getenv("SKEW_S")) + (has_stepped ? atol(getenv("STEP_S")) : 0);
+    }
     return code;
 }
 

@@ -216,13 +216,7 @@ impl Fleet {
         let (shared, (ended, voting)) = (self.shared.clone(), Voting::new());
         let mut taken = Vec::new();
         for vote in votes {
-            let (vote, ended) = (vote.clone(), ended.clone());
-            let given = Given {
-                vote,
-                epoch,
-                is_resumed: false,
-                ended,
-            };
+            let given = Given::new(vote.clone(), epoch, false, &ended);
             match shared.mistake_in(&given) {
                 Some(why) => given.end(Err(why), None),
                 None => taken.push(given),
@@ -351,18 +345,7 @@ impl Shared {
         rows: Vec<OutboxRow>,
     ) -> Result<(Vec<sending::Allowed>, Voting), StoreError> {
         let (ended, voting) = Voting::new();
-        let given = |(row, epoch, vote)| {
-            let (is_resumed, ended) = (true, ended.clone());
-            (
-                row,
-                Given {
-                    vote,
-                    epoch,
-                    is_resumed,
-                    ended,
-                },
-            )
-        };
+        let given = |(row, epoch, vote)| (row, Given::new(vote, epoch, true, &ended));
         let (numbered, unnumbered) = self.number(rows.into_iter().map(given).collect());
         let allowed = self.save(Vec::new(), numbered).await?;
         self.look_up_later(unnumbered);
@@ -376,15 +359,23 @@ impl Shared {
             .clone()
     }
 
-    /// The oldest epoch whose votes a batch may still list, by this machine's clock.
+    /// The oldest epoch whose votes a batch may still list, by [our clock](Client::vote_ms).
     fn oldest_open(&self) -> Epoch {
-        let late_window = self.client.genesis().limits().late_window;
-        self.client.current_epoch().minus(late_window)
+        let genesis = self.client.genesis();
+        genesis
+            .epoch_at(self.client.vote_ms())
+            .minus(genesis.limits().late_window)
     }
 
     /// Whether an epoch's votes are worth another try, by that clock. It may be behind.
     fn is_open(&self, epoch: Epoch) -> bool {
         epoch >= self.oldest_open()
+    }
+
+    /// The same for one vote, which also goes on while that clock may be so fast that the vote can still count.
+    fn is_in_time(&self, given: &Given) -> bool {
+        let cutoff_ms = self.client.genesis().cutoff_ms(given.epoch);
+        self.is_open(given.epoch) || self.client.may_be_before(cutoff_ms, given.at)
     }
 
     /// What is wrong with a vote, if no look-up could help it.

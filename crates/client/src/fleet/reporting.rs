@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tidemark_types::{Epoch, Receipt};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::Instant;
 
 use super::store::{Ticket, Told};
 use super::{Vote, VoteError, Voted};
@@ -37,10 +38,23 @@ pub(super) struct Given {
     pub epoch: Epoch,
     /// Whether it is taken up again, after a restart or a rescue, and so may have been sent.
     pub is_resumed: bool,
+    /// When it was given, or this run took it up.
+    pub at: Instant,
     pub ended: Reporter,
 }
 
 impl Given {
+    pub fn new(vote: Vote, epoch: Epoch, is_resumed: bool, ended: &Reporter) -> Self {
+        let (at, ended) = (Instant::now(), ended.clone());
+        Self {
+            vote,
+            epoch,
+            is_resumed,
+            at,
+            ended,
+        }
+    }
+
     pub fn end(self, receipt: Result<Receipt, VoteError>, ticket: Option<Ticket>) {
         let Self {
             vote, epoch, ended, ..

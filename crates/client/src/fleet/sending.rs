@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::store::{Before, Change, OutboxRow, Row};
 use super::{Given, Shared, StoreError, VoteError};
 use crate::timers::{FIRST_RESEND, LONGEST_RESEND};
-use crate::{Failure, SignError, unix_ms};
+use crate::{Failure, SignError};
 
 /// How many keys' votes are sent at once after their late windows. A long outage can leave a million.
 pub(super) const EXPIRED_AT_ONCE: usize = 1024;
@@ -193,13 +193,14 @@ impl Shared {
             let claims = Vec::from_iter(BTreeSet::from_iter(votes.iter().map(|it| it.claim)));
             let submitter = self.client.numbered_submitter(submitter, secret.clone());
             // The last try begins after the late window, so that it learns of any listing.
-            let is_in_time = self.is_open(epoch);
+            let was_open = self.is_open(epoch);
             let said = submitter
                 .submit(&sign_bundles(&claims, genesis, secret))
                 .await;
             let is_renumbered = rescue != self.client.last_rescue();
             let said = BTreeMap::from_iter(claims.into_iter().zip(said));
             for vote in std::mem::take(&mut votes) {
+                let is_in_time = was_open || self.is_in_time(&vote.given);
                 match said[&vote.claim].clone() {
                     Err(why)
                         if is_renumbered || is_in_time && self.is_worth_another_try(epoch, why) =>
@@ -214,7 +215,7 @@ impl Shared {
                 }
             }
             if !votes.is_empty() && !is_renumbered {
-                let in_time = match genesis.cutoff_ms(epoch).checked_sub(unix_ms()) {
+                let in_time = match genesis.cutoff_ms(epoch).checked_sub(self.client.vote_ms()) {
                     Some(left_ms) => Duration::from_millis(left_ms / 2).clamp(FIRST_RESEND, pause),
                     None => pause,
                 };

@@ -13,7 +13,7 @@ use super::store::Row;
 use super::{Given, Shared, VoteError};
 use crate::Error;
 use crate::numbers::Subject;
-use crate::timers::POLL;
+use crate::timers::{PAUSE, POLL};
 
 impl Given {
     /// What to sign, if the key has a number, and the project is one or has one.
@@ -102,7 +102,10 @@ impl Shared {
                 let claim = match (given.claim(key, || project), &read) {
                     (Some(claim), _) => Ok(claim),
                     (None, Err(why)) if matches!(**why, Error::ForgedSummary) => Err(why.clone()),
-                    (None, Ok((_, true))) if let Some(later) = unfixed.get_mut(&given.epoch) => {
+                    (None, Ok((_, true)))
+                        if self.is_in_time(&given)
+                            && let Some(later) = unfixed.get_mut(&given.epoch) =>
+                    {
                         later.push((row, given));
                         continue;
                     }
@@ -110,7 +113,7 @@ impl Shared {
                         Some(_) => Error::UnknownProject(given.vote.project.clone()),
                         None => Error::Unregistered(given.vote.key),
                     })),
-                    _ if self.is_open(given.epoch) => {
+                    _ if self.is_in_time(&given) => {
                         waiting.push((row, given));
                         continue;
                     }
@@ -141,7 +144,9 @@ impl Shared {
             for (epoch, votes) in unfixed.into_iter().filter(|it| !it.1.is_empty()) {
                 let shared = self.clone();
                 sending.spawn(async move {
-                    shared.client.hold(shared.client.fixing_epoch(epoch)).await;
+                    if !shared.client.hold(shared.client.fixing_epoch(epoch)).await {
+                        sleep(PAUSE).await;
+                    }
                     shared.look_up_later(votes);
                 });
             }

@@ -10,7 +10,7 @@ use hyper::{Method, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tidemark_types::RefusalCode;
 use tidemark_types::api::{BINARY, ERA_HEADER, Problem};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 
 use super::pace::Pace;
 use super::unfinished::Share;
@@ -210,9 +210,7 @@ impl Server {
         let response = response.map_err(|error| self.failed(&*error))?;
         // A reply that was made earlier may come later.
         (self.0.named_era).fetch_max(era_named_by(&response).unwrap_or(0), Relaxed);
-        if let Some(date_ms) = date_of(&response) {
-            *self.0.last_date.lock() = Some((date_ms, Instant::now()));
-        }
+        self.0.clock.note_reply(date_of(&response));
         Ok(response)
     }
 

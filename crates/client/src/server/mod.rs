@@ -27,16 +27,16 @@ use hyper::Uri;
 use hyper::header::HeaderValue;
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{RequestCode, Url};
-use tidemark_types::{Invalid, PublicKey, Registry};
+use tidemark_types::{Invalid, PublicKey, Receipt, Refusal, RefusalCode, Registry, Submission};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 pub use self::stream::BatchStream;
 use crate::Error;
+use crate::clock::{Moment, ToldClock};
 use crate::connection::{Stages, Watchers, in_plain_words};
 use crate::eras::KnownEras;
 use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
-use crate::timers::TOLD_TIME;
 
 /// The most lists and objects in a reply. Each can take seven times its length in memory, and a real
 /// reply has about one for each project at most.
@@ -58,8 +58,7 @@ struct ServerInner {
     ahead: ahead::Ahead,
     unconfirmed: bool,
     named_era: AtomicU64,
-    /// The `Date` of its last reply in Unix milliseconds, and when that came.
-    last_date: parking_lot::Mutex<Option<(u64, Instant)>>,
+    clock: ToldClock,
     /// The eras that the owning client knows. `None` for a server that is used without a client.
     known: Option<Arc<KnownEras>>,
     /// A lock that is held while this server's handovers are fetched, so that a thousand replies
@@ -128,7 +127,7 @@ impl Server {
             ahead: Default::default(),
             unconfirmed: false,
             named_era: AtomicU64::new(0),
-            last_date: Default::default(),
+            clock: Default::default(),
             known,
             learning,
         })))
@@ -168,11 +167,27 @@ impl Server {
         )
     }
 
-    /// Its time of day, if it has lately replied. A reply gives whole seconds, so this is a little behind.
-    pub(crate) fn time_ms(&self) -> Option<u64> {
-        let (date_ms, at) = (*self.0.last_date.lock())?;
-        let age = Some(at.elapsed()).filter(|&it| it < TOLD_TIME)?;
-        Some(date_ms + age.as_millis() as u64)
+    pub(crate) fn clock(&self) -> &ToldClock {
+        &self.0.clock
+    }
+
+    /// Notes the time that is implied if it has refused a submission as early.
+    pub(crate) fn note_too_early(
+        &self,
+        sent: &[Submission],
+        said: &[Result<Receipt, Refusal>],
+        asked_at: Moment,
+    ) {
+        let time_ms = |(sent, answer): (&Submission, &Result<_, Refusal>)| {
+            let refusal = answer.as_ref().err()?;
+            let early_ms =
+                (refusal.retry_after_ms).filter(|_| refusal.code == RefusalCode::TooEarly)?;
+            let start_ms = self.0.known.as_ref()?.genesis().start_ms(sent.claim.epoch);
+            Some(start_ms.saturating_sub(early_ms))
+        };
+        if let Some(time_ms) = sent.iter().zip(said).find_map(time_ms) {
+            self.0.clock.note_too_early(time_ms, asked_at);
+        }
     }
 
     pub(crate) fn open_connections(&self) -> usize {

@@ -1,23 +1,96 @@
 //! Votes that wait for their epoch. `tests/known/clients-vote-alike.py` plays more cases, in every language.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
-use tidemark_client::{Ballot, Named, SignError, VoteError, unix_ms};
+use tidemark_client::{Ballot, Failure, Named, SignError, VoteError, unix_ms};
 use tidemark_types::api::{BatchReply, Problem};
 use tidemark_types::*;
 
 use crate::mesh::{Mesh, NOW, Network, Reply, submitter_key};
 
-#[tokio::test]
-async fn each_epoch_of_one_call_is_held_for_its_own_time() {
+/// Four validators with epochs of a second, and three to compute.
+fn hasty(start_ms: u64) -> Network {
     let mut network = Network::new(4, 0);
     let mut charter = network.genesis.charter().clone();
     (
         charter.start_ms,
         charter.epoch_ms,
         charter.limits.compute_ms,
-    ) = (unix_ms(), 1000, 3000);
+    ) = (start_ms, 1000, 3000);
     network.genesis = Genesis::new(charter).unwrap().into();
+    network
+}
+
+/// A mesh in its epoch 0, which by our clock was a minute ago. A validator gives a receipt unless `refuse`
+/// objects, which is told how early the vote is.
+fn behind_us(refuse: impl Fn(usize, u64) -> Option<Refusal> + Send + Sync + 'static) -> Mesh {
+    let now_ms = || unix_ms() - 60_000;
+    Mesh::start(hasty(now_ms()), &[], move |network, asked| {
+        let sent = &asked.submit.submissions;
+        let Some(epoch) = sent.first().map(|it| it.claim.epoch) else {
+            return Reply::Dated(now_ms(), Reply::Body(200, "[]".into()).into());
+        };
+        let early_ms = network.genesis.start_ms(epoch).saturating_sub(now_ms());
+        let reply = match refuse(asked.server, early_ms) {
+            Some(refusal) => Reply::answers([Err(refusal)]),
+            None => Reply::answers(network.receipts(sent, epoch).into_iter().map(Ok)),
+        };
+        Reply::Dated(now_ms(), reply.into())
+    })
+}
+
+async fn vote(mesh: &Mesh, epoch: Epoch) -> Result<Receipt, Failure> {
+    let submitter = mesh.submitter();
+    let vote = submitter.sign(ProjectId(0), epoch, Hash::ZERO).unwrap();
+    submitter.submit(&[vote]).await.remove(0)
+}
+
+#[tokio::test]
+async fn a_fast_clock_is_set_back_by_f_plus_one_refusals_and_sends_no_more_early_votes() {
+    static REFUSED: AtomicU32 = AtomicU32::new(0);
+    let mesh = behind_us(|_, early_ms| {
+        REFUSED.fetch_add((early_ms > 500).into(), SeqCst);
+        (early_ms > 500).then(|| RefusalCode::TooEarly.retry_after(early_ms))
+    });
+    for epoch in [3, 5] {
+        vote(&mesh, Epoch(epoch)).await.unwrap();
+    }
+    assert!(REFUSED.load(SeqCst) <= 2);
+}
+
+#[tokio::test]
+async fn a_refusal_is_not_final_while_the_validators_say_that_the_epoch_has_not_begun() {
+    let mesh =
+        behind_us(|_, early_ms| (early_ms > 1500).then(|| RefusalCode::UnknownSubmitter.into()));
+    vote(&mesh, Epoch(4)).await.unwrap();
+}
+
+#[tokio::test]
+async fn our_fast_clock_does_not_bear_out_a_liar_who_says_too_late() {
+    let mesh = behind_us(|server, _| (server == 0).then(|| RefusalCode::TooLate.into()));
+    vote(&mesh, Epoch(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn f_liars_cannot_set_our_clock_back() {
+    let mesh = Mesh::start(hasty(unix_ms() - 60_000), &[], |network, asked| {
+        let sent = &asked.submit.submissions;
+        match sent.first() {
+            None => Reply::Body(200, "[]".into()),
+            Some(_) if asked.server == 0 => {
+                let refusal = Reply::answers([Err(RefusalCode::TooEarly.retry_after(8000))]);
+                Reply::Dated(unix_ms() - 8000, refusal.into())
+            }
+            Some(it) => Reply::answers(network.receipts(sent, it.claim.epoch).into_iter().map(Ok)),
+        }
+    });
+    vote(&mesh, Epoch(60)).await.unwrap();
+    assert_eq!(mesh.client.time_to_hold(Epoch(60)), None);
+}
+
+#[tokio::test]
+async fn each_epoch_of_one_call_is_held_for_its_own_time() {
+    let network = hasty(unix_ms());
     static CAME_EARLY: AtomicBool = AtomicBool::new(false);
     let mesh = Mesh::start(network, &[], |network, asked| {
         let sent = &asked.submit.submissions;
