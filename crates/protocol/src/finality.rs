@@ -61,7 +61,7 @@ struct Attempt {
 }
 
 struct PendingBatch {
-    batch: Batch,
+    batch: Arc<Batch>,
     signatures: BTreeMap<ValidatorId, Signature>,
 }
 
@@ -117,6 +117,12 @@ impl Finality {
         !self.drafts.is_empty()
             || self.attempts.iter().any(|it| it.may_sign)
             || self.voted_earlier.contains(&ledger.next_epoch())
+    }
+
+    /// A batch that we have signed, and that is likely to be final soon.
+    pub fn draft(&self) -> Option<&Arc<Batch>> {
+        let draft = &self.drafts.values().next()?.batch;
+        Some(draft).filter(|it| !it.header.is_gap())
     }
 
     /// Whether no rescue can undo the handover to this era, because it is anchored or a quorum of the old
@@ -200,7 +206,7 @@ impl Finality {
             let signature = cx.sign(Domain::Batch, &hash);
             ours.push((hash, signature));
             self.drafts.entry(hash).or_insert(PendingBatch {
-                batch,
+                batch: batch.into(),
                 signatures: BTreeMap::from([(cx.me, signature)]),
             });
         }
@@ -271,7 +277,8 @@ impl Finality {
             successors.get(hash)
         });
         let finalize = |PendingBatch { batch, signatures }| {
-            Some(batch.with_signatures(Quorum::gather(&cx.genesis, &signatures)?))
+            let quorum = Quorum::gather(&cx.genesis, &signatures)?;
+            Some(Arc::unwrap_or_clone(batch).with_signatures(quorum))
         };
         run.filter_map(|hash| self.drafts.remove(hash).and_then(finalize))
             .collect()

@@ -2,8 +2,8 @@
 //! their outcomes. Nothing else in the protocol waits for it, or reads it.
 //!
 //! A validator whose clients want an epoch's statement asks every peer for a share of the signature, usually
-//! well before the cutoff. Once the batch is final, each validator that was asked builds the tree and
-//! answers. So a mesh whose clients never ask does no work. Nothing is stored: the asker repeats itself
+//! well before the cutoff. Each validator that was asked builds the tree while the batch gathers its
+//! signatures, and answers once that is final. So a mesh whose clients never ask does no work. Nothing is stored: the asker repeats itself
 //! until it has a quorum, and a peer that has restarted signs again.
 //!
 //! Like a signature on the next batch, a share leaves only after this batch is synced, beside the key too.
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use tidemark_types::attestation::{Attester, Attesters, Combined, ShortSignature, SignaturePart};
 use tidemark_types::outcome::{OutcomeTree, Outcomes, SignedStatement, Statement};
-use tidemark_types::{Epoch, FinalBatch, Genesis, ValidatorId, ValidatorSet};
+use tidemark_types::{Batch, Epoch, FinalBatch, Genesis, ValidatorId, ValidatorSet};
 
 use crate::ledger::Ledger;
 use crate::message::Message;
@@ -31,6 +31,7 @@ pub(crate) struct Statements {
 struct Round {
     /// The peers that have asked for our share since we last sent it.
     askers: ValidatorSet,
+    /// It may be of a draft, until the epoch is final.
     ours: Option<(Arc<OutcomeTree>, ShortSignature)>,
     /// Present from when our own clients want the statement.
     gathering: Option<Gathering>,
@@ -42,7 +43,7 @@ struct Gathering {
     shares: BTreeMap<ValidatorId, ShortSignature>,
     /// Those whose share was bad. They get no second try, so each costs at most one search.
     forgers: ValidatorSet,
-    /// When to ask the peers next, by the steady clock. It is `None` from the first ask until our tree is built.
+    /// When to ask the peers next, by the steady clock. It is `None` from the first ask until we have our own share.
     ask_at: Option<u64>,
     is_done: bool,
 }
@@ -50,6 +51,7 @@ struct Gathering {
 /// Work for another thread.
 pub(crate) enum Task {
     Sign(Arc<FinalBatch>, Attester),
+    SignDraft(Arc<Batch>, Attester),
     Combine(Statement, Vec<SignaturePart>),
 }
 
@@ -61,12 +63,13 @@ pub(crate) enum Finding {
 
 impl Task {
     pub fn run(self, genesis: &Genesis) -> Finding {
+        let sign = |tree: OutcomeTree, attester: Attester| {
+            let share = attester.sign(&tree.statement().signed_by(genesis));
+            Finding::Signed(tree.into(), share.signature)
+        };
         match self {
-            Self::Sign(batch, attester) => {
-                let tree = OutcomeTree::new(batch);
-                let share = attester.sign(&tree.statement().signed_by(genesis));
-                Finding::Signed(tree.into(), share.signature)
-            }
+            Self::Sign(batch, attester) => sign(OutcomeTree::new(batch), attester),
+            Self::SignDraft(batch, attester) => sign(OutcomeTree::of_draft(&batch), attester),
             Self::Combine(statement, parts) => {
                 let attesters = Attesters::of(genesis).expect("our share is of this coin");
                 let Combined { signature, bad } =
@@ -110,15 +113,13 @@ impl Statements {
         }
     }
 
-    /// Takes a task's result, and returns the outcomes if their statement is now signed. The peers' shares
-    /// are on their way once our tree is built, so nobody is asked again before `ask_at`.
-    pub fn on_finding(&mut self, finding: Finding, ask_at: u64) -> Option<Outcomes> {
+    /// Takes a task's result, and returns the outcomes if their statement is now signed.
+    pub fn on_finding(&mut self, finding: Finding) -> Option<Outcomes> {
         self.is_busy = false;
         match finding {
             Finding::Signed(tree, share) => {
                 let round = self.rounds.get_mut(&tree.statement().epoch)?;
                 round.ours = Some((tree, share));
-                round.gathering.as_mut()?.ask_at.get_or_insert(ask_at);
                 None
             }
             Finding::Combined(statement, signature, forgers) => {
@@ -146,32 +147,42 @@ impl Statements {
     }
 
     /// Answers, asks, and starts the next task. Call it only while a signature on the next batch would be
-    /// allowed too. `(now, patience_ms)` are the steady time, and the time between two asks.
+    /// allowed too. `draft` is one that we have signed. `(now, patience_ms)` are the steady time, and the time between two asks.
     pub fn advance(
         &mut self,
-        (genesis, ledger): (&Genesis, &Ledger),
+        (genesis, ledger, draft): (&Genesis, &Ledger, Option<&Arc<Batch>>),
         (me, attester): (ValidatorId, impl Fn() -> Attester),
         (now, patience_ms): (u64, u64),
     ) -> Actions {
         let (mut actions, committee) = (Actions::default(), genesis.committee());
         for (&epoch, round) in &mut self.rounds {
-            let mut task = None;
-            match &round.ours {
-                Some((_, share)) if !round.askers.is_empty() => {
-                    let answer = Message::Share(epoch, *share);
-                    (actions.messages).push((std::mem::take(&mut round.askers), answer));
+            let is_ours = genesis.at(epoch).number() == genesis.era().number();
+            let batch = ledger.batch(epoch);
+            let batch = batch.filter(|it| is_ours && Statement::is_made_for(genesis, it));
+            let is_final = |tree: &OutcomeTree| {
+                batch.is_some_and(|it| it.header().hash() == tree.statement().batch)
+            };
+            // Only a share of the final batch may leave.
+            let has_work = !round.askers.is_empty() || round.is_gathering();
+            let ours = (round.ours.as_ref()).filter(|(tree, _)| has_work && is_final(tree));
+            let mut task = match (batch, draft.filter(|it| it.header.epoch == epoch)) {
+                (Some(batch), _) if has_work && ours.is_none() => {
+                    Some(Task::Sign(batch.clone(), attester()))
                 }
-                Some(_) => {}
-                None => {
-                    let is_ours = genesis.at(epoch).number() == genesis.era().number();
-                    let batch = ledger.batch(epoch);
-                    let batch = batch.filter(|it| is_ours && Statement::is_made_for(genesis, it));
-                    task = batch.map(|it| Task::Sign(it.clone(), attester()));
+                (None, Some(draft)) if round.ours.is_none() => {
+                    Some(Task::SignDraft(draft.clone(), attester()))
                 }
+                _ => None,
+            };
+            if let Some((_, share)) = ours.filter(|_| !round.askers.is_empty()) {
+                let answer = Message::Share(epoch, *share);
+                (actions.messages).push((std::mem::take(&mut round.askers), answer));
             }
             if let Some(gathering) = round.gathering.as_mut().filter(|it| !it.is_done) {
-                if let Some((tree, share)) = &round.ours {
+                if let Some((tree, share)) = ours {
                     gathering.add(me, *share);
+                    // The peers' shares are on their way.
+                    gathering.ask_at.get_or_insert(now + patience_ms);
                     if gathering.shares.len() >= committee.quorum() {
                         task = Some(Task::Combine(tree.statement(), gathering.parts()));
                     }
@@ -179,7 +190,7 @@ impl Statements {
                 if gathering.ask_at.is_some_and(|at| at <= now) {
                     let silent = committee.everyone() - gathering.heard();
                     actions.messages.push((silent, Message::AskShare(epoch)));
-                    gathering.ask_at = round.ours.is_some().then_some(now + patience_ms);
+                    gathering.ask_at = ours.is_some().then_some(now + patience_ms);
                 }
                 actions.wake_at = actions.wake_at.into_iter().chain(gathering.ask_at).min();
             }
@@ -196,6 +207,12 @@ impl Statements {
         let is_open = ledger.schedule().open.iter().any(|it| it.epoch == epoch);
         (is_open || (next.minus(Statement::KEPT)..next).contains(&epoch))
             .then(|| self.rounds.entry(epoch).or_default())
+    }
+}
+
+impl Round {
+    fn is_gathering(&self) -> bool {
+        self.gathering.as_ref().is_some_and(|it| !it.is_done)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Measures what a batch's tree of outcomes costs to build, and what its proofs cost to make and to send.
-//! Each submitter has three votes. Times are the least of five runs, on one thread.
+//! Each submitter has three votes. Times are the least of five runs. The tree uses every core that it is
+//! given, so run this under `taskset` to see fewer.
 
 use std::hint::black_box;
 use std::sync::Arc;

@@ -6,11 +6,13 @@ use borsh::BorshSerialize;
 use commonware_cryptography::{Hasher as _, Sha256};
 use commonware_parallel::Sequential;
 
-use crate::Hash;
+use crate::{Hash, parallel};
 
 /// The prefix bytes that distinguish the hash of a leaf from that of an inner node.
 const LEAF: u8 = 0;
 const NODE: u8 = 1;
+/// How many nodes a thread hashes at a time, which takes about a millisecond.
+pub(crate) const PIECE: usize = 1 << 13;
 
 /// A tree with all its levels, from which any path can be read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,21 +25,19 @@ pub struct Tree {
 impl Tree {
     /// The tree with a leaf for each item.
     pub fn new<T: BorshSerialize>(items: impl IntoIterator<Item = T>) -> Self {
-        Self::over(leaves(items))
+        Self::over(leaves(items), 1)
     }
 
-    /// The tree over leaves that are [hashed](leaves) already.
-    pub(crate) fn over(mut leaves: Vec<Hash>) -> Self {
+    /// The tree over leaves that are [hashed](leaves) already. It is built on up to so many threads.
+    pub(crate) fn over(mut leaves: Vec<Hash>, threads: usize) -> Self {
         // A tree may be kept for several epochs.
         leaves.shrink_to_fit();
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let (pairs, odd) = level.as_chunks();
-            let mut nodes = Hasher::for_so_many(level.len().div_ceil(2));
-            (pairs.iter()).for_each(|[left, right]| nodes.push(&node_bytes(left, right)));
-            let mut parents = nodes.finish();
-            parents.extend(odd);
-            levels.push(parents);
+            levels.push(match level.len() > 2 * PIECE {
+                true => parallel::map(level.chunks(2 * PIECE).collect(), threads, parents).concat(),
+                false => parents(level),
+            });
         }
         Self { levels }
     }
@@ -75,6 +75,16 @@ impl Tree {
     }
 }
 
+/// The nodes above some of a level, which begin with a left child.
+fn parents(children: &[Hash]) -> Vec<Hash> {
+    let (pairs, odd) = children.as_chunks();
+    let mut nodes = Hasher::for_so_many(children.len().div_ceil(2));
+    (pairs.iter()).for_each(|[left, right]| nodes.push(&node_bytes(left, right)));
+    let mut parents = nodes.finish();
+    parents.extend(odd);
+    parents
+}
+
 /// The hash of each item's leaf.
 pub(crate) fn leaves<T: BorshSerialize>(items: impl IntoIterator<Item = T>) -> Vec<Hash> {
     let items = items.into_iter();
@@ -83,24 +93,7 @@ pub(crate) fn leaves<T: BorshSerialize>(items: impl IntoIterator<Item = T>) -> V
     leaves.finish()
 }
 
-/// Makes a [`Tree`] from items that come one at a time.
-#[derive(Default)]
-pub(crate) struct TreeBuilder {
-    leaves: Hasher,
-}
-
-impl TreeBuilder {
-    pub fn push(&mut self, item: &impl BorshSerialize) {
-        self.leaves.push(&(LEAF, item));
-    }
-
-    pub fn finish(self) -> Tree {
-        Tree::over(self.leaves.finish())
-    }
-}
-
 /// Hashes the encodings of many values. A processor with AVX-512 takes sixteen of one length at once.
-#[derive(Default)]
 struct Hasher {
     hashes: Vec<Hash>,
     /// The encodings that have yet to be hashed, concatenated. `places` has the range of each.
@@ -270,6 +263,14 @@ fn node_bytes(left: &Hash, right: &Hash) -> [u8; 65] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_level_that_is_hashed_in_pieces_is_the_same_as_one_that_is_hashed_whole() {
+        for count in [2 * PIECE + 1, 4 * PIECE, 5 * PIECE + 3] {
+            let Tree { levels } = Tree::over(leaves(0..count), 3);
+            assert!(levels.windows(2).all(|it| parents(&it[0]) == it[1]));
+        }
+    }
 
     #[test]
     fn a_path_proves_its_own_leaf_at_its_own_place_and_nothing_else() {

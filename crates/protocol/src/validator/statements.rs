@@ -8,7 +8,7 @@ impl Validator {
     pub(super) fn advance_statements(&mut self) {
         let cx = &mut self.cx;
         let actions = self.statements.advance(
-            (&cx.genesis, &self.ledger),
+            (&cx.genesis, &self.ledger, self.finality.draft()),
             (cx.me, || self.coin.attester(&cx.genesis)),
             (cx.now, cx.tuning.heartbeat_ms),
         );
@@ -24,7 +24,6 @@ impl Validator {
     }
 
     pub(super) fn on_statement_finding(&mut self, finding: Finding) {
-        let ask_at = self.cx.now + self.cx.tuning.heartbeat_ms;
-        (self.cx.out.outcomes).extend(self.statements.on_finding(finding, ask_at));
+        (self.cx.out.outcomes).extend(self.statements.on_finding(finding));
     }
 }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::BorshSerialize;
 
@@ -21,12 +22,12 @@ const HASHED_TOGETHER: usize = 2048 * PAGE;
 
 /// Entries in the order of their claims, with the Merkle tree over their pages.
 ///
-/// Collect it from entries that are already sorted.
+/// Collect it from entries that are already sorted. Clones share their memory.
 #[derive(Clone, Debug)]
 pub struct Entries {
-    pub(super) rows: Vec<EntryRow>,
-    pub(super) snapshots: Vec<Snapshot>,
-    pub(super) tree: Tree,
+    pub(crate) rows: Arc<Vec<EntryRow>>,
+    pub(crate) snapshots: Arc<Vec<Snapshot>>,
+    pub(super) tree: Arc<Tree>,
 }
 
 /// An entry's submitter, the index of its snapshot in some list, and its listing. Rows sort by those
@@ -92,9 +93,9 @@ impl Entries {
         };
         let leaves = parallel::map(rows.chunks(HASHED_TOGETHER).collect(), threads, hash);
         Self {
-            tree: Tree::over(leaves.concat()),
-            rows,
-            snapshots,
+            tree: Tree::over(leaves.concat(), threads).into(),
+            rows: rows.into(),
+            snapshots: snapshots.into(),
         }
     }
 

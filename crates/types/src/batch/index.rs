@@ -72,7 +72,7 @@ impl FinalBatch {
         }
 
         let mut notes = Vec::new();
-        let entries = (&self.entries.tree, ENTRY_HEIGHT);
+        let entries = (&*self.entries.tree, ENTRY_HEIGHT);
         let results = (&self.results.tree, RESULT_HEIGHT);
         let contents = encode(&Contents {
             signed: SignedHeader::clone(&self.signed),

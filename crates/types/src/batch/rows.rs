@@ -43,7 +43,7 @@ data! {
 
 impl Listing {
     /// Each listing, at the index of its encoding.
-    pub(super) const ALL: [Self; 3] = [Self::Counted, Self::Late, Self::Conflict];
+    pub(crate) const ALL: [Self; 3] = [Self::Counted, Self::Late, Self::Conflict];
 }
 
 impl ProjectResult {

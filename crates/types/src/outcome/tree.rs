@@ -1,29 +1,36 @@
 //! The tree of a batch's entries by submitter.
 
-use std::fmt;
 use std::sync::Arc;
+use std::{fmt, io};
+
+use borsh::BorshSerialize;
 
 use super::proof::{Leaf, OutcomeProof, PlacedLeaf, Row, ascending};
 use super::statement::{SignedStatement, Statement};
-use crate::merkle::{Tree, TreeBuilder};
-use crate::{Claim, Commitment, Entry, Fate, FinalBatch, SubmitterId, encode};
+use crate::merkle::{self, Tree};
+use crate::{
+    Batch, BatchHeader, Commitment, Entries, Entry, EntryRow, Fate, FinalBatch, Listing,
+    ProjectResult, Snapshot, SubmitterId, parallel,
+};
 
-/// How many of the latest rows an entry's is compared with. An older match is stored again.
-const RECENT_ROWS: usize = 8;
 /// How many bits of the submitters' numbers are sorted in one pass.
 const DIGIT: u32 = 11;
 
-/// A final batch's entries by submitter, with the Merkle tree over their [leaves](Leaf). It takes 72 bytes
-/// for each leaf, and 4 for each entry.
+/// A batch's entries by submitter, with the Merkle tree over their [leaves](Leaf). It takes 72 bytes
+/// for each leaf, and 8 for each entry.
 pub struct OutcomeTree {
-    /// The different rows. Most submitters of a project have the same one.
-    rows: Vec<Row>,
-    /// The index of each entry's row, in the order of their submitters.
-    order: Vec<u32>,
-    /// Each leaf's first submitter, and where its rows begin in `order`.
-    starts: Vec<(SubmitterId, u32)>,
+    leaves: Leaves,
     tree: Tree,
     statement: Statement,
+}
+
+struct Leaves {
+    /// Each of the batch's snapshots, with the fate of a claim of it under each [`Listing`].
+    snapshots: Vec<(Snapshot, [Fate; 3])>,
+    /// The entries, in the order of their submitters.
+    entries: Vec<EntryRow>,
+    /// Each leaf's first submitter, and where its entries begin.
+    starts: Vec<(SubmitterId, u32)>,
 }
 
 /// All that a server needs to prove the outcomes of one batch.
@@ -36,53 +43,41 @@ pub struct Outcomes {
 }
 
 impl OutcomeTree {
-    /// Sorts and hashes a batch's entries.
+    /// Sorts and hashes a batch's entries, on several cores.
     ///
     /// # Panics
     /// If the batch is hollow.
     pub fn new(batch: Arc<FinalBatch>) -> Self {
         assert!(!batch.is_hollow(), "it would prove every vote absent");
-        let (rows, entries) = tabulate(&batch);
-        let sorted = by_submitter(entries);
-        let encode = |row| <[u8; Row::BYTES]>::try_from(encode(row)).expect("that is its size");
-        let encoded = Vec::from_iter(rows.iter().map(encode));
-        let (mut starts, mut builder) = (Vec::new(), TreeBuilder::default());
-        let order = Vec::from_iter(sorted.iter().map(|it| it.1));
-        let (mut own_rows, mut voters, mut start) = (Vec::new(), 0, 0);
-        // The first number that no leaf has yet, unless they all have one.
-        let mut next = Some(0);
-        let mut push = |first, last, start: usize, rows: &[[u8; Row::BYTES]]| {
-            starts.push((SubmitterId(first), start as u32));
-            // This is how a `Leaf` is encoded.
-            builder.push(&(first, last, rows));
+        Self::of(batch.header(), &batch.results, &batch.entries)
+    }
+
+    /// The same for a batch that has yet to be signed.
+    pub fn of_draft(batch: &Batch) -> Self {
+        Self::of(&batch.header, &batch.results, &batch.entries)
+    }
+
+    fn of(header: &BatchHeader, results: &[ProjectResult], entries: &Entries) -> Self {
+        let (leaves, threads) = (Leaves::new(results, entries), parallel::all_cores());
+        let count = leaves.starts.len();
+        let hash = |from: usize| {
+            let indexes = from..count.min(from + merkle::PIECE);
+            merkle::leaves(indexes.map(|it| EncodedLeaf(&leaves, it)))
         };
-        for own in sorted.chunk_by(|a, b| a.0 == b.0) {
-            let submitter = own[0].0;
-            if let Some(first) = next.filter(|it| *it < submitter) {
-                push(first, submitter - 1, start, &[]);
-            }
-            own_rows.clear();
-            own_rows.extend(own.iter().map(|it| encoded[it.1 as usize]));
-            push(submitter, submitter, start, &own_rows);
-            (next, voters, start) = (submitter.checked_add(1), voters + 1, start + own.len());
-        }
-        if let Some(first) = next {
-            push(first, u32::MAX, start, &[]);
-        }
-        let tree = builder.finish();
+        let hashes = parallel::map((0..count).step_by(merkle::PIECE).collect(), threads, hash);
+        let tree = Tree::over(hashes.concat(), threads);
+        let voters = (0..count).filter(|it| leaves.rows(*it).len() > 0).count();
         let statement = Statement {
-            epoch: batch.epoch(),
-            batch: batch.header().hash(),
-            voters,
+            epoch: header.epoch,
+            batch: header.hash(),
+            voters: voters as u32,
             leaves: Commitment {
-                count: starts.len() as u32,
+                count: count as u32,
                 root: tree.root(),
             },
         };
         Self {
-            rows,
-            order,
-            starts,
+            leaves,
             tree,
             statement,
         }
@@ -92,80 +87,98 @@ impl OutcomeTree {
     pub fn statement(&self) -> Statement {
         self.statement
     }
+}
 
-    /// The indexes of the rows in a leaf.
-    fn entries_in(&self, leaf: usize) -> &[u32] {
-        let end = (self.starts.get(leaf + 1)).map_or(self.order.len(), |it| it.1 as usize);
-        &self.order[self.starts[leaf].1 as usize..end]
+impl Leaves {
+    fn new(results: &[ProjectResult], entries: &Entries) -> Self {
+        let with_fates = |snapshot: &Snapshot| {
+            let place = results.binary_search_by_key(&snapshot.project, |it| it.project);
+            let result = place.ok().and_then(|it| results[it].hash);
+            let claim = snapshot.claimed_by(SubmitterId(0));
+            let fate = |listing| Fate::of(&Entry { claim, listing }, result);
+            (*snapshot, Listing::ALL.map(fate))
+        };
+        let (sorted, mut starts, mut start) = (by_submitter(&entries.rows), Vec::new(), 0);
+        // The first number that no leaf has yet, unless they all have one.
+        let mut next = Some(SubmitterId(0));
+        for own in sorted.chunk_by(|a, b| a.submitter() == b.submitter()) {
+            let submitter = own[0].submitter();
+            if let Some(first) = next.filter(|it| *it < submitter) {
+                starts.push((first, start));
+            }
+            starts.push((submitter, start));
+            next = submitter.0.checked_add(1).map(SubmitterId);
+            start += own.len() as u32;
+        }
+        starts.extend(next.map(|first| (first, start)));
+        Self {
+            snapshots: entries.snapshots.iter().map(with_fates).collect(),
+            entries: sorted,
+            starts,
+        }
     }
 
-    fn leaf(&self, index: usize) -> PlacedLeaf {
-        let last = self.starts.get(index + 1).map_or(u32::MAX, |it| it.0.0 - 1);
-        let rows = self.entries_in(index).iter();
-        let leaf = Leaf {
-            first: self.starts[index].0,
-            last: SubmitterId(last),
-            rows: rows.map(|it| self.rows[*it as usize]).collect(),
-        };
-        let index = index as u32;
-        PlacedLeaf { index, leaf }
+    /// A leaf's first submitter, and its last.
+    fn span(&self, leaf: usize) -> (SubmitterId, SubmitterId) {
+        let last = self.starts.get(leaf + 1).map_or(u32::MAX, |it| it.0.0 - 1);
+        (self.starts[leaf].0, SubmitterId(last))
+    }
+
+    fn rows(&self, leaf: usize) -> impl ExactSizeIterator<Item = Row> {
+        let end = (self.starts.get(leaf + 1)).map_or(self.entries.len(), |it| it.1 as usize);
+        let entries = &self.entries[self.starts[leaf].1 as usize..end];
+        entries.iter().map(|entry| {
+            let (snapshot, fates) = &self.snapshots[entry.snapshot()];
+            Row {
+                project: snapshot.project,
+                epoch: snapshot.epoch,
+                hash: snapshot.hash,
+                fate: fates[entry.listing() as usize],
+            }
+        })
+    }
+
+    fn placed(&self, index: usize) -> PlacedLeaf {
+        let ((first, last), rows) = (self.span(index), self.rows(index).collect());
+        PlacedLeaf {
+            index: index as u32,
+            leaf: Leaf { first, last, rows },
+        }
+    }
+}
+
+/// Encodes as the [`Leaf`] with this index does, and allocates nothing.
+struct EncodedLeaf<'a>(&'a Leaves, usize);
+
+impl BorshSerialize for EncodedLeaf<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut rows = self.0.rows(self.1);
+        (self.0.span(self.1), rows.len() as u32).serialize(writer)?;
+        rows.try_for_each(|row| row.serialize(writer))
     }
 }
 
 impl Outcomes {
     /// The proof for these submitters, unless it would have more than so many rows. This hashes nothing.
     pub fn prove(&self, submitters: &[SubmitterId], most_rows: usize) -> Option<OutcomeProof> {
-        let tree = &*self.tree;
-        let leaf_of = |sought| tree.starts.partition_point(|it| it.0 <= sought) - 1;
-        let leaves = ascending(submitters.iter().copied().map(leaf_of).collect());
-        let rows: usize = leaves.iter().map(|it| tree.entries_in(*it).len()).sum();
+        let OutcomeTree { leaves, tree, .. } = &*self.tree;
+        let leaf_of = |sought| leaves.starts.partition_point(|it| it.0 <= sought) - 1;
+        let indexes = ascending(submitters.iter().copied().map(leaf_of).collect());
+        let rows: usize = indexes.iter().map(|it| leaves.rows(*it).len()).sum();
         (rows <= most_rows).then(|| OutcomeProof {
             statement: self.statement,
-            leaves: leaves.iter().map(|it| tree.leaf(*it)).collect(),
-            siblings: tree.tree.siblings(leaves),
+            leaves: indexes.iter().map(|it| leaves.placed(*it)).collect(),
+            siblings: tree.siblings(indexes),
         })
     }
 }
 
-/// The batch's different rows, and each entry as its submitter and the index of its row.
-fn tabulate(batch: &FinalBatch) -> (Vec<Row>, Vec<(u32, u32)>) {
-    let (mut rows, mut results) = (Vec::new(), batch.results.iter().peekable());
-    let place = |entry: Entry| {
-        let Claim {
-            project,
-            epoch,
-            submitter,
-            hash,
-        } = entry.claim;
-        while results.next_if(|it| it.project < project).is_some() {}
-        let result = results.peek().filter(|it| it.project == project);
-        let fate = Fate::of(&entry, result.and_then(|it| it.hash));
-        let row = Row {
-            project,
-            epoch,
-            hash,
-            fate,
-        };
-        let age = rows
-            .iter()
-            .rev()
-            .take(RECENT_ROWS)
-            .position(|it| *it == row);
-        if age.is_none() {
-            rows.push(row);
-        }
-        (submitter.0, (rows.len() - 1 - age.unwrap_or(0)) as u32)
-    };
-    let entries = batch.entries.iter().map(place).collect();
-    (rows, entries)
-}
-
 /// A radix sort by submitter. It is stable, so each submitter's entries stay in the batch's order.
-fn by_submitter(mut entries: Vec<(u32, u32)>) -> Vec<(u32, u32)> {
-    let highest = entries.iter().map(|it| it.0).max().unwrap_or(0);
-    let mut sorted = vec![(0, 0); entries.len()];
+fn by_submitter(entries: &[EntryRow]) -> Vec<EntryRow> {
+    let highest = entries.iter().map(|it| it.submitter().0).max().unwrap_or(0);
+    let (mut entries, mut sorted) = (entries.to_vec(), vec![EntryRow::default(); entries.len()]);
     for shift in (0..u32::BITS - highest.leading_zeros()).step_by(DIGIT as usize) {
-        let digit = |entry: &(u32, u32)| (entry.0 >> shift) as usize % (1 << DIGIT);
+        let digit = |entry: &EntryRow| (entry.submitter().0 >> shift) as usize % (1 << DIGIT);
         let (mut places, mut start) = ([0; 1 << DIGIT], 0);
         entries.iter().for_each(|it| places[digit(it)] += 1);
         for place in &mut places {
