@@ -137,7 +137,7 @@ impl Statements {
     async fn wait_for_all(self: Arc<Self>, epoch: Epoch) {
         let history = self.validator.history();
         let (mut next, mut signed) = (history.watch(), history.outcomes.watch());
-        let mut give_up_at = None;
+        let (mut give_up_at, mut refuse_at) = (None, Some(Instant::now()));
         let answer = loop {
             let is_final = epoch < *next.borrow_and_update();
             if let Some(answer) = self.answer_now(epoch) {
@@ -151,9 +151,14 @@ impl Statements {
                 break Err(no_statement());
             }
             // A validator that is behind refuses, or it would keep clients waiting for a batch that
-            // others already have.
-            if !is_final && let Err(error) = self.validator.vouch() {
-                break Err(error.0);
+            // others already have. But a whole crowd would ask again, so a moment's lapse is borne.
+            match self.validator.vouch() {
+                Err(error) if !is_final => {
+                    if now >= *refuse_at.get_or_insert(now + STALE_STATUS) {
+                        break Err(error.0);
+                    }
+                }
+                _ => refuse_at = None,
             }
             if self.is_abandoned(epoch) {
                 return;

@@ -41,6 +41,18 @@ async fn requests_wait_for_the_batch_and_then_for_its_statement() {
 }
 
 #[tokio::test]
+async fn those_who_wait_are_refused_only_when_a_second_look_finds_the_validator_behind() {
+    let api = Fixture::start();
+    let mut asking = std::pin::pin!(api.statement(1, 1));
+    assert!(timeout(MOMENT, &mut asking).await.is_err());
+    api.enter(Phase::Recovering, true);
+    // Any new batch makes it look.
+    api.archive(api.batch(&[], &[]));
+    assert!(timeout(MOMENT, &mut asking).await.is_err());
+    assert!(asking.await.unwrap_err().is(RefusalCode::Recovering));
+}
+
+#[tokio::test]
 async fn a_statement_that_does_not_come_is_refused_and_so_is_one_of_a_batch_without_entries() {
     let api = Fixture::start();
     let batch = || api.batch(&[(claim(0, 0, 1), Listing::Late)], &[]);
