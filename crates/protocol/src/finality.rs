@@ -9,8 +9,8 @@
 //! A signature also serves as a vote in the [`subset`](crate::subset), so a validator may sign two
 //! drafts of one epoch's batch. Only the agreed one can gather a quorum.
 //!
-//! The favourite's pick nearly always wins, so its batch is computed while the votes on it are
-//! still on their way. It is signed only once the subset allows that.
+//! The favourite's pick nearly always wins, or the next if the favourite is down. So its batch is computed
+//! while the votes on it are still on their way. It is signed only once the subset allows that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

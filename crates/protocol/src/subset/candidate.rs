@@ -76,6 +76,11 @@ impl Candidate {
         });
     }
 
+    /// Whether any pick of this owner's has arrived.
+    pub fn has_come(&self) -> bool {
+        self.shown.is_some()
+    }
+
     /// The pick, if we hold every digest in it.
     pub fn held(&self) -> Option<&Pick> {
         self.shown

@@ -142,6 +142,19 @@ fn the_likely_outcome_is_the_favourites_pick_once_it_is_held() {
 }
 
 #[test]
+fn the_likely_outcome_passes_over_a_favourite_only_once_it_is_not_awaited() {
+    let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
+    subset.wait_for(ValidatorSet::of(LIAR));
+    let _ = subset.step();
+    assert_eq!(subset.likely_outcome(), None);
+
+    subset.wait_for(ValidatorSet::EMPTY);
+    let likely = subset.likely_outcome().unwrap();
+    assert_eq!(likely.digests, pick(3).digests());
+    assert_eq!(likely.skipped, ValidatorSet::of(LIAR));
+}
+
+#[test]
 fn no_vote_is_cast_against_a_pick_while_it_is_awaited() {
     let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
     subset.wait_for(ValidatorSet::of(LIAR));
