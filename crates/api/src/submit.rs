@@ -79,7 +79,6 @@ struct Hints {
     /// The time of day at which it was read.
     arrived_ms: u64,
     wants_signed_refusals: bool,
-    wants_early_head: bool,
 }
 
 impl FromRequestParts<Arc<Submitting>> for Hints {
@@ -150,7 +149,6 @@ impl Submitting {
             crowd: crowd_in(headers).unwrap_or_default(),
             wait_ms: stated_ms.map(|_| patience.left_ms()),
             arrived_ms: now_ms,
-            wants_early_head: headers.contains_key("tidemark-early"),
             wants_signed_refusals: (headers.get(PREFER_SIGNED_REFUSALS.0))
                 .is_some_and(|it| it == PREFER_SIGNED_REFUSALS.1),
         })
@@ -205,18 +203,6 @@ async fn submit_many(
     body: Bytes,
 ) -> Result<Response> {
     match format {
-        // The head is the early sign. So it can tell of no refusal, and names the era before any handover.
-        Format::Binary if hints.wants_early_head => {
-            let reply = futures_util::stream::once(async move {
-                let reply = submit_binary(&api, &account, body, hints).await;
-                axum::body::to_bytes(reply.into_response().into_body(), usize::MAX).await
-            });
-            Ok((
-                [(CONTENT_TYPE, BINARY)],
-                axum::body::Body::from_stream(reply),
-            )
-                .into_response())
-        }
         Format::Binary => submit_binary(&api, &account, body, hints).await,
         Format::Json => submit_json(&api, &account, body, hints).await,
     }

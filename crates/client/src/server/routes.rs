@@ -280,7 +280,6 @@ impl Server {
         let mut request = Request::new(body);
         if !watchers.0.is_empty() {
             request.extensions_mut().insert(watchers);
-            request.headers_mut().insert("tidemark-early", 1.into());
             let (name, value) = PREFER_SIGNED_REFUSALS;
             (request.headers_mut()).insert(name, HeaderValue::from_static(value));
         }
