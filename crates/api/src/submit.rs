@@ -191,6 +191,7 @@ impl Submitting {
 ///
 /// A refusal means "not promised", never "not included". Sending again is always safe.
 /// With the content type `application/x-borsh`, the request and the reply are binary.
+/// With `Prefer: signed-refusals` too, a reply in an outage ends with the validators' signed refusals.
 #[utoipa::path(post, path = "/v1/submissions", request_body = SubmitRequest, responses(
     (status = 200, description = "An outcome for each, even if all are refusals.", body = SubmitReply),
     (status = "default", description = "The request as a whole is `malformed` or `too_large`, the validator is `busy`, or a gateway has lost its validator (`recovering`).", body = Problem),
