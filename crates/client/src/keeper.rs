@@ -3,27 +3,33 @@
 //! A validator holds only so many, so a lone client must keep one, and not one for each validator that it
 //! has ever asked. Once none of its requests is under way, a client keeps those to the validator that served
 //! it last, and to others that have lately served it or a read, and not lost a request since. That leaves a fleet its own.
+//! A member of a crowd closes a connection as soon as it leaves that validator.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Server;
+use crate::experience::SharedExperience;
 use crate::timers::REST;
 
 /// Which of an era's validators the client stays connected to.
 pub(crate) struct Keeper {
     servers: Vec<Server>,
     state: Mutex<State>,
+    /// The validator that the client is at: the last that served it, or the next to be asked in its place.
+    pub at: watch::Sender<Option<ValidatorId>>,
 }
 
 #[derive(Default)]
 struct State {
     leases: usize,
-    last: Option<ValidatorId>,
+    /// What holds the order of a member of a crowd.
+    member: Option<(SharedExperience, Committee)>,
     wanted_at: BTreeMap<ValidatorId, Instant>,
 }
 
@@ -33,7 +39,8 @@ pub(crate) struct Lease(Arc<Keeper>);
 impl Keeper {
     pub fn of(servers: &[Server]) -> Arc<Self> {
         let (servers, state) = (servers.to_vec(), Mutex::default());
-        Arc::new(Self { servers, state })
+        let at = watch::Sender::default();
+        Arc::new(Self { servers, state, at })
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
@@ -41,9 +48,55 @@ impl Keeper {
         Lease(self.clone())
     }
 
-    /// The validator that gave the last receipt.
+    /// The validator that the client is [at](Self::at).
     pub fn last(&self) -> Option<ValidatorId> {
-        self.state.lock().last
+        *self.at.borrow()
+    }
+
+    /// Whether a request for receipts is under way.
+    pub fn is_voting(&self) -> bool {
+        self.state.lock().leases > 0
+    }
+
+    /// Notes that the client votes as a member of a crowd, with this experience.
+    /// It keeps its connections to those that the caller has `named` together.
+    pub fn follow(&self, experience: &SharedExperience, committee: Committee, named: ValidatorSet) {
+        self.state.lock().member = Some((experience.clone(), committee));
+        self.note(ValidatorSet::EMPTY, named, None);
+    }
+
+    /// The order in which a member of a crowd asks the validators. It is empty for any other client.
+    #[allow(dead_code)]
+    pub fn order(&self) -> Vec<ValidatorId> {
+        let member = self.state.lock().member.clone();
+        member.map_or(Vec::new(), |(it, committee)| {
+            it.lock().order(committee).all()
+        })
+    }
+
+    /// Moves a member of a crowd on from a silent validator, if it is still there and is not voting.
+    /// This calls nobody.
+    #[allow(dead_code)]
+    pub fn leave(&self, silent: ValidatorId) -> bool {
+        let member = self.state.lock().member.clone();
+        let member = member.filter(|_| self.last() == Some(silent) && !self.is_voting());
+        let left = ValidatorSet::of(silent);
+        let go_on = |(experience, committee): (SharedExperience, _)| {
+            let mut experience = experience.lock();
+            let order = experience.order(committee);
+            order.leave(left, None);
+            order.first()
+        };
+        member.map(go_on).map(|at| self.stay(at, left)).is_some()
+    }
+
+    /// Notes where a member of a crowd is, and closes the connections that it has left.
+    pub fn stay(&self, at: ValidatorId, mut left: ValidatorSet) {
+        let before = self.last().filter(|&it| it != at);
+        left = left | before.into_iter().collect();
+        (self.state.lock().wanted_at.keys()).for_each(|it| left.remove(*it));
+        self.at.send_if_modified(|it| it.replace(at) != Some(at));
+        (left.iter()).for_each(|it| self.servers[it.index()].hang_up());
     }
 
     /// Notes the server of a read, which is asked first for the next. Reads before the first receipt are
@@ -53,7 +106,7 @@ impl Keeper {
             &mut *self.state.lock(),
             self.servers.iter().position(|it| it.is(server)),
         );
-        if let Some(place) = place.filter(|_| state.last.is_some()) {
+        if let Some(place) = place.filter(|_| self.last().is_some()) {
             (state.wanted_at).insert(ValidatorId(place as u8), Instant::now());
         }
     }
@@ -61,7 +114,9 @@ impl Keeper {
     /// Notes that a request has ended. The caller will ask those that it `named` again, whoever won.
     pub fn note(&self, asked: ValidatorSet, named: ValidatorSet, winner: Option<ValidatorId>) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        state.last = winner.or(state.last);
+        if winner.is_some() {
+            (self.at).send_if_modified(|it| std::mem::replace(it, winner) != winner);
+        }
         state.wanted_at.retain(|id, _| !asked.contains(*id));
         (state.wanted_at).extend(named.iter().chain(winner).map(|it| (it, now)));
     }
@@ -74,7 +129,7 @@ impl Drop for Lease {
         if state.leases == 0 {
             state.wanted_at.retain(|_, at| at.elapsed() < REST);
             for (id, server) in (0..).map(ValidatorId).zip(&self.0.servers) {
-                if state.last != Some(id) && !state.wanted_at.contains_key(&id) {
+                if self.0.last() != Some(id) && !state.wanted_at.contains_key(&id) {
                     server.hang_up();
                 }
             }

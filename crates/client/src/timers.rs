@@ -7,13 +7,11 @@ use std::time::Duration;
 pub(crate) const PROMPT: Duration = Duration::from_millis(700);
 /// How long after the second validator the rest of f + 1 are asked.
 pub(crate) const SECOND_HEDGE: Duration = Duration::from_millis(600);
-/// The longest that f liars can keep a client of a healthy mesh from its receipt. In a large crowd or
-/// an outage, it is each validator's time.
+/// The longest that f liars can keep a client of a healthy mesh from its receipt. In an outage, it is
+/// each validator's time.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(2);
-/// In a large crowd, the time of a client's own validator, unless that would leave less than it takes to
-/// move to another: a few calls, and a receipt.
-pub(crate) const OWN_TIME: Duration = Duration::from_secs(3);
-pub(crate) const MOVING: Duration = Duration::from_millis(3500);
+/// In a large crowd, the longest time until f + 1 validators have been asked.
+pub(crate) const ROUND: Duration = Duration::from_secs(6);
 /// Time for a handshake across the world, but not for the kernel to send its first packet again.
 pub(crate) const BRIEF_CALL: Duration = Duration::from_millis(900);
 /// However patient a client is, it has asked f + 1 validators this long before the cutoff.

@@ -94,7 +94,6 @@ async fn a_client_that_was_served_late_in_a_jam_mostly_stays_where_it_is() {
     for experience in (0..200).map(member) {
         let slow = |_, _: &mut Visit| Response::Receipt(ms(9_000));
         let served_by = vote(&experience, 8_000, slow).await.served_by.unwrap();
-        assert!(experience.lock().is_strained(committee()));
         moved += usize::from(vote(&experience, 8_000, slow).await.asked[0] != served_by);
     }
     assert!(moved < 200 / 5, "{moved}");
@@ -148,16 +147,13 @@ async fn liars_that_earn_time_with_a_slow_receipt_and_with_pings_cannot_lengthen
 }
 
 #[tokio::test(start_paused = true)]
-async fn overdue_receipts_move_few_clients_in_an_epoch_and_most_in_the_end() {
-    let (mut soon, mut ever) = (0, 0);
+async fn receipts_that_are_merely_slow_move_nobody() {
     for experience in (0..200).map(member) {
         let mut firsts = Vec::new();
         for _ in 0..20 {
             let record = vote(&experience, 11_000, |_, _| Response::Receipt(ms(2_100)));
             firsts.push(record.await.asked[0]);
         }
-        soon += usize::from(firsts[2] != firsts[0]);
-        ever += usize::from(firsts.iter().any(|it| *it != firsts[0]));
+        assert_eq!(firsts, [firsts[0]; 20]);
     }
-    assert!(soon < 200 / 5 && ever > 200 * 4 / 5, "{soon} {ever}");
 }

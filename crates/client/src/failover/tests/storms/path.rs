@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidemark_types::{Refusal, ValidatorId};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::super::mesh::{ms, round_trip};
@@ -125,13 +126,19 @@ impl Path {
         ballot: Arc<Ballot>,
         epoch: usize,
         wait: Duration,
+        sign: Arc<Notify>,
     ) -> Option<Result<(), Refusal>> {
         let it = self.clone();
         let server = tokio::spawn(async move {
             let (world, machine) = (&it.world, it.machine());
             it.up(1.0).await;
-            it.aside(0.0, 1.0);
             it.while_open(machine.work(REQUEST_US)).await?;
+            let path = it.clone();
+            tokio::spawn(async move {
+                path.down(1.0, BARE_BYTES).await;
+                path.aside(1.0, 0.0);
+                sign.notify_one();
+            });
             it.link.requests.fetch_add(1, Relaxed);
             let answer = machine.submit(world, &ballot, epoch, wait).await;
             it.link.is_voters.fetch_or(answer.is_ok(), Relaxed);

@@ -9,11 +9,12 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tidemark_types::{Refusal, RefusalCode, ValidatorId, ValidatorSet};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::super::liars::newcomer;
 use super::super::mesh::{committee, ms, round_trip};
-use super::machine::Ballot;
+use super::machine::{Ballot, State};
 use super::path::Path;
 use super::world::World;
 use crate::Options;
@@ -90,7 +91,6 @@ impl Voter {
         let (anyone, patience) = (ValidatorSet::EMPTY, Options::default().patience);
         failover::run(&mut vote, committee(), anyone, &self.experience, patience).await;
         if let Some(path) = vote.winner.and_then(|it| self.path(it)) {
-            self.paths.lock().last = vote.winner;
             let lag = ms(self.world.rng.lock().random_range(1_200..3_000));
             let at = self.world.cutoff(epoch) + lag;
             tokio::spawn(async move {
@@ -140,21 +140,46 @@ impl Errand for Vote {
     type Reply = Option<Result<(), Refusal>>;
 
     fn ask(&mut self, ask: Ask) -> BoxFuture<'static, Self::Reply> {
+        self.watch(ask).0
+    }
+
+    fn watch(&mut self, ask: Ask) -> (BoxFuture<'static, Self::Reply>, BoxFuture<'static, ()>) {
         let (lease, ballot, epoch) = (self.voter.lease(), self.ballot.clone(), self.epoch);
-        Box::pin(async move {
+        let (is_call, sign) = (self.needs_handshake(ask.validator), Arc::new(Notify::new()));
+        let signed = sign.clone().notified_owned();
+        let reply = async move {
             let lease = lease;
-            let path = timeout(TIMEOUT, lease.0.connect(ask.validator))
-                .await
-                .ok()??;
-            path.submit(ballot, epoch, ask.wait).await
-        })
+            let path = timeout(TIMEOUT, lease.0.connect(ask.validator));
+            let path = path.await.ok()??;
+            if is_call {
+                sign.notify_one();
+            }
+            path.submit(ballot, epoch, ask.wait, sign).await
+        };
+        (Box::pin(reply), Box::pin(signed))
+    }
+
+    fn is_direct(&self, _: ValidatorId) -> bool {
+        true
+    }
+
+    fn stay(&mut self, at: ValidatorId, left: ValidatorSet) {
+        let paths = &mut *self.voter.paths.lock();
+        let before = paths.last.replace(at).filter(|it| *it != at);
+        let is_left = |id: &ValidatorId, _: &mut Path| left.contains(*id) || Some(*id) == before;
+        (paths.open.extract_if(.., is_left)).for_each(|it| it.1.hang_up());
     }
 
     async fn take(&mut self, validator: ValidatorId, reply: Self::Reply) -> ReplySummary {
         let refusal = reply.and_then(Result::err);
         let receipt = reply.is_some_and(|it| it.is_ok());
         self.winner = receipt.then_some(validator);
+        let is_outage = refusal.is_some_and(|it| it.code == RefusalCode::NoQuorum);
+        let machines = &self.voter.world.machines;
+        let refuses =
+            |it: &ValidatorId| is_outage && machines[it.index()].state() == State::Running;
         ReplySummary {
+            refusers: committee().members().filter(refuses).collect(),
             receipt,
             busy: refusal.is_some_and(|it| it.code == RefusalCode::Busy),
             retry_after: ms(refusal.and_then(|it| it.retry_after_ms).unwrap_or(0)),

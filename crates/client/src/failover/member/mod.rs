@@ -1,0 +1,343 @@
+//! The rule of a lone client in a large crowd, where a handshake costs a validator more than a vote does.
+//!
+//! > Ask the validators in your own [`Order`]. A [`Round`] has four steps, after which you have asked 2, 3, 5 and
+//! > f + 1. A sign of life closes your other calls, and puts off every step but the last.
+//!
+//! A *call* is a try that still waits for its TLS handshake. A *sign* is a finished handshake, or the answer to a
+//! ping, of which one goes with the vote. So a frozen validator is left after one step, and a slow one is not.
+//! A liar can give signs too, which is why the round's end waits for nothing. See journal/one-call.md.
+
+mod order;
+mod round;
+mod tries;
+
+use std::cmp::Reverse;
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
+use tokio::time::{Instant, sleep_until};
+
+pub(crate) use self::order::Order;
+use self::round::Round;
+use self::tries::{Event, Try};
+use super::{Ask, Errand, Experience, ReplySummary};
+use crate::experience::Trouble;
+use crate::timers::{BRIEF_CALL, LAST_CALL, LONGEST_HOLD, PROMPT, REST, ROUND};
+
+/// For how many steps a sign holds the vote. The validator is pinged again before the last of them.
+const HOLD: u32 = 3;
+
+/// Does for a member of a crowd what [`super::run`] says.
+pub(super) async fn run<E: Errand>(
+    errand: &mut E,
+    committee: Committee,
+    named: ValidatorSet,
+    experience: &Mutex<Experience>,
+    patience: Duration,
+) {
+    let mut vote = Vote::begin(errand, committee, named, experience, patience);
+    let give_up_at = vote.started_at + patience;
+    loop {
+        let now = Instant::now();
+        let end = now + vote.errand.time_wanted().min(give_up_at - now);
+        let Some(wake_at) = (now < end).then(|| vote.act(now)).flatten() else {
+            return vote.finish();
+        };
+        let tries = &mut vote.tries;
+        let event = poll_fn(|context| {
+            let mut places = tries.iter_mut().enumerate();
+            let event = places.find_map(|(place, it)| Some((place, it.poll(context)?)));
+            event.map_or(Poll::Pending, Poll::Ready)
+        });
+        tokio::select! {
+            biased;
+            (place, event) = event => match event {
+                Event::Sign => vote.on_sign(place, Instant::now()),
+                Event::Reply(reply) => {
+                    let heard = vote.errand.take(vote.tries[place].validator, reply).await;
+                    vote.on_reply(place, heard, Instant::now());
+                }
+            },
+            () = sleep_until(wake_at.min(end)) => {}
+        }
+    }
+}
+
+/// One request.
+struct Vote<'a, E: Errand> {
+    errand: &'a mut E,
+    committee: Committee,
+    experience: &'a Mutex<Experience>,
+    patience: Duration,
+    started_at: Instant,
+    cutoff_at: Instant,
+    /// From 0 to 1. It varies the pauses, so that clients that failed together do not come back together.
+    lot: f32,
+    /// Whether, in an outage, it has yet to look for a quorum that works without the refusers.
+    must_look_further: bool,
+    round: Round,
+    /// The validator that the client was at when the round began.
+    first: ValidatorId,
+    /// The round's tries, and those of earlier rounds that still matter.
+    tries: Vec<Try<E::Reply>>,
+    /// When the next round begins, once this one asks nobody more.
+    resumes_at: Option<Instant>,
+}
+
+impl<'a, E: Errand> Vote<'a, E> {
+    fn begin(
+        errand: &'a mut E,
+        committee: Committee,
+        named: ValidatorSet,
+        experience: &'a Mutex<Experience>,
+        patience: Duration,
+    ) -> Self {
+        let (now, left) = (Instant::now(), errand.time_to_cutoff().min(patience));
+        let mut known = experience.lock();
+        let (lot, order) = (known.jitter() - 0.5, known.order(committee));
+        if named.len() == 1 {
+            named.iter().for_each(|it| order.prefer(it));
+        }
+        // The client's timely votes find it a validator, and its late ones follow them there.
+        let follows = left.is_zero() && order.voted_at.is_some_and(|at| now < at + REST);
+        order.voted_at = (!left.is_zero()).then_some(now).or(order.voted_at);
+        let has_time = left >= 2 * LONGEST_HOLD && named.len() <= 1;
+        let home = has_time.then(|| order.turn_to_go_home()).flatten();
+        let mut vote = Self {
+            errand,
+            committee,
+            experience,
+            patience,
+            started_at: now,
+            cutoff_at: now + left,
+            lot,
+            must_look_further: !follows,
+            round: Round::new(order.trouble, left, !follows, lot),
+            first: order.first(),
+            tries: Vec::new(),
+            resumes_at: None,
+        };
+        drop(known);
+        if let Some(home) = home {
+            vote.ask(home, ValidatorSet::EMPTY, true, now);
+        } else if named.len() > 1 {
+            named.iter().for_each(|it| vote.ask(it, named, false, now));
+        }
+        vote
+    }
+
+    /// Does all that is due, and says when more will be, unless the request is over.
+    fn act(&mut self, now: Instant) -> Option<Instant> {
+        let brief_until = |it: &Try<_>| it.brief_until.filter(|_| it.is_call);
+        let is_spent = |it: &&mut Try<_>| brief_until(it).is_some_and(|at| at <= now);
+        self.tries.iter_mut().filter(is_spent).for_each(Try::end);
+        if self.resumes_at.is_some_and(|at| at <= now) {
+            self.begin_another_round(now);
+        }
+        // Votes that an overload made late must not overload the next epoch too.
+        let has_missed = self.started_at < self.cutoff_at && self.cutoff_at <= now;
+        if has_missed && self.round.trouble == Some(Trouble::Overload) {
+            return (self.tries.iter().any(Try::is_awaited)).then_some(now + self.patience);
+        }
+        if self.resumes_at.is_none() && now >= self.held_until().min(self.round.ends_at) {
+            self.go_on(now);
+        }
+        for place in 0..self.tries.len() {
+            if (self.pings_at(&self.tries[place])).is_some_and(|at| at <= now) {
+                self.tries[place].sign = Some(self.errand.ping(self.tries[place].validator));
+            }
+        }
+        let step_at = (self.round.step_at.max(self.held_until())).min(self.round.ends_at);
+        let times = (self.tries.iter()).filter_map(|it| brief_until(it).or(self.pings_at(it)));
+        Some(times.fold(self.resumes_at.unwrap_or(step_at), Instant::min))
+    }
+
+    /// Takes the next step if it is due, and asks those whom the round has reached.
+    fn go_on(&mut self, now: Instant) {
+        let (order, is_end) = (self.order().all(), now >= self.round.ends_at);
+        // Asking again on the open connection costs far less than a call. Another request may have opened it.
+        let last = self.tries.iter().find(|it| it.validator == order[0]);
+        let may_retry = |it: &Try<_>| it.retry_at().is_some_and(|at| at <= now);
+        if self.round.step(now) && last.map_or(order[0] != self.first, may_retry) {
+            self.ask(order[0], ValidatorSet::EMPTY, false, now);
+            if let Some(asked) = self.tries.last_mut().filter(|_| !is_end) {
+                return asked.holds_until = now + self.round.pace;
+            }
+        }
+        let failed = self.tries.iter().filter(|it| it.has_failed()).count();
+        let is_refused = |it: &Try<_>| it.is_alive && it.said(|it| !it.busy);
+        let enough = self.committee.faults() + 1;
+        let wanted = self
+            .round
+            .wanted(failed, !self.tries.iter().any(is_refused));
+        // The calls at a round's end only guard against liars, and a healthy mesh takes them at once.
+        let is_brief = is_end && (wanted >= enough || self.tries.iter().any(|it| it.is_alive));
+        for validator in order {
+            let is_new = self.tries.iter().all(|it| it.validator != validator);
+            if is_new && self.tries.len() < wanted.min(enough) {
+                self.ask(validator, ValidatorSet::EMPTY, is_brief, now);
+                self.round.begin_the_step(now);
+            }
+        }
+        if is_end {
+            self.resumes_at = Some(now + LAST_CALL);
+        } else if self.tries.len() >= enough && !self.tries.iter().any(Try::is_awaited) {
+            self.resumes_at = Some(now + PROMPT.mul_f32(0.5 + self.lot));
+        }
+    }
+
+    /// A try that `is_brief` is only for a validator with time to spare.
+    fn ask(&mut self, validator: ValidatorId, crowd: ValidatorSet, is_brief: bool, now: Instant) {
+        let is_copy = is_brief && now < self.held_until();
+        let (reply, sign) = self.errand.watch(Ask {
+            validator,
+            crowd,
+            is_copy,
+            wait: if is_copy { LONGEST_HOLD } else { self.patience },
+        });
+        let is_call = self.errand.needs_handshake(validator);
+        // Signs are slow while a whole crowd makes its first handshakes, or comes out of trouble.
+        let is_held = self.tries.is_empty() && (is_call || self.round.trouble.is_some());
+        self.tries.retain(|it| it.validator != validator);
+        self.tries.push(Try {
+            validator,
+            reply: Some((reply, self.experience.lock().begin_try(validator))),
+            sign: Some(sign),
+            is_call: is_call && crowd.is_empty(),
+            brief_until: is_brief.then(|| now + BRIEF_CALL),
+            holds_until: now + self.round.pace * if is_held { 2 } else { 0 },
+            is_alive: false,
+            heard: None,
+        });
+    }
+
+    fn held_until(&self) -> Instant {
+        let awaited = self.tries.iter().filter(|it| it.is_awaited());
+        awaited.fold(self.started_at, |at, it| at.max(it.holds_until))
+    }
+
+    /// When to ask for another sign, if that could put off a step.
+    fn pings_at(&self, it: &Try<E::Reply>) -> Option<Instant> {
+        let has_steps = self.resumes_at.is_none() && !self.round.is_late;
+        let is_useful = it.is_awaited() && it.sign.is_none() && it.holds_until < self.round.ends_at;
+        (has_steps && is_useful && self.trusts(it)).then(|| it.holds_until - self.round.pace)
+    }
+
+    /// A proxy answers pings for a validator that has frozen, so it is believed only if receipts have been slow.
+    fn trusts(&self, it: &Try<E::Reply>) -> bool {
+        self.errand.is_direct(it.validator) || self.order().was_slow
+    }
+
+    fn on_sign(&mut self, place: usize, now: Instant) {
+        let hold = self.round.pace * (HOLD - u32::from(!self.trusts(&self.tries[place])));
+        let it = &mut self.tries[place];
+        (it.is_call, it.is_alive, it.holds_until) = (false, true, now + hold);
+        // It may be a liar, so the calls that it closes no longer count as asked.
+        if self.resumes_at.is_none() {
+            self.tries.retain(|it| !it.is_call);
+        }
+    }
+
+    fn on_reply(&mut self, place: usize, mut heard: ReplySummary, now: Instant) {
+        if 2 * heard.refusers.len() <= self.committee.size() {
+            heard.refusers = ValidatorSet::EMPTY;
+        }
+        let it = &mut self.tries[place];
+        it.heard = Some((heard, now));
+        it.is_alive = heard.receipt || it.retry_at().is_some();
+        if heard.receipt {
+            let is_timely = now < self.cutoff_at.max(self.started_at + LONGEST_HOLD);
+            self.order().note_receipt(now - self.started_at, is_timely);
+        } else if it.proves_an_outage() {
+            self.wait_for_a_quorum(heard.refusers, now);
+        } else if let Some(at) = it.retry_at().filter(|_| it.validator == self.first) {
+            self.round.step_at = self.round.step_at.max(at.min(now + self.round.pace));
+        }
+    }
+
+    /// Ends the round, since most validators have no quorum. Ours keeps the vote in case one returns. But it
+    /// may be a liar, so it is asked again, and for the last time while a round can still save the vote.
+    fn wait_for_a_quorum(&mut self, refusers: ValidatorSet, now: Instant) {
+        let age = self.order().note_outage();
+        self.settle();
+        if self.tries.iter().filter(|it| it.proves_an_outage()).count() > 1 {
+            return;
+        }
+        self.tries.retain(|it| !it.is_call);
+        let usual = now + age.max(ROUND / 2).mul_f32(1.0 + self.lot);
+        let last_at = self.cutoff_at - LONGEST_HOLD.mul_f32(1.05 + 1.2 * self.lot);
+        let is_last = last_at <= now + PROMPT;
+        let is_usual = is_last || usual + ROUND / 2 < last_at;
+        self.resumes_at = Some(if is_usual { usual } else { last_at });
+        // A quorum that works has f + 1 honest members. None of them is a refuser, so these include one.
+        if is_last && std::mem::take(&mut self.must_look_further) {
+            let needed = self.committee.quorum().saturating_sub(refusers.len());
+            let others = self.order().all().into_iter();
+            for validator in others.filter(|it| !refusers.contains(*it)).take(needed) {
+                self.ask(validator, ValidatorSet::EMPTY, false, now);
+            }
+        }
+    }
+
+    fn begin_another_round(&mut self, now: Instant) {
+        // An honest validator has failed the round, which no f liars can bring about.
+        if !self.round.is_late && !self.tries.iter().any(Try::proves_an_outage) {
+            let down = self.tries.iter().filter(|it| it.said(|it| !it.busy));
+            self.order().trouble = Some(match 2 * down.count() > self.committee.faults() + 1 {
+                true => Trouble::Outage,
+                false => Trouble::Overload,
+            });
+        }
+        let trouble = self.order().trouble;
+        let is_outage = trouble == Some(Trouble::Outage);
+        (self.tries.iter_mut().filter(|_| is_outage)).for_each(Try::end);
+        let first = self.settle();
+        let matters = |it: &Try<_>| it.is_awaited() || it.validator == first && it.is_alive;
+        self.tries.retain(|it| matters(it) && !is_outage);
+        self.round = Round::new(trouble, self.cutoff_at - now, false, self.lot);
+        (self.first, self.resumes_at) = (first, None);
+    }
+
+    fn finish(&mut self) {
+        let is_served = self.tries.iter().any(|it| it.said(|it| it.receipt));
+        // A vote that all must refuse is nobody's failure.
+        let is_refused = !is_served && self.errand.time_wanted().is_zero();
+        for it in &mut self.tries {
+            it.is_alive |= is_refused && it.heard.is_some();
+            it.end();
+        }
+        self.settle();
+    }
+
+    /// Stays with the validator that has done best, which it returns, and leaves those whose tries have ended.
+    fn settle(&mut self) -> ValidatorId {
+        let mut order = self.order();
+        let first = order.first();
+        let rank = |it: &&Try<_>| {
+            let served_at = it.heard.filter(|it| it.0.receipt).map(|it| it.1);
+            (
+                Reverse(served_at),
+                !it.proves_an_outage(),
+                it.validator != first,
+            )
+        };
+        let best = self.tries.iter().filter(|it| it.is_alive).min_by_key(rank);
+        let ended = self.tries.iter().filter(|it| !it.is_awaited());
+        let left: ValidatorSet = ended.map(|it| it.validator).collect();
+        // Another request may have found a better one meanwhile.
+        if first == self.first || self.tries.iter().any(|it| it.validator == first) {
+            order.leave(left, best.map(|it| it.validator));
+        }
+        let at = order.first();
+        drop(order);
+        self.errand.stay(at, left - ValidatorSet::of(at));
+        at
+    }
+
+    fn order(&self) -> MappedMutexGuard<'a, Order> {
+        MutexGuard::map(self.experience.lock(), |it| it.order(self.committee))
+    }
+}
