@@ -146,6 +146,11 @@ impl<T> Queue<T> {
         self.tally.by_class == [0; 4]
     }
 
+    /// How many submissions wait.
+    pub fn total(&self) -> u64 {
+        self.tally.by_class.iter().sum()
+    }
+
     /// How many submissions a class has.
     pub fn size(&self, class: Class) -> u64 {
         self.tally.by_class[class as usize]

@@ -11,6 +11,9 @@
 //!
 //! An open window stays open in an epoch's last third. A wave that comes so late has no time to
 //! queue, so we would rather let it delay the batch than lose its votes.
+//!
+//! The window is never open to late votes. They get only a width that parcels have proved, so that a wave
+//! of timely ones finds no queue at the bottleneck, whenever it begins.
 
 use crate::Queues;
 
@@ -46,8 +49,10 @@ pub struct Conditions {
 /// The limit on what is in flight.
 #[derive(Default)]
 pub struct Window {
-    /// It is `None` while the window is open.
-    narrowed: Option<u64>,
+    /// How many can be in flight and meet the goal, as far as parcels have shown.
+    proved: u64,
+    /// Whether that is the window's width. Otherwise the window is open.
+    is_narrowed: bool,
     /// How long our latest certificate took.
     flight_ms: u64,
     /// How long one should take. It is `None` until one has come.
@@ -78,7 +83,10 @@ impl Window {
     /// How many submissions may be in flight.
     fn width(&self, now: &Conditions) -> u64 {
         let open = (4 * now.lead).max(NARROWEST);
-        self.narrowed.map_or(open, |it| open.min(it))
+        match self.is_narrowed {
+            true => open.min(self.proved),
+            false => open,
+        }
     }
 
     /// How many more may set out now, when the oldest parcel in flight has been out for `oldest_ms`.
@@ -89,7 +97,7 @@ impl Window {
         let is_too_few = free < queued.min((width / 8).max(NARROWEST / 4));
         // An open window takes no more while a parcel is overdue. On a thin link, its certificate may come
         // only after the whole wave has.
-        let is_stalled = self.narrowed.is_none()
+        let is_stalled = !self.is_narrowed
             && self.goal_ms.is_some_and(|goal_ms| oldest_ms > goal_ms)
             && in_flight > room_for_a_delay(oldest_ms)
             && !is_last_third(now);
@@ -99,6 +107,15 @@ impl Window {
     /// The same once the cutoff has come. The window is then twice as wide, since the rest will be refused.
     pub fn last_places(&self, now: &Conditions, in_flight: u64) -> u64 {
         (2 * self.width(now)).saturating_sub(in_flight)
+    }
+
+    /// How many late votes may set out in this beat, when so many of any kind are in flight or queued. Flights
+    /// do not show the votes that wait to be read, so a validator that `is_strained` trusts no proof.
+    pub fn late_places(&self, wanting: u64, is_strained: bool) -> u64 {
+        let least = NARROWEST.max(self.goal_ms.unwrap_or(0) * LEAST_PER_SECOND / 1000);
+        // With the whole width, or with all of this in one parcel, they would narrow the window themselves.
+        let width = if is_strained { 0 } else { self.proved * 7 / 8 };
+        width.max(least).saturating_sub(wanting).min(NARROWEST)
     }
 
     /// How long our latest certificate took.
@@ -163,18 +180,19 @@ impl Window {
             room_for_a_delay(self.quiet_ms * self.quiet_ms / flight_ms * self.quiet_ms / flight_ms);
         let fitting =
             least.max(parcel.in_flight * goal_ms / charged_ms + wanting / WANTING_PER_PLACE);
-        self.narrowed = if charged_ms > goal_ms {
-            let is_late_wave = self.narrowed.is_none() && is_last_third(now);
-            (wanting > 0 && !is_late_wave).then_some(fitting)
+        if charged_ms > goal_ms {
+            self.is_narrowed = wanting > 0 && (self.is_narrowed || !is_last_third(now));
+            self.proved = fitting;
         } else {
             // A prompt parcel may only mean that the load is light, so it never narrows the window.
-            let needed = self.narrowed.filter(|&width| width < 2 * wanting);
-            needed.map(|width| width.max(fitting))
-        };
+            self.is_narrowed &= self.proved < 2 * wanting;
+            self.proved = self.proved.max(fitting);
+        }
         (self.flight_ms, self.goal_ms) = (flight_ms, Some(goal_ms));
-        self.round_ms = self.narrowed.map_or(flight_ms, |width| {
-            (width * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms))
-        });
+        self.round_ms = match self.is_narrowed {
+            true => (self.proved * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms)),
+            false => flight_ms,
+        };
     }
 }
 

@@ -65,29 +65,36 @@ impl Model {
     fn offer(&mut self, per_second: u64, seconds: u64) -> (u64, u64) {
         let (mut taken, mut longest_ms) = (0, 0);
         for _ in 0..seconds * 25 {
-            self.now += 40;
-            self.cx.age_ms += 40 * u64::from(self.has_clock);
-            let cx = &self.cx;
-            while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= self.now) {
-                self.in_flight -= size;
-                self.longest_wait_ms = self.longest_wait_ms.max(self.now - self.arrivals[0]);
-                self.arrivals.drain(..size as usize);
-                self.window
-                    .on_landing(cx, &parcel, self.in_flight + self.in_room);
-                longest_ms = longest_ms.max(parcel.flight_ms);
-            }
-            let wanting = self.in_flight + self.in_room;
-            let fits = |more: &u64| self.window.queue_ms(cx, wanting + more) <= self.wait_ms;
-            let admitted = (0..per_second / 25).take_while(fits).count() as u64;
-            (taken, self.in_room) = (taken + admitted, self.in_room + admitted);
-            self.arrivals.extend((0..admitted).map(|_| self.now));
-            self.pack(
-                self.window
-                    .places(cx, self.in_flight, self.in_room, 0)
-                    .min(self.in_room),
-            );
+            let (admitted, flight_ms) = self.beat(per_second / 25);
+            (taken, longest_ms) = (taken + admitted, longest_ms.max(flight_ms));
         }
         (taken / seconds, longest_ms)
+    }
+
+    /// The same for one beat.
+    fn beat(&mut self, offered: u64) -> (u64, u64) {
+        self.now += 40;
+        self.cx.age_ms += 40 * u64::from(self.has_clock);
+        let (cx, mut longest_ms) = (&self.cx, 0);
+        while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= self.now) {
+            self.in_flight -= size;
+            self.longest_wait_ms = self.longest_wait_ms.max(self.now - self.arrivals[0]);
+            self.arrivals.drain(..size as usize);
+            self.window
+                .on_landing(cx, &parcel, self.in_flight + self.in_room);
+            longest_ms = longest_ms.max(parcel.flight_ms);
+        }
+        let wanting = self.in_flight + self.in_room;
+        let fits = |more: &u64| self.window.queue_ms(cx, wanting + more) <= self.wait_ms;
+        let admitted = (0..offered).take_while(fits).count() as u64;
+        self.in_room += admitted;
+        self.arrivals.extend((0..admitted).map(|_| self.now));
+        self.pack(
+            self.window
+                .places(cx, self.in_flight, self.in_room, 0)
+                .min(self.in_room),
+        );
+        (admitted, longest_ms)
     }
 
     /// Lands a parcel while so many submissions, forged or not, want a place. Returns whether a client
@@ -280,8 +287,23 @@ fn the_window_opens_again_once_an_epoch_has_passed_without_trouble() {
     let mut model = Model::new(200, 6000);
     model.offer(30_000, 15);
     model.offer(1000, 16);
-    assert_eq!(model.window.narrowed, None);
+    assert!(!model.window.is_narrowed);
     assert_eq!(model.offer(20_000, 1).0, 20_000);
+}
+
+#[test]
+fn late_votes_come_to_fill_an_idle_mesh_and_leave_the_window_open() {
+    let mut model = Model::new(300, 4000);
+    let mut taken = [0; 12];
+    for beat in 0..25 * taken.len() {
+        model.in_room = model.window.late_places(model.in_flight, false);
+        taken[beat / 25] += model.in_room;
+        model.arrivals.extend((0..model.in_room).map(|_| model.now));
+        model.beat(0);
+        assert!(!model.window.is_narrowed, "at beat {beat}");
+    }
+    assert!(taken[6..].iter().all(|it| *it > 3200), "{taken:?}");
+    assert_eq!(model.window.late_places(NARROWEST, true), 0);
 }
 
 #[test]

@@ -7,8 +7,9 @@ use tidemark_admission::{Class, Patience, Reply, Ticket};
 use tidemark_types::{BusyReason, Epoch, Refusal, RefusalCode, Submission, ValidatorSet, bundles};
 
 use super::doubt::{final_unless, may_count_earlier};
+use super::route::count;
 use super::screening::likely_registry;
-use super::{Desk, DeskInputs, Waiter, least_retry_ms, ring};
+use super::{Desk, DeskInputs, Waiter, late, least_retry_ms, ring};
 use crate::context::Context;
 use crate::epoch::OpenEpoch;
 use crate::job::Work;
@@ -56,6 +57,8 @@ impl Desk {
         let (queues, least_retry_ms) = (self.queues(cx), least_retry_ms(cx));
         let is_full = self.waiting() >= MOST_WAITING;
         let crowd = self.crowds.of(cx, &request);
+        // A request has one reply, so late votes that waited would hold up its timely ones' receipts.
+        let has_timely = (request.submissions.iter()).any(|it| it.claim.epoch >= now);
         let mut slot = (self.answers).open(ticket, size, cx.now + cx.tuning.request_ms);
         let closing_next = cx
             .genesis
@@ -67,10 +70,12 @@ impl Desk {
                 to_cutoff_ms: Some(cutoff_ms.saturating_sub(cx.unix_ms)),
                 ..Patience::default()
             };
+            let is_timely = cx.unix_ms <= cutoff_ms;
             let admitted = match class {
                 // Orphans may have receipts already, so no overload may keep them out.
                 Class::Promised => Ok(()),
                 _ if is_full => Err(BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))),
+                _ if !is_timely && self.late.is_full() => Err(late::refusal()),
                 _ => queues.admit(patience, least_retry_ms),
             };
             if admitted.is_err() && (is_full || queues.lack_room_for(patience)) {
@@ -126,7 +131,8 @@ impl Desk {
                     since: cx.now,
                     waits_until: (class != Class::Promised)
                         .then(|| cx.now.saturating_add(patience.left_ms())),
-                    is_timely: cx.unix_ms <= cutoff_ms,
+                    is_timely,
+                    has_turn: has_timely && !is_timely,
                     is_overdue: (cx.unix_ms.saturating_add(cx.behind_ms))
                         .saturating_sub(LONGEST_OVERTIME_MS)
                         > cutoff_ms,
@@ -139,9 +145,7 @@ impl Desk {
                     own_lane_only: false,
                     not_before: Epoch(0),
                 };
-                if class != Class::Promised {
-                    self.queued[usize::from(class == Class::Stated)] += bundle.len() as u64;
-                }
+                count(&mut self.queued, &mut self.late, &waiter);
                 if is_whole {
                     self.add_arrival(cx, waiter);
                 } else {

@@ -39,7 +39,7 @@ struct NextParcel {
 
 impl Desk {
     /// Queues a bundle for our lane in this epoch, unless it is beyond its submitter's quota. That bounds
-    /// how many can wait.
+    /// how many can wait. A [late](super::late) one first waits for its turn.
     pub(super) fn enqueue(
         &mut self,
         cx: &mut Context,
@@ -47,7 +47,15 @@ impl Desk {
         living: ValidatorSet,
         mut waiter: Waiter,
     ) {
-        let (queue, submitter) = (self.queues.get(&open.epoch), waiter.bundle.submitter());
+        let (submitter, is_late) = (
+            waiter.bundle.submitter(),
+            waiter.bundle.epoch() < open.epoch,
+        );
+        let awaits_turn = is_late && !waiter.has_turn && waiter.class != Class::Promised;
+        let queue = match awaits_turn {
+            true => Some(&self.late.queue),
+            false => self.queues.get(&open.epoch),
+        };
         let packed = open.lanes[cx.me].usage(submitter);
         let queued = queue.map_or(0, |it| it.size_of(submitter));
         // What is queued may be this very bundle, which will be packed only once.
@@ -57,19 +65,25 @@ impl Desk {
             return waiter.refuse(cx, &mut self.answers, refusal);
         }
         self.note_sighting(cx, &mut waiter);
-        waiter.is_first = packed + queued == 0;
-        // One that has missed its cutoff here may take a free place in the next epoch, but wait for none.
-        let is_cut_off = waiter.bundle.epoch() < open.epoch && waiter.has_missed_cutoff(cx);
-        let waits_until = waiter.waits_until.map(|it| if is_cut_off { 0 } else { it });
-        self.queues.entry(open.epoch).or_default().push(Entry {
+        // A submitter's late votes must not put its timely ones behind everyone else's.
+        let earlier = match is_late {
+            true => packed + queued,
+            false => packed + queued - self.late.packed(open.epoch, submitter).min(packed),
+        };
+        waiter.is_first = earlier == 0;
+        let waits_until = waiter.waits_until.unwrap_or(u64::MAX);
+        let queue = match awaits_turn {
+            true => &mut self.late.queue,
+            false => self.queues.entry(open.epoch).or_default(),
+        };
+        queue.push(Entry {
             class: waiter.class,
             submitter,
             size: waiter.size(),
             bytes: bundle_bytes(waiter.bundle.len()),
-            deadline: (waits_until.unwrap_or(u64::MAX)).min(waiter.since + cx.tuning.request_ms),
+            deadline: waits_until.min(waiter.since + cx.tuning.request_ms),
             group: waiter.since / cx.tuning.fill_ms.max(1),
-            is_extra: waiter.class != Class::Promised
-                && packed + queued + waiter.size() > FIRST_FEW,
+            is_extra: waiter.class != Class::Promised && earlier + waiter.size() > FIRST_FEW,
             is_repeat: waiter.is_repeat || waiter.own_lane_only,
             item: waiter,
         });
@@ -167,7 +181,7 @@ impl Desk {
     /// Refuses the bundles whose deadlines have passed. A closed lane ends every wait, since those votes
     /// would take the places of the next epoch's. They may try there only if the window was not what
     /// kept them out, or if they may have receipts already.
-    fn expire(
+    pub(super) fn expire(
         &mut self,
         cx: &mut Context,
         space: &mut DeskInputs,
@@ -199,6 +213,7 @@ impl Desk {
 
     fn finish(&mut self, cx: &mut Context, open: &mut OpenEpoch, draft: NextParcel, closes: bool) {
         let size = u64::from(draft.size());
+        self.late.note_parcel(open.epoch, &draft.submissions);
         let height = open.pack(cx, draft.submissions, closes);
         self.in_flight += size;
         if size > 0 {
