@@ -1,9 +1,9 @@
 //! Keeps the votes that were refused for want of a quorum, in case one returns before their cutoff.
 //! By then their clients may have given up, or be waiting to try again.
 //!
-//! Each client will have left its vote with many validators, who must not all pack it. So each validator
-//! sweeps the [`Ring`] from its own starting point, so slowly that the first to reach a vote has shown it to the
-//! others before they do.
+//! A client may have left its vote with many validators, who must not all pack it. So each validator
+//! sweeps the [`Ring`] from its own starting point, at first so slowly that the first to reach a vote has shown
+//! it to the others before they do. What is left has few holders, so the sweep then speeds up.
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
@@ -67,12 +67,14 @@ impl Standby {
     }
 
     /// Takes the next bundle that the sweep has reached. `lap_ms` is how long a parcel takes to be seen
-    /// by the other validators.
+    /// by the other validators. The first lap reaches the next lane's starting point, the second passes two
+    /// more, the third three, and so on.
     pub fn next_due(&mut self, now: u64, ring: Ring, lap_ms: u64) -> Option<Bundle> {
         let swept_ms = now - *self.since.get_or_insert(now);
-        let reached = u64::from(ring.spacing).saturating_mul(swept_ms) / lap_ms.max(1);
+        let laps = swept_ms as f64 / lap_ms.max(1) as f64;
+        let reached = f64::from(ring.spacing) * laps * (laps + 1.0) / 2.0;
         let next = self.bundles.first_entry()?;
-        let bundle = (u64::from(next.key().0) < reached).then(|| next.remove())?;
+        let bundle = (f64::from(next.key().0) < reached).then(|| next.remove())?;
         self.size -= bundle.len();
         Some(bundle)
     }
@@ -108,6 +110,15 @@ mod tests {
         }
         let submitters = BTreeSet::from_iter(taken.iter().map(Bundle::submitter));
         assert_eq!((taken.len(), submitters.len()), (1000, 1000));
+    }
+
+    #[test]
+    fn one_validator_of_twenty_five_that_alone_holds_votes_has_taken_all_in_seven_laps() {
+        let (ring, mut standby) = (Ring::new(ValidatorId(3), 25), Standby::default());
+        (0..1000).for_each(|it| standby.keep(Epoch(1), ring, &vote(it, 1)));
+        assert!(standby.next_due(500, ring, 100).is_none());
+        while standby.next_due(1200, ring, 100).is_some() {}
+        assert!(standby.is_empty_in(Epoch(1)));
     }
 
     #[test]
