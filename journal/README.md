@@ -282,7 +282,6 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [In an outage a crowd calls without end, and three more epochs are spoilt](one-handshake.md) | not tried | none, since it takes many machines |
 | [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
 | [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
-| [Soon after faults or a handover, an epoch that seems healthy withholds results](bugs/counting/withheld-after-a-storm.md) | not tried | `no_healthy_epoch_withholds_a_result_after_a_storm` |
 | [With a fast clock, a large fleet resends its held votes until its due ones are refused](bugs/clients/fast-clock-makes-a-fleet-flood-itself-out.md) | not tried | `fast-clock-makes-a-fleet-flood-itself-out.py`, by name |
 | [With a fast clock, an outage or a new key ends a held vote for good](bugs/clients/fast-clock-ends-the-hold-for-good.md) | not tried | `tests/known/run fast-clock-ends-the-hold-for-good` |
 | [With a fast clock, `submit --key` loses a held vote to a handover](bugs/clients/fast-clock-loses-a-vote-to-a-handover.md) | not tried | `tests/known/run fast-clock-loses-a-vote-to-a-handover` |

@@ -79,8 +79,6 @@ pub enum Situation {
     BundleReceipted,
     /// A claim was refused because its bundle could not be taken whole.
     Unbundled,
-    /// After faults or a handover, an epoch withheld results although the audit takes it for healthy.
-    WithheldAfterAStorm,
 }
 
 type LogReader<'a> = &'a mut dyn FnMut(fmt::Arguments<'_>);

@@ -23,3 +23,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A stranger's hang-ups passed for strain](hang-ups-pass-for-strain.md) | an independent test of troubled epochs |
 | [An overload went unseen if every key sent six votes](six-votes-hide-an-overload.md) | an independent test of troubled epochs |
 | [A validator forgot dead gateways in a restart, and missed retired ones for ever](restart-forgets-dead-gateways.md) | an independent test of troubled epochs |
+| [Soon after faults or a handover, an epoch that seemed healthy withheld results](withheld-after-a-storm.md) | the simulator |

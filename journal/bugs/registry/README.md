@@ -42,3 +42,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [If only peers had an unsigned amendment, new disks and a rescued mesh still halted](unsigned-amendment-from-peers.md) | a tester on real processes |
 | [One liar could make an amendment's signature vanish](unsigned-amendment-strands-the-log.md) | a review, and then a tester on real processes |
 | [If no copy of an amendment had its signature, new disks never caught up](unsigned-amendments-halt-an-upgrade.md) | a tester on real processes |
+| [An old file that revoked and then replaced took a later key away](revoke-then-replace-passes-both-guards.md) | an independent test of gateways, voting clients and orders |

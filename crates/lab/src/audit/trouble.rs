@@ -2,6 +2,7 @@
 //!
 //! An outage must show in the header, and a healthy epoch must withhold nothing.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -72,6 +73,7 @@ pub(super) fn is_void(batch: &RecordedBatch) -> bool {
 
 pub(super) fn check(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     let outages = timeline.spans(|it| !it.any_quorum);
+    let first_sends = LazyCell::new(|| first_sends(record));
     for batch in &record.batches {
         check_numbers(record, batch, findings);
         check_outages(record, &outages, batch, findings);
@@ -82,7 +84,7 @@ pub(super) fn check(record: &RunRecord, timeline: &Timeline, findings: &mut Find
             _ if is_void(batch) => Kind::VoidWithoutCause,
             _ => continue,
         };
-        if was_healthy(record, timeline, epoch) {
+        if was_healthy(record, &first_sends, timeline, epoch) {
             let evidence =
                 format_args!("epoch {epoch} was healthy, and does not give every result");
             findings.add(kind, evidence);
@@ -166,27 +168,45 @@ fn check_outages(
     }
 }
 
+/// Each claim's first send. A later one may get an old receipt again, which takes no quorum.
+fn first_sends(record: &RunRecord) -> Vec<&Sent> {
+    let mut sends = Vec::from_iter(&record.sends);
+    sends.sort_unstable_by_key(|it| (it.claim, it.at_ms));
+    sends.dedup_by_key(|it| it.claim);
+    sends
+}
+
 /// Whether the epoch opened in time, at most f validators were faulty, and the others had no overload.
-fn was_healthy(record: &RunRecord, timeline: &Timeline, epoch: Epoch) -> bool {
+fn was_healthy(
+    record: &RunRecord,
+    first_sends: &[&Sent],
+    timeline: &Timeline,
+    epoch: Epoch,
+) -> bool {
     let (genesis, conditions) = (&record.genesis, &record.conditions);
     let from_ms = (genesis.start_ms(epoch)).saturating_sub(conditions.clock_skew_ms);
     let to_ms = genesis.cutoff_ms(epoch) + conditions.clock_skew_ms;
     let faulty_since = |ms| timeline.troubled(ms..to_ms + CLOSING_MS) | conditions.faulty;
     let is_sound_since = |ms| faulty_since(ms).len() <= genesis.committee().faults();
 
-    // A mesh has two epochs in which to resume, but an honest quorum's receipt shows that it has.
-    let settled_ms = from_ms.saturating_sub(SILENCE_MS);
-    let is_served = |it: &&Sent| receipt(it).is_some_and(|(held_ms, _)| held_ms <= settled_ms);
-    let last_served_ms = record
-        .sends
-        .iter()
-        .filter(is_served)
-        .map(|it| it.at_ms)
-        .max();
+    // A mesh has two epochs in which to resume, but it has once a quorum of honest validators give receipts.
+    let (settled_ms, quorum) = (
+        from_ms.saturating_sub(SILENCE_MS),
+        genesis.committee().quorum(),
+    );
+    let mut served_ms = vec![0; genesis.committee().size()];
+    for sent in first_sends {
+        if receipt(sent).is_some_and(|(held_ms, _)| held_ms <= settled_ms)
+            && let Some(latest_ms) = served_ms.get_mut(sent.first.index())
+        {
+            *latest_ms = sent.at_ms.max(*latest_ms);
+        }
+    }
+    served_ms.sort_unstable();
     let resumed_ms = from_ms.saturating_sub(2 * u64::from(genesis.charter().epoch_ms));
-    let sound_ms = match last_served_ms {
-        Some(served_ms) if conditions.liars.is_empty() => served_ms.max(resumed_ms),
-        _ => resumed_ms,
+    let sound_ms = match conditions.liars.is_empty() {
+        true => served_ms[served_ms.len() - quorum].max(resumed_ms),
+        false => resumed_ms,
     };
 
     let anchored_ms = |epoch| Some(record.anchored.iter().find(|it| it.epoch == epoch)?.at_ms);
@@ -207,7 +227,6 @@ fn was_healthy(record: &RunRecord, timeline: &Timeline, epoch: Epoch) -> bool {
     if anchored_ms(epoch).is_none_or(|it| it > genesis.cutoff_ms(epoch) + CLOSING_MS) {
         service.doubted.insert(to_ms / 1000);
     }
-    let quorum = genesis.committee().quorum();
     (service.doubted.iter()).all(|it| service.prompt_from(*it).len() >= quorum)
 }
 

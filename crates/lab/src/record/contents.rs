@@ -35,7 +35,7 @@ pub struct RunRecord {
     pub reports: Vec<EpochReport>,
     /// When validators reported that they were ready. Only the reports after a lost disk matter.
     pub recoveries: Vec<RecoveryReport>,
-    /// When validators showed signs of strain that no client need have seen. Only the simulator notes any.
+    /// When validators showed signs of strain, or a quorum was missing, in a way that no client need have seen. Only the simulator notes any.
     pub strains: Vec<(ValidatorId, u64)>,
     /// What the anchor log held at the end, in order.
     pub batches: Vec<RecordedBatch>,

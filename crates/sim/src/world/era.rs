@@ -18,6 +18,8 @@ pub(super) struct SimEra {
     pub genesis: Arc<Genesis>,
     /// The operators in its committee. Both they and the seats are in the order of their keys.
     pub members: ValidatorSet,
+    /// Those whose last reported phase is `Serving`.
+    pub serving: ValidatorSet,
     pub watch: Watch,
     pub amnesia: EraAmnesia,
 }
@@ -30,6 +32,7 @@ impl SimEra {
         Self {
             watch: Watch::new(genesis.clone(), keys.collect(), seats(members, liars)),
             amnesia: EraAmnesia::default(),
+            serving: ValidatorSet::EMPTY,
             genesis,
             members,
         }

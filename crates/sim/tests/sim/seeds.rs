@@ -17,9 +17,6 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
     });
     assert!(sweep.failures.is_empty(), "\n{sweep}");
 
-    let withheld = sweep.situations.get(&WithheldAfterAStorm);
-    assert!(withheld < Some(&25), "the bug has grown\n{sweep}");
-
     assert_eq!(Vec::from_iter(sweep.runs.keys().copied()), [4, 6, 7, 25]);
     assert!(
         sweep.handovers > 600 && sweep.rescues.of_handovers > 0,
@@ -108,15 +105,4 @@ fn a_seed_replays_line_for_line() {
 fn a_validator_that_learns_late_of_its_loss_may_go_on_recovering_in_the_next_era() {
     let sweep = sweep(8058..8059, 1, 1, |seed| Scenario::draw(4, seed));
     assert!(sweep.failures.is_empty(), "\n{sweep}");
-}
-
-// Open bug: journal/bugs/counting/withheld-after-a-storm.md
-#[test]
-#[should_panic(expected = "a healthy epoch withheld results")]
-fn no_healthy_epoch_withholds_a_result_after_a_storm() {
-    for seed in [2679, 2913, 5619, 5631, 6902, 8518, 11283, 12469, 14130] {
-        let outcome = Scenario::draw(Scenario::usual_size(seed), seed).run();
-        let has_withheld = outcome.situations.contains(&WithheldAfterAStorm);
-        assert!(!has_withheld, "a healthy epoch withheld results");
-    }
 }
