@@ -25,7 +25,7 @@ use self::round::Round;
 use self::tries::{Event, Try};
 use super::{Ask, Errand, Experience, ReplySummary};
 use crate::experience::Trouble;
-use crate::timers::{BRIEF_CALL, LAST_CALL, LONGEST_HOLD, PROMPT, REST, ROUND};
+use crate::timers::{LAST_CALL, LONGEST_HOLD, PROMPT, REST, ROUND};
 
 /// For how many steps a sign holds the vote. The validator is pinged again before the last of them.
 const HOLD: u32 = 3;
@@ -131,7 +131,7 @@ impl<'a, E: Errand> Vote<'a, E> {
 
     /// Does all that is due, and says when more will be, unless the request is over.
     fn act(&mut self, now: Instant) -> Option<Instant> {
-        let brief_until = |it: &Try<_>| it.brief_until.filter(|_| it.is_call);
+        let brief_until = |it: &Try<_>| it.overdue_at().filter(|_| it.is_brief);
         let is_spent = |it: &&mut Try<_>| brief_until(it).is_some_and(|at| at <= now);
         self.tries.iter_mut().filter(is_spent).for_each(Try::end);
         if self.resumes_at.is_some_and(|at| at <= now) {
@@ -204,10 +204,11 @@ impl<'a, E: Errand> Vote<'a, E> {
         self.tries.retain(|it| it.validator != validator);
         self.tries.push(Try {
             validator,
+            asked_at: now,
             reply: Some((reply, self.experience.lock().begin_try(validator))),
             sign: Some(sign),
             is_call: is_call && crowd.is_empty(),
-            brief_until: is_brief.then(|| now + BRIEF_CALL),
+            is_brief,
             holds_until: now + self.round.pace * if is_held { 2 } else { 0 },
             is_alive: false,
             heard: None,
@@ -235,9 +236,10 @@ impl<'a, E: Errand> Vote<'a, E> {
         let hold = self.round.pace * (HOLD - u32::from(!self.trusts(&self.tries[place])));
         let it = &mut self.tries[place];
         (it.is_call, it.is_alive, it.holds_until) = (false, true, now + hold);
-        // It may be a liar, so the calls that it closes no longer count as asked.
+        // It may be a liar, so a call that it closes counts as asked only if that has had its time.
         if self.resumes_at.is_none() {
-            self.tries.retain(|it| !it.is_call);
+            (self.tries).retain(|it| it.overdue_at().is_none_or(|at| at <= now));
+            (self.tries.iter_mut().filter(|it| it.is_call)).for_each(Try::end);
         }
     }
 

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::experience::UnderWay;
 use crate::failover::ReplySummary;
-use crate::timers::REST;
+use crate::timers::{BRIEF_CALL, REST};
 
 pub enum Event<R> {
     Sign,
@@ -18,13 +18,14 @@ pub enum Event<R> {
 /// Dropping it ends the try, and so the kernel's repeats of a call too.
 pub struct Try<R> {
     pub validator: ValidatorId,
+    pub asked_at: Instant,
     /// Its reply, and its next sign, while they are awaited.
     pub reply: Option<(BoxFuture<'static, R>, UnderWay)>,
     pub sign: Option<BoxFuture<'static, ()>>,
     /// Whether it still waits for its handshake.
     pub is_call: bool,
-    /// When to end the call, if only a validator with time to spare should take it.
-    pub brief_until: Option<Instant>,
+    /// Whether the call is ended soon, since only a validator with time to spare should take it.
+    pub is_brief: bool,
     /// Until when it puts off the next step, while its reply is awaited.
     pub holds_until: Instant,
     /// Whether the validator has given a sign, a receipt, or a refusal for the time being.
@@ -45,6 +46,11 @@ impl<R> Try<R> {
 
     pub fn end(&mut self) {
         (self.reply, self.sign, self.is_call) = (None, None, false);
+    }
+
+    /// When its call will have had time enough, if the mesh is healthy.
+    pub fn overdue_at(&self) -> Option<Instant> {
+        self.is_call.then(|| self.asked_at + BRIEF_CALL)
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -69,6 +75,6 @@ impl<R> Try<R> {
     /// Whether it has ended in a way that is not worth waiting after.
     pub fn has_failed(&self) -> bool {
         let is_hopeless = self.retry_at().is_none() || self.said(|it| it.too_early);
-        !self.is_awaited() && (is_hopeless || self.brief_until.is_some())
+        !self.is_awaited() && (is_hopeless || self.is_brief)
     }
 }

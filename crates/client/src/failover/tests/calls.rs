@@ -10,7 +10,7 @@ use super::liars::{HOME, newcomer};
 use super::mesh::{EPOCH, Figures, Mesh, Record, Response, Visit, committee, ms};
 use crate::experience::Experience;
 
-fn member(seed: u64) -> Arc<Mutex<Experience>> {
+pub fn member(seed: u64) -> Arc<Mutex<Experience>> {
     let experience = newcomer(seed);
     experience.lock().enter(0, 400_000);
     experience

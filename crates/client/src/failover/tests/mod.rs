@@ -5,6 +5,7 @@ mod crests;
 mod crowds;
 mod liars;
 mod many_clients;
+mod members;
 mod mesh;
 mod recovery;
 mod spreading;
