@@ -5,20 +5,24 @@
 //! overload. So callers queue, and the queue slows down while the server is behind. It never stops, or
 //! whoever kept the server busy could lock newcomers out.
 //!
-//! Callers go in order while the queue is short, and otherwise newest first. In a long queue the
-//! oldest is always about to hang up, so serving that one would fill the server with handshakes that lead
-//! to nothing. See journal/storms.md.
+//! Callers go in order, and the queue is short. Once it is full the server accepts no more, and once the
+//! kernel's own queue is full too, that drops calls unanswered. Such a call costs one packet, and its caller's
+//! kernel repeats it. So whoever gets a handshake has waited little, and is still there to use it.
+//! See journal/short-queue.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Handshakes begin freely while the work that has been admitted would clear within this time, and
-/// none waits for a thread.
+/// Handshakes begin freely while the uplink's queue would clear within this time, and no work waits
+/// for a thread.
 pub const SHORT_BACKLOG: Duration = Duration::from_millis(50);
 /// Otherwise each thread begins one this often, which takes about a tenth of its time.
 pub const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
-/// A caller that has queued this long for its handshake may well hang up before its receipt.
-pub const LONG_CALL: Duration = Duration::from_secs(1);
+/// How many callers a server accepts ahead of their turns.
+pub const MOST_CALLERS: usize = 128;
+/// How many more the kernel holds for it. That is a second's share for two threads, and keeps a free
+/// server busy during a round trip across the world.
+pub const KERNEL_CALLERS: u32 = 1024;
 
 /// The callers that wait for a handshake. Times are counted from any one moment.
 pub struct Callers<T> {
@@ -57,6 +61,11 @@ impl<T> Callers<T> {
         self.waiting.remove(&arrival);
     }
 
+    /// How many wait. The server accepts no more while they are [`MOST_CALLERS`].
+    pub fn count(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// How long the oldest caller has waited, if there is one.
     pub fn longest_wait(&self, now: Duration) -> Option<Duration> {
         let (Arrival(since, _), _) = self.waiting.first_key_value()?;
@@ -65,17 +74,13 @@ impl<T> Callers<T> {
 
     /// The caller whose handshake begins now, if any.
     pub fn next(&mut self, now: Duration, is_behind: bool) -> Option<T> {
-        let wait = self.longest_wait(now)?;
+        let next = self.waiting.first_entry()?;
         // A server that is behind looks here seldom, so a little of the share can be saved up.
         self.due = (self.due).max((now + self.gap).saturating_sub(2 * HANDSHAKE_GAP).min(now));
         if is_behind && self.due > now {
             return None;
         }
         self.due = self.due.min(now) + self.gap;
-        let next = match wait > LONG_CALL {
-            true => self.waiting.pop_last(),
-            false => self.waiting.pop_first(),
-        };
-        next.map(|(_, caller)| caller)
+        Some(next.remove())
     }
 }

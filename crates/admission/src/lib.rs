@@ -27,7 +27,9 @@ mod window;
 
 pub use self::answers::{Answer, Answers, Reply, Slot, Ticket};
 pub use self::forecast::{Patience, Queues};
-pub use self::handshakes::{Arrival, Callers, HANDSHAKE_GAP, LONG_CALL, SHORT_BACKLOG};
+pub use self::handshakes::{
+    Arrival, Callers, HANDSHAKE_GAP, KERNEL_CALLERS, MOST_CALLERS, SHORT_BACKLOG,
+};
 pub use self::queue::{Budget, Class, Entry, Queue, Ring};
 pub use self::rate_limit::{Credit, Deposit, RateLimit, WASTE_PER_THREAD, is_blameless};
 pub use self::sightings::Sightings;

@@ -1,10 +1,12 @@
 //! Gives callers their turns at a TLS handshake, by the rule of [`Callers`].
 
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
+use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
-use tidemark_admission::{Arrival, Callers, HANDSHAKE_GAP, SHORT_BACKLOG, Sign};
+use tidemark_admission::{Arrival, Callers, HANDSHAKE_GAP, MOST_CALLERS, SHORT_BACKLOG, Sign};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
@@ -19,6 +21,7 @@ pub(crate) struct Handshakes {
     callers: Mutex<Callers<oneshot::Sender<()>>>,
     began_at: Instant,
     has_callers: Notify,
+    acceptor: AtomicWaker,
     strain: Arc<Strain>,
 }
 
@@ -28,6 +31,7 @@ struct Place<'a>(&'a Handshakes, Arrival);
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         self.0.callers.lock().leave(self.1);
+        self.0.acceptor.wake();
     }
 }
 
@@ -39,8 +43,19 @@ impl Handshakes {
             callers: Callers::new(HANDSHAKE_GAP / threads).into(),
             began_at: Instant::now(),
             has_callers: Notify::new(),
+            acceptor: AtomicWaker::new(),
             strain,
         }
+    }
+
+    /// Whether another caller may be accepted. If not, this task is woken when one leaves.
+    pub fn has_room(&self, context: &Context<'_>) -> bool {
+        let callers = self.callers.lock();
+        let is_full = callers.count() >= MOST_CALLERS;
+        if is_full {
+            self.acceptor.register(context.waker());
+        }
+        !is_full
     }
 
     /// Waits for a turn, which [`give_turns`](Self::give_turns) gives. The caller may have been waiting
@@ -52,8 +67,8 @@ impl Handshakes {
         turn.await.expect("only a turn takes it from the queue");
     }
 
-    /// Runs for ever, as a task on the threads that serve the requests. `backlog` says how long the work
-    /// that has left those threads will take to clear.
+    /// Runs for ever, as a task on the threads that serve the requests. `backlog` says how long the
+    /// uplink's queue will take to clear.
     pub async fn give_turns(&self, backlog: impl Fn() -> Duration) {
         let runtime = Handle::current().metrics();
         loop {
@@ -90,7 +105,6 @@ mod tests {
 
     use futures_util::FutureExt;
     use futures_util::future::join_all;
-    use tidemark_admission::LONG_CALL;
     use tokio::task::JoinSet;
 
     use super::*;
@@ -129,18 +143,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn callers_go_in_order_unless_the_oldest_has_waited_long_and_then_newest_first() {
-        for (gap, order) in [(LONG_CALL / 5, [0, 1, 2, 3]), (LONG_CALL / 3, [3, 2, 1, 0])] {
-            let (handshakes, mut callers) =
-                (Arc::new(Handshakes::noting(Arc::default())), JoinSet::new());
-            for number in 0..4 {
-                let (handshakes, now) = (handshakes.clone(), Instant::now());
-                callers.spawn(async move { handshakes.wait(now).map(|()| number).await });
-                sleep(gap).await;
-            }
-            tokio::spawn(async move { handshakes.give_turns(Duration::default).await });
-            assert_eq!(callers.join_all().await, order);
+    async fn callers_go_in_order_and_none_is_accepted_while_the_queue_is_full() {
+        let handshakes = Arc::new(Handshakes::noting(Arc::default()));
+        let has_room = || handshakes.has_room(&Context::from_waker(std::task::Waker::noop()));
+        let mut callers = JoinSet::new();
+        for number in 0..MOST_CALLERS {
+            assert!(has_room());
+            let (handshakes, now) = (handshakes.clone(), Instant::now());
+            callers.spawn(async move { handshakes.wait(now).map(|()| number).await });
+            sleep(Duration::from_millis(20)).await;
         }
+        assert!(!has_room());
+        let giver = handshakes.clone();
+        tokio::spawn(async move { giver.give_turns(Duration::default).await });
+        assert_eq!(callers.join_all().await, Vec::from_iter(0..MOST_CALLERS));
+        assert!(has_room());
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use anyhow::{Result, anyhow, ensure};
 use socket2::{Domain, SockRef, Socket, Type};
+use tidemark_admission::KERNEL_CALLERS;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
@@ -16,7 +17,7 @@ use tracing::{error, info, warn};
 use crate::{Certificate, TlsSettings};
 
 /// Listens with a backlog that is deep enough for every client to connect at once, as they do after
-/// a restart.
+/// a restart. A port for TLS shortens it.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     listen_on(address, false)
 }
@@ -94,8 +95,9 @@ struct Port {
     listener: TcpListener,
     /// The newest good certificate, if this port speaks TLS.
     tls: Option<watch::Receiver<Certificate>>,
-    /// The time since which there has always been a connection waiting to be accepted.
-    queued_since: Option<Instant>,
+    /// The time since which there has always been a connection waiting to be accepted, and how many
+    /// have been accepted since.
+    queued_since: Option<(Instant, u32)>,
 }
 
 /// A connection that has just been accepted.
@@ -106,6 +108,8 @@ pub(crate) struct Newcomer {
     /// How early it may have arrived. In an overload, connections wait for seconds to be accepted,
     /// and their requests with them.
     pub queued_at: Instant,
+    /// Whether the kernel's short queue for TLS may have been full since then, and so have dropped calls.
+    pub has_displaced: bool,
 }
 
 impl From<TcpListener> for Ports {
@@ -151,6 +155,7 @@ impl Ports {
             // Its connections inherit this. A hello or a first request is then acknowledged by its reply,
             // which saves a packet for each.
             SockRef::from(&listener).set_tcp_quickack(false)?;
+            SockRef::from(&listener).listen(KERNEL_CALLERS as i32)?;
             info!(address = %tls.listen, "listening with TLS");
             ports.0.push(Port::new(listener, Some(newest)));
             tokio::spawn(renew(tls.clone(), hangups, renewed));
@@ -164,12 +169,18 @@ impl Ports {
     }
 
     /// Accepts a connection. The ports take turns, so a flood on one does not shut the other.
-    pub(crate) async fn accept(&mut self) -> io::Result<Newcomer> {
+    /// The one for TLS is left alone unless there is `room_for_a_handshake`.
+    pub(crate) async fn accept(
+        &mut self,
+        room_for_a_handshake: impl Fn(&Context<'_>) -> bool,
+    ) -> io::Result<Newcomer> {
         // Unconstrained, since the runtime could otherwise say `Pending` while some are waiting.
         unconstrained(std::future::poll_fn(|context| {
             for _ in 0..self.0.len() {
                 self.0.rotate_left(1);
-                if let accepted @ Poll::Ready(_) = self.0[0].poll_accept(context) {
+                if (self.0[0].tls.is_none() || room_for_a_handshake(context))
+                    && let accepted @ Poll::Ready(_) = self.0[0].poll_accept(context)
+                {
                     return accepted;
                 }
             }
@@ -189,14 +200,15 @@ impl Port {
     }
 
     fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Newcomer>> {
-        let queued_at = self.queued_since.take().unwrap_or_else(Instant::now);
+        let (queued_at, ahead) = (self.queued_since.take()).unwrap_or_else(|| (Instant::now(), 0));
         let accepted = ready!(self.listener.poll_accept(context));
-        self.queued_since = Some(queued_at);
+        self.queued_since = Some((queued_at, ahead.saturating_add(1)));
         Poll::Ready(accepted.map(|(socket, from)| Newcomer {
             socket,
             from,
             tls: self.tls.as_ref().map(|newest| newest.borrow().clone()),
             queued_at,
+            has_displaced: self.tls.is_some() && ahead >= KERNEL_CALLERS,
         }))
     }
 }
@@ -219,6 +231,10 @@ async fn renew(tls: TlsSettings, mut hangups: Signal, renewed: watch::Sender<Cer
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+
     use super::*;
 
     #[tokio::test]
@@ -237,6 +253,38 @@ mod tests {
         assert!(why([127, 0, 0, 1]).contains("give `listen` a port of its own"));
         assert!(why([0, 0, 0, 0]).contains("give `listen` a port of its own"));
         assert!(why([127, 0, 0, 2]).contains("missing"));
+    }
+
+    #[tokio::test]
+    async fn calls_for_tls_go_unanswered_while_there_is_no_room_and_that_shows_afterwards() {
+        rlimit::increase_nofile_limit(1 << 20).unwrap();
+        let (folder, any) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
+        let made = rcgen::generate_simple_self_signed(["ash".into()]).unwrap();
+        let file = folder.path().join("both.pem");
+        std::fs::write(&file, made.cert.pem() + &made.signing_key.serialize_pem()).unwrap();
+        let tls = TlsSettings {
+            certificate: file.clone(),
+            key: file,
+            listen: any,
+        };
+        let mut ports = Ports::open(any, "listen", Some(&tls)).unwrap();
+        let [plain, secure] = ports.addresses().unwrap()[..].try_into().unwrap();
+
+        // Linux holds one more than it is asked to.
+        let mut callers = Vec::new();
+        for _ in 0..=KERNEL_CALLERS {
+            callers.push(TcpStream::connect(secure).await.unwrap());
+        }
+        let unanswered = tokio::time::timeout(Duration::from_secs(2), TcpStream::connect(secure));
+        assert!(unanswered.await.is_err());
+        let _other = TcpStream::connect(plain).await.unwrap();
+        assert!(ports.accept(|_| false).await.unwrap().tls.is_none());
+        assert!(ports.accept(|_| false).now_or_never().is_none());
+
+        for ahead in 0..=KERNEL_CALLERS {
+            let newcomer = ports.accept(|_| true).await.unwrap();
+            assert_eq!(newcomer.has_displaced, ahead == KERNEL_CALLERS);
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::mem::MaybeUninit;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
 use axum::Router;
@@ -76,7 +77,12 @@ pub async fn serve(
     });
 
     let (mut background, giver) = (JoinSet::new(), server.clone());
-    background.spawn(async move { giver.handshakes.give_turns(|| giver.site.backlog()).await });
+    background.spawn(async move {
+        giver
+            .handshakes
+            .give_turns(|| giver.site.uplink_queue())
+            .await
+    });
     if server.site.strain.is_some() {
         background.spawn(strain.clone().watch_threads());
     }
@@ -84,22 +90,31 @@ pub async fn serve(
     let mut connections = JoinSet::new();
     let mut newcomers = 0_u64;
     let mut stop = pin!(stop);
+    let has_room = |context: &Context<'_>| server.handshakes.has_room(context);
     loop {
         tokio::select! {
             () = &mut stop => break,
             Some(_) = connections.join_next() => {}
             // An evicted connection keeps its socket until its task ends, so tasks are what is
             // counted here. The one that is accepted beyond the room evicts some.
-            accepted = ports.accept(), if connections.len() <= room => match accepted {
-                // This is the cheapest refusal. Without it the queue outgrows every client's
-                // patience, and the server reads only those who are about to leave.
-                Ok(newcomer) if newcomer.queued_at.elapsed() > limits.accept_timeout => {
-                    strain.note(Sign::Stale);
-                    (server.count_busy)(BusyReason::StaleRequest);
-                    consume_budget().await;
-                }
+            accepted = ports.accept(has_room), if connections.len() <= room => match accepted {
                 Ok(newcomer) => {
-                    strain.note_wait(Sign::Accept, newcomer.queued_at.elapsed());
+                    let wait = newcomer.queued_at.elapsed();
+                    strain.note_wait(Sign::Accept, wait);
+                    if newcomer.has_displaced {
+                        strain.note(Sign::Accept);
+                    }
+                    if wait > limits.accept_timeout {
+                        strain.note(Sign::Stale);
+                        // This is the cheapest refusal. Without it the queue outgrows every client's patience,
+                        // and the server reads only those who are about to leave. The one for TLS is too short.
+                        if newcomer.tls.is_none() {
+                            (server.count_busy)(BusyReason::StaleRequest);
+                            drop(newcomer);
+                            consume_budget().await;
+                            continue;
+                        }
+                    }
                     let seat = clients.admit(newcomer.from.ip());
                     connections.spawn(server.clone().converse(newcomer, seat));
                     newcomers += 1;

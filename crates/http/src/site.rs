@@ -155,11 +155,6 @@ impl Site {
         serde_json::to_string(&voucher).ok()?.try_into().ok()
     }
 
-    /// How long the work that has been admitted will take to clear, and its replies to leave.
-    pub(crate) fn backlog(&self) -> Duration {
-        (self.backlog)().max(self.uplink_queue())
-    }
-
     pub(crate) fn uplink_queue(&self) -> Duration {
         self.uplink.as_ref().map_or(Duration::ZERO, |it| it.queue())
     }

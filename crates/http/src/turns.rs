@@ -316,7 +316,7 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let mut fleet = TcpStream::connect(address).await.unwrap();
         fleet.write_all(sent).await.unwrap();
-        let newcomer = Ports::from(listener).accept().await.unwrap();
+        let newcomer = Ports::from(listener).accept(|_| true).await.unwrap();
         let ((line, mut queued), backlog) = (mpsc::channel(1), Arc::<Backlog>::default());
         let (turns, client) = (
             Turns { line, bytes: 10 },

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use tidemark_admission::{
-    Callers, Conditions, HANDSHAKE_GAP, Landing, Patience, Queues, SHORT_BACKLOG, Window,
+    Callers, Conditions, HANDSHAKE_GAP, KERNEL_CALLERS, Landing, MOST_CALLERS, Patience, Queues,
+    SHORT_BACKLOG, Window,
 };
 use tidemark_types::{BusyReason, Refusal, RefusalCode, ValidatorId};
 use tokio::sync::{Notify, SetOnce, oneshot, watch};
@@ -22,10 +23,11 @@ use super::world::{Scene, World};
 
 /// 200 Mbit/s.
 const UPLINK_BYTES: f64 = 25e6;
-/// Its two gateways have this many connections and threads between them, and the kernel queues so many calls.
+/// Its two gateways have this many connections, threads and waiting callers between them.
 const PLACES: u32 = 2 * 18_976;
 const THREADS: u32 = 4;
-const KERNEL_QUEUE: u32 = 2 * 4_096;
+const CALLERS: u32 = 2 * (KERNEL_CALLERS + MOST_CALLERS as u32);
+const TUNNEL_QUEUE: Duration = Duration::from_millis(600);
 
 /// Processor time in microseconds. A vote is one client's three submissions.
 const PACKET_US: f64 = 10.0;
@@ -133,7 +135,7 @@ pub struct Machine {
 impl Machine {
     /// One machine in six loses much more than the others to its neighbours.
     pub fn new(id: ValidatorId, scene: &Scene, rng: &mut SmallRng) -> Self {
-        let speeds = if id.0 % 6 == 5 { 0.7..0.9 } else { 0.9..1.2 };
+        let speeds = if id.0 % 6 == 5 { 0.6..0.8 } else { 0.9..1.2 };
         let (speed, hardware) = (rng.random_range(speeds), scene.hardware);
         Self {
             id,
@@ -156,7 +158,6 @@ impl Machine {
 
     pub fn set(&self, state: State) {
         self.state.send_replace(state);
-        self.unaccepted.store(0, Relaxed);
         if state == State::Dead {
             (self.links.lock().drain(..)).for_each(|it| _ = it.is_closed.set(()));
         }
@@ -203,15 +204,22 @@ impl Machine {
         }
     }
 
+    /// Whether the tunnel is so far behind that it drops packets.
+    pub fn is_dropping(&self) -> bool {
+        self.way_in.queue().max(self.way_out.queue()) > TUNNEL_QUEUE
+    }
+
     /// Whether the kernel answers a call.
     pub fn picks_up(&self, world: &World) -> bool {
-        self.state() != State::Frozen
-            || self.unaccepted.fetch_add(world.scene.weight(), Relaxed) < KERNEL_QUEUE
+        let waiting = self.unaccepted.load(Relaxed) + self.callers.lock().count() as u32;
+        self.state() == State::Dead || waiting * world.scene.weight() < CALLERS
     }
 
     /// Takes a connection, and evicts those that are worth least if there is no place for it.
     pub async fn accept(&self, world: &World, link: &Arc<Link>) {
+        self.unaccepted.fetch_add(1, Relaxed);
         self.work(ACCEPT_US).await;
+        self.unaccepted.fetch_sub(1, Relaxed);
         let (links, places) = (
             &mut *self.links.lock(),
             (PLACES / world.scene.weight()) as usize,
@@ -239,9 +247,10 @@ impl Machine {
         self.has_callers.notify_one();
         tokio::select! {
             biased;
-            _ = link.is_closed.wait() => self.callers.lock().leave(place),
+            _ = link.is_closed.wait() => {}
             _ = turn => return Some(()),
         }
+        self.callers.lock().leave(place);
         None
     }
 
@@ -304,8 +313,8 @@ impl Machine {
                 self.has_callers.notified().await;
             }
             self.until_running().await;
-            let is_behind = self.processor.queue() > FULL_THREAD
-                || ms(self.queues(world).longest_ms()) > SHORT_BACKLOG;
+            let is_behind =
+                self.processor.queue() > FULL_THREAD || self.uplink.queue() > SHORT_BACKLOG;
             let next = self.callers.lock().next(world.age(), is_behind);
             match next {
                 Some(turn) => {

@@ -46,13 +46,15 @@ impl Path {
     }
 
     fn is_lost(&self, packets: f64) -> bool {
-        self.world.rng.lock().random_bool(LOSS * packets)
+        self.machine().is_dropping() || self.world.rng.lock().random_bool(LOSS * packets)
     }
 
     /// Waits for TCP to send these packets again, if one is lost.
     async fn lose(&self, packets: f64) {
-        if self.is_lost(packets) {
-            sleep(2 * self.trip + LEAST_RTO).await;
+        let mut pause = 2 * self.trip + LEAST_RTO;
+        while self.is_lost(packets) {
+            sleep(pause).await;
+            pause *= 2;
         }
     }
 
@@ -68,8 +70,11 @@ impl Path {
 
     /// Packets that nobody waits for, such as acknowledgements.
     fn aside(&self, packets_in: f64, packets_out: f64) {
-        self.machine().receive(&self.world, packets_in);
-        (self.machine()).send(&self.world, packets_out, packets_out * BARE_BYTES);
+        let machine = self.machine();
+        if !machine.is_dropping() {
+            machine.receive(&self.world, packets_in);
+            machine.send(&self.world, packets_out, packets_out * BARE_BYTES);
+        }
     }
 
     /// What the work gives, unless either end closes the connection first.
@@ -87,8 +92,9 @@ impl Path {
         world.count(1.0, |it| &mut it.calls);
         let mut answered_at = None;
         loop {
-            let in_at = machine.receive(world, 1.0);
-            if answered_at.is_none() && !self.is_lost(2.0) && machine.picks_up(world) {
+            let is_lost = self.is_lost(2.0);
+            let in_at = machine.receive(world, f64::from(!is_lost));
+            if answered_at.is_none() && !is_lost && machine.picks_up(world) {
                 let out = machine.send(world, 1.0, BARE_BYTES) - Instant::now();
                 answered_at = Some(in_at + out + self.trip);
             }

@@ -29,12 +29,12 @@ pub struct Hardware {
 }
 
 pub const NEWER: Hardware = Hardware {
-    cores: 2.3,
+    cores: 2.5,
     packets: 54_000.0,
 };
 pub const OLDER: Hardware = Hardware {
-    cores: 1.75,
-    packets: 40_000.0,
+    cores: 2.0,
+    packets: 46_000.0,
 };
 
 /// What goes wrong, at the crest of the epoch [`FAILURE`].
