@@ -47,7 +47,7 @@ A refusal's time is dated by its request, and ages by the faster of the wall clo
 Only the rule that was kept was measured. Of 90,000 votes by 5,000 keys with a clock 35 s fast, about 60% counted before, and all do now.
 
 **What is left.** A client that has heard only liars cannot know that its clock is fast. If that is by more than the time left to the cutoff, it takes a liar's late receipt or `too_late`.
-To ask f + 1 validators first would multiply the load of every late vote after an outage.
+To ask f + 1 validators first would multiply the load of every late vote after an outage. `nor_one_who_is_the_first_to_answer_and_agrees_with_that_clock` is expected to fail.
 
 ## When to look up, record and sign
 

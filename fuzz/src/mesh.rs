@@ -146,6 +146,7 @@ impl Mesh {
             sole: false,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
+            keeps_first: false,
         };
         self.give(to, Input::Submit(request));
     }

@@ -38,6 +38,8 @@ class Case:
     #: Whether the registrar brings the "key" or the "project" in after the vote has been given, or
     #: the project's "name" before.
     new: str = ""
+    #: Whether each run has a new home, and so no record of what the last one signed.
+    loses_record: bool = False
     #: What the client must say.
     says: str = ""
     #: The clients that must refuse the vote, with what they must say.
@@ -61,6 +63,7 @@ CASES = [
     Case("servers that return before the epoch", mesh="cut-off.json"),
     Case("a reorg", runs=((FIRST, SECOND),), says=SECOND_HASH),
     Case("a restart", runs=((FIRST,), (SECOND,)), says=SECOND_HASH),
+    Case("a lost record", runs=((FIRST,), (SECOND,)), loses_record=True, says=SECOND_HASH),
     Case("a forged summary", mesh="forged.json", refused=dict.fromkeys(CLIENTS, "get a new copy")),
 ]
 
@@ -147,6 +150,8 @@ def play(mesh: Mesh, number: int, case: Case, client: str, block_s: float) -> st
         return child
 
     for run, hashes in enumerate(case.runs):
+        if case.loses_record:
+            env["XDG_DATA_HOME"] = str(mesh.dir / f"data-{number}-{run}")
         submit, given = (
             [TIDEMARK, "submit", "--mesh", case.mesh],
             [case.mesh, key, project, time, *hashes],

@@ -29,6 +29,9 @@ const TRIES_IN_AN_OUTAGE = 9;
 /** An overload that has cost a vote is taken to last until this many have been served. */
 const PROOFS_OF_ROOM = 4;
 
+/** With `keep_first`, a validator that holds another hash for the same vote answers with the receipt of that. */
+type Outgoing = Submission & { keep_first?: boolean };
+
 const jittered = (ms: number): number => ms * (0.75 + Math.random() / 2);
 
 export class Failover {
@@ -42,7 +45,7 @@ export class Failover {
     this.#mesh = mesh;
   }
 
-  async send(submission: Submission, signal?: AbortSignal): Promise<Receipted> {
+  async send(submission: Outgoing, signal?: AbortSignal): Promise<Receipted> {
     const giveUpMs = Date.now() + this.#mesh.patienceMs;
     if (this.#mesh.validators().length === 0) await this.#mesh.hearNews();
     let outcome: Receipted | Era = this.#eraFor(submission);
@@ -59,7 +62,7 @@ export class Failover {
   }
 
   /** Gets a receipt from one era's validators, or else finds the later era to ask. */
-  #sendTo(era: Era, submission: Submission, giveUpMs: number, signal?: AbortSignal): Promise<Receipted | Era> {
+  #sendTo(era: Era, submission: Outgoing, giveUpMs: number, signal?: AbortSignal): Promise<Receipted | Era> {
     const [mesh, race, enough] = [this.#mesh, new Race<Receipted | Era>(signal), faults(era) + 1];
     const [waiting, trouble] = [this.#inTurn(mesh.validators(era)), this.#trouble?.kind];
     const isCrowded = mesh.network.voters >= LARGE_CROWD;
@@ -242,7 +245,7 @@ export class Failover {
     return lots.sort((a, b) => a.lot - b.lot).map((it) => it.url);
   }
 
-  async #receiptFrom(url: string, submission: Submission, signal: AbortSignal): Promise<Receipted> {
+  async #receiptFrom(url: string, submission: Outgoing, signal: AbortSignal): Promise<Receipted> {
     const json = await this.#mesh.get(url, "submission?sole=true", signal, { body: submission, mostBytes: 256 << 10 });
     // Verifying costs far more than sending and has no cutoff, so the rest of a burst is sent first.
     await this.#mesh.turn();
@@ -251,7 +254,12 @@ export class Failover {
       () => this.#mesh.network.verifyReceipt(json),
       (it) => it.deadline,
     );
-    ensure(compareClaims(receipted.claim, submission.claim) === 0, "The receipt is for another submission.");
+    const mayBeFirst = submission.keep_first && receipted.deadline === submission.claim.epoch;
+    const { hash } = mayBeFirst ? receipted.claim : submission.claim;
+    ensure(
+      compareClaims(receipted.claim, { ...submission.claim, hash }) === 0,
+      "The receipt is for another submission.",
+    );
     // Such a receipt rests on its batch alone.
     if (receipted.receipt.kind === "listed") await settle(this.#mesh, receipted.receipt.batch, { signal });
     return receipted;

@@ -77,6 +77,8 @@ function storage(prefix: string): Shelf {
 export class Votes {
   /** The first hash of each, by its submitter's and its project's numbers, with a space between them. */
   readonly first = new Map<string, string>();
+  /** The votes for which the caller has allowed a second hash. */
+  readonly contested = new Set<string>();
   /** The last whole line that has been read, and where it begins. */
   #last = { position: 0, line: "" };
 

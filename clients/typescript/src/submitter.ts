@@ -76,6 +76,11 @@ export class Signed {
     return recorded;
   }
 
+  /** Whether validators should keep a claim from cancelling a hash that the record does not know of. */
+  keepsFirst({ epoch, submitter, project }: Claim): boolean {
+    return this.#epochs.get(epoch)?.contested.has(`${submitter} ${project}`) === false;
+  }
+
   record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, network: Network): void {
     const [votes, vote] = [this.#epochs.get(epoch) ?? new Votes(), `${submitter} ${project}`];
     ensureInput(
@@ -95,6 +100,7 @@ export class Signed {
       throw new TidemarkError("second_hash", message);
     }
     votes.first.set(vote, first);
+    if (allowSecond) votes.contested.add(vote);
     this.#epochs.set(epoch, votes);
     const [oldest, lateWindow] = [Math.min(...this.#epochs.keys()), network.genesis.limits.late_window];
     if (this.#epochs.size > lateWindow + SPARE_EPOCHS && oldest + lateWindow < network.epochAt()) {
@@ -146,10 +152,20 @@ export function submitterOf(
     );
     await turn;
     signal?.throwIfAborted();
-    const submission = sign(network, claim, seed);
+    const submission = {
+      ...sign(network, claim, seed),
+      // Each try asks afresh, since another call may allow a second hash meanwhile.
+      get keep_first() {
+        return signed.keepsFirst(claim);
+      },
+    };
     mesh.crowd.hasVoted = true;
     const receipted = await holding.whenDue(epoch, () => failover.send(submission, signal), signal);
     mesh.crowd.noteReceipt(receipted);
+    if (receipted.claim.hash !== claim.hash) {
+      const message = `This submitter has already sent ${receipted.claim.hash} for that project and epoch, from another machine or before its record was lost. That vote stands, since a second hash would cancel both.`;
+      throw new TidemarkError("second_hash", message);
+    }
     return receipted;
   }
 

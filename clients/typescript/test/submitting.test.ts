@@ -59,6 +59,15 @@ test("a second hash is not signed unless that is asked for, even at the same mom
   await expect(submit({ hash: OTHER })).rejects.toMatchObject({ code: "second_hash" });
 });
 
+test("the receipt of a hash that the record lacks stops a second, unless that is asked for", async () => {
+  const knowing: Handler = ({ body }, response) =>
+    response.end(JSON.stringify(history.receipt({ claim: { ...body.claim, hash: OTHER }, signature: body.signature })));
+  const { client, posted } = await meshThat(knowing);
+  await expect(client.submitter(SEED).submit(vote)).rejects.toMatchObject({ code: "second_hash" });
+  expect(posted()).toHaveLength(1);
+  expect((await client.submitter(SEED).submit({ ...vote, allowSecondHash: true })).claim.hash).toBe(HASH);
+});
+
 test("an epoch whose votes are forgotten gets no further one", async () => {
   const submitter = (await meshThat()).client.submitter(SEED);
   for (let epoch = 0; epoch < 20; epoch++) await submitter.submit({ ...vote, time: during(epoch) });

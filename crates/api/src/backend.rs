@@ -37,6 +37,7 @@ pub trait Intake: Send + Sync {
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
+        keeps_first: bool,
         deposit: Deposit,
     ) -> BoxFuture<'_, Vec<Result<Receipt, Refusal>>>;
 

@@ -18,11 +18,12 @@ use tidemark_admission::{Patience, Sign, WASTE_PER_THREAD};
 use tidemark_client::unix_ms;
 use tidemark_http::{Account, Format, Json, Query, RETRY_MS, Result, malformed};
 use tidemark_types::api::{
-    BINARY, CROWD_HEADER, CompactReply, MAX_SUBMISSIONS, PREFER_SIGNED_REFUSALS, Problem,
-    SubmitReply, SubmitRequest, WAIT_HEADER,
+    BINARY, CROWD_HEADER, CompactReply, KEEP_FIRST_HEADER, MAX_SUBMISSIONS, PREFER_SIGNED_REFUSALS,
+    Problem, SubmitReply, SubmitRequest, WAIT_HEADER,
 };
 use tidemark_types::{
-    Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet, decode, spacer,
+    Claim, Receipt, Refusal, RefusalCode, Signature, Submission, ValidatorId, ValidatorSet, decode,
+    spacer,
 };
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -79,6 +80,8 @@ struct Hints {
     /// The time of day at which it was read.
     arrived_ms: u64,
     wants_signed_refusals: bool,
+    /// Whether it means to cancel no earlier vote.
+    keeps_first: bool,
 }
 
 impl FromRequestParts<Arc<Submitting>> for Hints {
@@ -149,6 +152,7 @@ impl Submitting {
             crowd: crowd_in(headers).unwrap_or_default(),
             wait_ms: stated_ms.map(|_| patience.left_ms()),
             arrived_ms: now_ms,
+            keeps_first: headers.contains_key(KEEP_FIRST_HEADER),
             wants_signed_refusals: (headers.get(PREFER_SIGNED_REFUSALS.0))
                 .is_some_and(|it| it == PREFER_SIGNED_REFUSALS.1),
         })
@@ -180,7 +184,14 @@ impl Submitting {
             return Vec::new();
         }
         let account = deposit.account().clone();
-        let answers = (self.validator).submit(sound, sole, hints.crowd, hints.wait_ms, deposit);
+        let answers = (self.validator).submit(
+            sound,
+            sole,
+            hints.crowd,
+            hints.wait_ms,
+            hints.keeps_first,
+            deposit,
+        );
         let answers = answers.await;
         account.note_receipts(answers.iter().flatten());
         answers
@@ -205,7 +216,14 @@ async fn submit_many(
 ) -> Result<Response> {
     match format {
         Format::Binary => submit_binary(&api, &account, body, hints).await,
-        Format::Json => submit_json(&api, &account, body, hints).await,
+        Format::Json => {
+            // Its reply has no place for another hash.
+            let hints = Hints {
+                keeps_first: false,
+                ..hints
+            };
+            submit_json(&api, &account, body, hints).await
+        }
     }
 }
 
@@ -307,7 +325,20 @@ struct SubmitQuery {
     sole: Option<bool>,
 }
 
+/// The flag is in the body, since a header would cost a browser a round trip, and older validators refuse an
+/// unknown query.
+#[derive(Deserialize)]
+struct OneSubmission {
+    claim: Claim,
+    signature: Signature,
+    #[serde(default)]
+    keep_first: bool,
+}
+
 /// Submits one submission, and waits for a receipt that can be stored as it is.
+///
+/// With `"keep_first": true` beside the claim, it cancels no other hash that the validator holds for the same
+/// vote. The receipt is then of that hash.
 #[utoipa::path(post, path = "/v1/submission", params(SubmitQuery), request_body = Submission, responses(
     (status = 200, description = "The receipt.", body = Receipt),
     (status = "default", description = "The refusal.", body = Problem),
@@ -324,7 +355,18 @@ async fn submit_one(
         .deposits
         .take(&account, body.len() / JSON_SUBMISSION_BYTES)
         .await;
-    let submission = serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why), 1))?;
+    let OneSubmission {
+        claim,
+        signature,
+        keep_first: keeps_first,
+    } = serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why), 1))?;
+    let (submission, hints) = (
+        Submission { claim, signature },
+        Hints {
+            keeps_first,
+            ..hints
+        },
+    );
     let deposit = deposit.map_err(|busy| api.refuse(busy, 1))?;
     let mut answers = api.submit(deposit, 1, vec![submission], sole, hints).await;
     let reply: Result<Json> = match answers.pop().expect("an answer for each") {

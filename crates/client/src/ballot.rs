@@ -210,7 +210,7 @@ impl Client {
         let _ends_once_recorded = turn.take_if(|_| found.len() == claims.len());
         let verdicts = match ballot.allows_second_hash {
             true => {
-                self.record_anyway(&found);
+                self.record_second_hashes(&found);
                 found.into_iter().map(Ok).collect()
             }
             false => self.record_all(&found),

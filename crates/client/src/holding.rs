@@ -33,12 +33,13 @@ pub(crate) enum Setback {
     TooEarly,
 }
 
-impl From<Failure> for Setback {
-    fn from(why: Failure) -> Self {
+impl Setback {
+    fn of(why: Failure) -> Option<Self> {
         match why {
-            Failure::Refused(it) if it.code == RefusalCode::TooEarly => Self::TooEarly,
-            _ if why.may_pass() => Self::Passing,
-            _ => Self::Denied,
+            Failure::SecondHash(_) => None,
+            Failure::Refused(it) if it.code == RefusalCode::TooEarly => Some(Self::TooEarly),
+            _ if why.may_pass() => Some(Self::Passing),
+            _ => Some(Self::Denied),
         }
     }
 }
@@ -169,9 +170,7 @@ impl Client {
         let asks = AtomicU32::new(0);
         let send = || send().inspect(|tried| _ = asks.fetch_add(tried.1, Relaxed));
         let setback = |(answers, _): &Tried| {
-            let each = answers
-                .iter()
-                .map(|it| Some(Setback::from(*it.as_ref().err()?)));
+            let each = answers.iter().map(|it| Setback::of(*it.as_ref().err()?));
             Option::<Vec<_>>::from_iter(each)?.into_iter().max()
         };
         (

@@ -96,6 +96,7 @@ struct Kind {
     is_repeat: bool,
     is_copy: bool,
     is_past_first_few: bool,
+    keeps_first: bool,
 }
 
 impl Client {
@@ -120,10 +121,20 @@ impl Client {
         stages: Option<Stages>,
     ) -> BoxFuture<'static, Option<Said>> {
         let (validator, wait) = (ask.validator, ask.wait);
-        let server = roster.server(validator);
+        let (server, keeps_first) = (
+            roster.server(validator),
+            self.keeps_first(&request.submissions),
+        );
         let Some(shared) = self.merger.as_ref().filter(|_| request.sole) else {
             let watchers = Watchers(Vec::from_iter(stages));
-            return Box::pin(post(server.clone(), request, ask.crowd, wait, watchers));
+            return Box::pin(post(
+                server.clone(),
+                request,
+                ask.crowd,
+                wait,
+                keeps_first,
+                watchers,
+            ));
         };
         let (submissions, now) = (request.submissions, self.current_epoch());
         let epochs = submissions.iter().map(|it| it.claim.epoch);
@@ -135,6 +146,7 @@ impl Client {
             is_repeat,
             is_copy: ask.is_copy,
             is_past_first_few: merger.count(validator, &submissions, now) > FIRST_FEW,
+            keeps_first,
         };
         let Merger {
             queues, unanswered, ..
@@ -149,6 +161,7 @@ impl Client {
                 // A validator may hold these back without being short of time.
                 pacing: (!kind.is_past_first_few)
                     .then(|| (unanswered.entry(validator).or_default().clone(), cutoff_at)),
+                keeps_first,
                 ..SubmissionCarrier::new(server.clone(), true, ValidatorSet::EMPTY)
             }
         })
@@ -175,6 +188,7 @@ pub struct SubmissionCarrier {
     server: Server,
     sole: bool,
     crowd: ValidatorSet,
+    keeps_first: bool,
     /// The validator's requests that we await, and the votes' cutoff.
     pacing: Option<(Arc<Unanswered>, Instant)>,
 }
@@ -186,6 +200,7 @@ impl SubmissionCarrier {
             server,
             sole,
             crowd,
+            keeps_first: false,
             pacing: None,
         }
     }
@@ -216,7 +231,14 @@ impl Carrier for SubmissionCarrier {
             submissions: parts.into_iter().flat_map(|it| it.0).collect(),
             sole: self.sole,
         };
-        let reply = post(self.server.clone(), request, self.crowd, wait, watchers);
+        let reply = post(
+            self.server.clone(),
+            request,
+            self.crowd,
+            wait,
+            self.keeps_first,
+            watchers,
+        );
         let under_way = self.pacing.as_ref().map(|(unanswered, _)| unanswered.add());
         Box::pin(async move {
             let Said { answers, refusals } = reply.await?;
@@ -241,11 +263,15 @@ async fn post(
     request: SubmitRequest,
     crowd: ValidatorSet,
     wait: Duration,
+    keeps_first: bool,
     watchers: Watchers,
 ) -> Option<Said> {
     let (body, sent) = (encode(&request).into(), request.submissions);
     let asked_at = Moment::now();
-    let (answers, refusals) = match server.submit(body, &sent, crowd, wait, watchers).await {
+    let (answers, refusals) = match server
+        .submit(body, &sent, crowd, wait, keeps_first, watchers)
+        .await
+    {
         Err(crate::Error::Problem(it)) => (vec![Err(it.refusal()?); sent.len()], Vec::new()),
         body => {
             let (reply, refusals) = SignedRefusal::after_reply(&body.ok()?).ok()?;
@@ -253,7 +279,12 @@ async fn post(
         }
     };
     server.note_too_early(&sent, &answers, asked_at);
-    Some(Said { answers, refusals })
+    // Another hash's receipt must not stop a vote that is meant to cancel it, nor one that would count in its place.
+    let is_apt = |(sent, answer): (&Submission, &Result<Receipt, _>)| match answer {
+        Ok(it) if *it.claim() != sent.claim => keeps_first && it.deadline() == sent.claim.epoch,
+        _ => true,
+    };
+    (sent.iter().zip(&answers).all(is_apt)).then_some(Said { answers, refusals })
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use tidemark_types::files::make_durable;
-use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
+use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, SubmitterId};
 
 use self::shared::SharedClaims;
 use crate::{Client, Error};
@@ -50,6 +50,8 @@ pub(crate) struct Signed {
     forgotten: BTreeSet<Epoch>,
     /// When there are too many of those, the oldest give way to this. Every epoch before it is refused.
     floor: Epoch,
+    /// The remembered votes for which the caller has allowed a second hash.
+    contested: BTreeSet<(Epoch, SubmitterId, ProjectId)>,
     shared: Option<SharedClaims>,
 }
 
@@ -108,6 +110,25 @@ impl Client {
             }));
         }
         verdicts
+    }
+
+    /// Whether validators should keep these from cancelling hashes that the record does not know of. That is so if
+    /// each was signed here as the first for its vote.
+    pub(crate) fn keeps_first(&self, submissions: &[Submission]) -> bool {
+        let signed = self.signed.lock();
+        submissions.iter().all(|Submission { claim, .. }| {
+            let vote = (claim.epoch, claim.submitter, claim.project);
+            signed.hashes.get(&vote) == Some(&claim.hash) && !signed.contested.contains(&vote)
+        })
+    }
+
+    /// Records claims that the caller allows to cancel earlier ones.
+    pub(crate) fn record_second_hashes(&self, claims: &[Claim]) {
+        self.record_anyway(claims);
+        let signed = &mut *self.signed.lock();
+        let (hashes, contested) = (&signed.hashes, &mut signed.contested);
+        let votes = claims.iter().map(|it| (it.epoch, it.submitter, it.project));
+        contested.extend(votes.filter(|it| hashes.contains_key(it)));
     }
 
     /// Records claims that are signed whatever the objection. A first hash must still be remembered.
@@ -181,7 +202,9 @@ impl Signed {
             && let Some(oldest) = self.hashes.first_entry()
             && oldest.key().0.plus(near) < now
         {
-            self.forgotten.insert(oldest.remove_entry().0.0);
+            let (vote, _) = oldest.remove_entry();
+            self.contested.remove(&vote);
+            self.forgotten.insert(vote.0);
         }
         while self.forgotten.len() > REMEMBERED_CLAIMS
             && let Some(oldest) = self.forgotten.pop_first()

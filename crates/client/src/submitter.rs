@@ -175,7 +175,7 @@ impl Submitter {
     /// Like [`sign_all`](Self::sign_all), by the rule of [`sign_another`](Self::sign_another).
     pub fn sign_others(&self, epoch: Epoch, hashes: &[(ProjectId, Hash)]) -> Vec<Submission> {
         let claims = self.claims(epoch, hashes);
-        self.client.record_anyway(&claims);
+        self.client.record_second_hashes(&claims);
         sign_bundles(&claims, self.client.genesis(), &self.key)
     }
 

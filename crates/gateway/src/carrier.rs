@@ -13,8 +13,8 @@ use tidemark_client::Carrier;
 use tidemark_http::{RETRY_MS, Result, Strain};
 use tidemark_protocol::Tuning;
 use tidemark_types::api::{
-    BINARY, CROWD_HEADER, MAX_SUBMISSIONS, PREFER_SIGNED_REFUSALS, SignedRefusal, SubmitRequest,
-    WAIT_HEADER,
+    BINARY, CROWD_HEADER, KEEP_FIRST_HEADER, MAX_SUBMISSIONS, PREFER_SIGNED_REFUSALS,
+    SignedRefusal, SubmitRequest, WAIT_HEADER,
 };
 use tidemark_types::{BusyReason, Submission, ValidatorSet, bundles, encode, spacer};
 use tokio::time::timeout;
@@ -28,6 +28,7 @@ pub struct Terms {
     pub sole: bool,
     pub crowd: ValidatorSet,
     pub wait_ms: Option<u64>,
+    pub keeps_first: bool,
 }
 
 /// One client's bundle.
@@ -127,6 +128,9 @@ fn request(parts: &[Part], submissions: &[Submission]) -> Request<Bytes> {
     if let Some(wait_ms) = parts.iter().filter_map(|it| it.terms.wait_ms).min() {
         request = request.header(WAIT_HEADER, wait_ms);
     }
+    if parts[0].terms.keeps_first {
+        request = request.header(KEEP_FIRST_HEADER, 1);
+    }
     if !crowd.is_empty() {
         let indexes = Vec::from_iter(crowd.iter().map(|it| it.0.to_string()));
         request = request.header(CROWD_HEADER, indexes.join(","));
@@ -159,6 +163,7 @@ mod tests {
                 sole: true,
                 crowd: ValidatorSet::EMPTY,
                 wait_ms,
+                keeps_first: false,
             },
             is_genuine: false,
         }

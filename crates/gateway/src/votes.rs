@@ -52,6 +52,7 @@ struct Kind {
     /// named for all.
     ahead: Option<usize>,
     wait_class: Option<u64>,
+    keeps_first: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -74,6 +75,7 @@ impl Kind {
             sole: terms.sole,
             ahead: seat.map(|it| ahead_in_crowd(epoch, it, terms.crowd)),
             wait_class: terms.wait_ms.map(wait_class),
+            keeps_first: terms.keeps_first,
         }
     }
 }
@@ -210,6 +212,7 @@ impl Intake for Votes {
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
+        keeps_first: bool,
         mut deposit: Deposit,
     ) -> BoxFuture<'_, Answers> {
         let (began, view) = (Instant::now(), self.following.view());
@@ -223,6 +226,7 @@ impl Intake for Votes {
             sole,
             crowd,
             wait_ms,
+            keeps_first,
         };
         let sender = (!deposit.is_borrowed(), view.seat);
         let answers = screened
@@ -269,6 +273,7 @@ mod tests {
                 sole: false,
                 crowd: crowd.map(ValidatorId).collect(),
                 wait_ms: None,
+                keeps_first: false,
             };
             Kind::new(Standing::Late, Epoch(3), terms, Some(ValidatorId(0)))
         };

@@ -60,6 +60,7 @@ impl Handle {
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
+        keeps_first: bool,
         deposit: Option<Deposit>,
     ) -> Vec<Result<Receipt, Refusal>> {
         let (count, start) = (submissions.len(), Instant::now());
@@ -69,6 +70,7 @@ impl Handle {
             sole,
             crowd,
             wait_ms,
+            keeps_first,
             deposit,
             answer,
         });

@@ -38,6 +38,7 @@ pub struct Call {
     pub sole: bool,
     pub crowd: ValidatorSet,
     pub wait_ms: Option<u64>,
+    pub keeps_first: bool,
     /// It is repaid as the submissions prove genuine and new.
     pub deposit: Option<Deposit>,
     pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
@@ -316,6 +317,7 @@ mod tests {
             sole: true,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
+            keeps_first: false,
             deposit: None,
             answer,
         });

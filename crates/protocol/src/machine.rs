@@ -153,6 +153,9 @@ pub struct Request {
     /// The longest queue that the client will join, if it says. The round trip to a quorum comes on
     /// top of that.
     pub wait_ms: Option<u64>,
+    /// The client means to cancel no earlier vote. If a lane holds another hash for one of its votes, the
+    /// answer is the receipt of that hash.
+    pub keeps_first: bool,
 }
 
 /// What the shell must do next.

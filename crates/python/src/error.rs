@@ -65,6 +65,7 @@ pub fn no_receipt(failure: Failure) -> PyErr {
     match failure {
         Failure::Refused(it) if it.retry_after_ms.is_none() => refused(it),
         Failure::Refused(it) => Unavailable::new_err(format!("{}: {it}", it.code.name())),
+        Failure::SecondHash(_) => SecondHash::new_err(("second_hash", failure.to_string())),
         Failure::Unanswered => Unavailable::new_err(failure.to_string()),
     }
 }

@@ -9,9 +9,9 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
-    Deposit, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL, PREFER_SETTLED,
-    PREFER_SIGNED_REFUSALS, Piece, RedeemReply, RedeemRequest, RequestCode, RollCallAnswer,
-    StatementRequest, Status, WAIT_HEADER, Wanted,
+    Deposit, KEEP_FIRST_HEADER, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL,
+    PREFER_SETTLED, PREFER_SIGNED_REFUSALS, Piece, RedeemReply, RedeemRequest, RequestCode,
+    RollCallAnswer, StatementRequest, Status, WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::outcome::{OutcomeProof, Row};
@@ -275,9 +275,13 @@ impl Server {
         votes: &[Submission],
         crowd: ValidatorSet,
         wait: Duration,
+        keeps_first: bool,
         watchers: Watchers,
     ) -> Result<Bytes, Error> {
         let mut request = Request::new(body);
+        if keeps_first {
+            request.headers_mut().insert(KEEP_FIRST_HEADER, 1.into());
+        }
         if !watchers.0.is_empty() {
             request.extensions_mut().insert(watchers);
             let (name, value) = PREFER_SIGNED_REFUSALS;

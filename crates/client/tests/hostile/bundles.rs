@@ -54,7 +54,7 @@ fn signed(submitter: &Submitter, projects: impl IntoIterator<Item = u32>) -> Vec
 fn refusals(answers: Vec<Result<Receipt, Failure>>) -> Vec<Option<RefusalCode>> {
     let code = |failure| match failure {
         Failure::Refused(refusal) => refusal.code,
-        Failure::Unanswered => panic!("a submission got no answer"),
+        why => panic!("a submission got no refusal: {why}"),
     };
     answers.into_iter().map(|it| it.err().map(code)).collect()
 }

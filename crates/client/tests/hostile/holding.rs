@@ -71,6 +71,22 @@ async fn our_fast_clock_does_not_bear_out_a_liar_who_says_too_late() {
     vote(&mesh, Epoch(0)).await.unwrap();
 }
 
+/// See "What is left" in journal/holding-votes.md.
+#[tokio::test]
+#[should_panic(expected = "the liar was believed")]
+async fn nor_one_who_is_the_first_to_answer_and_agrees_with_that_clock() {
+    let mesh = Mesh::start(hasty(unix_ms() - 60_000), &[], |network, asked| {
+        let sent = &asked.submit.submissions;
+        let reply = match (sent.is_empty(), asked.server) {
+            (true, _) => Reply::Body(200, "[]".into()),
+            (false, 0) => return Reply::answers([Err(RefusalCode::TooLate.into())]),
+            _ => Reply::answers(network.receipts(sent, Epoch(0)).into_iter().map(Ok)),
+        };
+        Reply::Dated(unix_ms() - 60_000, reply.into())
+    });
+    vote(&mesh, Epoch(0)).await.expect("the liar was believed");
+}
+
 #[tokio::test]
 async fn f_liars_cannot_set_our_clock_back() {
     let mesh = Mesh::start(hasty(unix_ms() - 60_000), &[], |network, asked| {

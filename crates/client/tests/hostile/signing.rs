@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use tidemark_client::{Error, SignError};
+use tidemark_client::{Error, Failure, SignError};
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, Genesis, Hash, ProjectId, SubmitterId};
+use tidemark_types::{Claim, Epoch, Genesis, Hash, ProjectId, SubmitterId, ValidatorId};
 
 use crate::mesh::{Mesh, NOW, Network, Reply, submitter_key};
 
@@ -94,4 +94,62 @@ async fn an_epoch_is_too_early_only_if_the_newest_batch_agrees_with_the_clock() 
         Reply::Body(502, String::new())
     });
     (down.client.check_not_too_early(NOW.plus(2)).await).unwrap_err();
+}
+
+/// Validator 0 answers with the receipt of another hash, from a parcel of this epoch. The others take the vote.
+fn knowing_a_first_hash(parcel_epoch: Epoch) -> Mesh {
+    Mesh::start(Network::new(4, 300_000), &[], move |network, asked| {
+        let Some(&sent) = asked.submit.submissions.first() else {
+            return Reply::Body(200, "[]".into());
+        };
+        let first = Claim {
+            hash: Hash([1; 32]),
+            ..sent.claim
+        };
+        let receipts = match asked.server {
+            0 => network.receipts(
+                &[first.sign(&network.genesis, &submitter_key())],
+                parcel_epoch,
+            ),
+            _ => network.receipts(&[sent], NOW),
+        };
+        Reply::answers(receipts.into_iter().map(Ok))
+    })
+}
+
+#[tokio::test]
+async fn the_receipt_of_a_first_hash_keeps_a_second_from_every_other_validator() {
+    let mesh = knowing_a_first_hash(NOW);
+    let second = mesh.submitter().sign(ProjectId(0), NOW, Hash([2; 32]));
+    let answer = mesh.submitter().submit(&[second.unwrap()]).await.remove(0);
+    assert_eq!(answer.unwrap_err(), Failure::SecondHash(Hash([1; 32])));
+    let asked = mesh
+        .log()
+        .into_iter()
+        .filter(|it| it.route == "submissions");
+    assert!(asked.map(|it| it.server).eq([0]));
+}
+
+#[tokio::test]
+async fn that_receipt_stops_no_second_hash_that_is_meant_or_that_would_count_in_its_place() {
+    for (parcel_epoch, is_meant) in [(NOW, true), (NOW.next(), false)] {
+        let (mesh, hash) = (knowing_a_first_hash(parcel_epoch), Hash([2; 32]));
+        let second = match is_meant {
+            true => mesh.submitter().sign_another(ProjectId(0), NOW, hash),
+            false => mesh.submitter().sign(ProjectId(0), NOW, hash).unwrap(),
+        };
+        let answer = mesh.submitter().submit(&[second]).await.remove(0);
+        assert_eq!(*answer.unwrap().claim(), second.claim);
+    }
+}
+
+/// See journal/first-hash.md.
+#[tokio::test]
+#[should_panic(expected = "the second hash has cancelled the first")]
+async fn a_lost_record_costs_no_vote_even_at_a_validator_that_lacks_the_first_hash() {
+    let mesh = knowing_a_first_hash(NOW);
+    let submitter = mesh.submitter().preferring(ValidatorId(1));
+    let second = submitter.sign(ProjectId(0), NOW, Hash([2; 32])).unwrap();
+    let answer = submitter.submit(&[second]).await.remove(0);
+    answer.expect_err("the second hash has cancelled the first");
 }

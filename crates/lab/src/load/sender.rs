@@ -244,7 +244,7 @@ async fn send(
                 deadline: receipt.deadline(),
             },
             Err(Failure::Refused(refusal)) => SendOutcome::Refused(refusal.code),
-            Err(Failure::Unanswered) => SendOutcome::Unanswered,
+            Err(Failure::Unanswered | Failure::SecondHash(_)) => SendOutcome::Unanswered,
         },
     };
     let claims = request.claims.iter().copied();

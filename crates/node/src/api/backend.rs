@@ -31,9 +31,17 @@ impl Intake for Handle {
         sole: bool,
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
+        keeps_first: bool,
         deposit: Deposit,
     ) -> BoxFuture<'_, Vec<Result<Receipt, Refusal>>> {
-        Box::pin(self.submit(submissions, sole, crowd, wait_ms, Some(deposit)))
+        Box::pin(self.submit(
+            submissions,
+            sole,
+            crowd,
+            wait_ms,
+            keeps_first,
+            Some(deposit),
+        ))
     }
 
     fn signed_refusals(&self) -> Vec<SignedRefusal> {

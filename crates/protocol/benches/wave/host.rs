@@ -189,6 +189,7 @@ impl Host {
                 sole: true,
                 crowd: ValidatorSet::EMPTY,
                 wait_ms: Some(10_000),
+                keeps_first: false,
             };
             self.asked.insert(request.ticket, asked);
             self.seats.submit(now, request);

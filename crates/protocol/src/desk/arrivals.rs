@@ -143,6 +143,7 @@ impl Desk {
                     crowd,
                     deferred: false,
                     own_lane_only: false,
+                    keeps_first: request.keeps_first,
                     not_before: Epoch(0),
                 };
                 count(&mut self.queued, &mut self.late, &waiter);
@@ -248,6 +249,8 @@ impl Desk {
             sole: true,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
+            // Its client may not have meant to cancel a vote, and was promised nothing.
+            keeps_first: true,
         };
         if !request.submissions.is_empty() {
             self.admit(cx, (space.epochs, space.ledger), request, None, true);

@@ -20,8 +20,8 @@ pub(super) const MOST_OLD_CERTIFICATES: usize = 32;
 /// Copies of some of a bundle's submissions, side by side in a parcel.
 pub(super) struct Copies {
     /// The submissions' indexes in the bundle.
-    members: Range<usize>,
-    epoch: Epoch,
+    pub members: Range<usize>,
+    pub epoch: Epoch,
     pub first: SubmissionPlace,
 }
 

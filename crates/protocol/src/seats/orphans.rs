@@ -104,6 +104,7 @@ impl Orphans {
             sole: false,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
+            keeps_first: false,
         })
     }
 

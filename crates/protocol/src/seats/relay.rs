@@ -102,6 +102,7 @@ mod tests {
             sole: true,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
+            keeps_first: false,
         });
         let reply = |codes: &[RefusalCode]| Reply {
             ticket,
@@ -128,6 +129,7 @@ mod tests {
             sole: true,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
+            keeps_first: false,
         });
         let codes = [HandedOver, HandedOver, TooLate, HandedOver];
         let answers = codes.map(|code| Err(code.into())).into();
@@ -173,6 +175,7 @@ mod tests {
                 sole: true,
                 crowd: ValidatorSet::EMPTY,
                 wait_ms: None,
+                keeps_first: false,
             });
             let mut relayed = relay.on_reply(Reply { ticket, answers });
             if let Relayed::ToNewSeat(request) = relayed {

@@ -205,6 +205,7 @@ fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
             sole: false,
             crowd: ValidatorSet::EMPTY,
             wait_ms: None,
+            keeps_first: false,
         };
         seats.submit(now, request);
         let refusal = seats.replies.pop().unwrap().answers.remove(0).unwrap_err();

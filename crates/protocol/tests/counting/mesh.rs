@@ -209,6 +209,7 @@ impl Mesh {
             sole: true,
             crowd: Default::default(),
             wait_ms: None,
+            keeps_first: false,
         };
         self.votes.push((claim, false));
         let now = self.now(host);

@@ -87,7 +87,7 @@ async fn vote(client: &Client, submitter: &Submitter, project: &str) -> Result<F
     match submitter.submit(&[submission]).await.remove(0) {
         Ok(_) => Ok(submitter.outcomes(&[submission.claim]).await.unwrap()[0]),
         Err(Failure::Refused(refusal)) => Err(refusal.code),
-        Err(Failure::Unanswered) => panic!("nobody answered"),
+        Err(why) => panic!("nobody answered: {why}"),
     }
 }
 

@@ -22,19 +22,7 @@ pub struct CompactReply {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum CompactOutcome {
-    Acked {
-        /// The parcel's index in `parcels`.
-        parcel: u16,
-        index: u32,
-        /// The start of the Merkle path. The rest is the last `shared` hashes of the previous path
-        /// in this reply. Submissions that are sent together are packed together, so their paths
-        /// are mostly the same.
-        path: Vec<Hash>,
-        shared: u8,
-        /// The signature in the parcel, if it differs from the one that was sent. That happens when
-        /// a submitter signs the same claim twice.
-        signature: Option<Signature>,
-    },
+    Acked(Place),
     Listed {
         proof: RangeProof<Entry>,
         batch: Arc<SignedHeader>,
@@ -43,6 +31,25 @@ enum CompactOutcome {
         code: RefusalCode,
         retry_after_ms: Option<u64>,
     },
+    /// A parcel holds this other hash for the same vote. Only a request that [asks](super::KEEP_FIRST_HEADER)
+    /// gets this.
+    First(Hash, Place),
+}
+
+/// Where a parcel holds a submission.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Place {
+    /// The parcel's index in `parcels`.
+    parcel: u16,
+    index: u32,
+    /// The start of the Merkle path. The rest is the last `shared` hashes of the previous path
+    /// in this reply. Submissions that are sent together are packed together, so their paths
+    /// are mostly the same.
+    path: Vec<Hash>,
+    shared: u8,
+    /// The signature in the parcel, if it differs from the one that was sent. That happens when
+    /// a submitter signs the same claim twice.
+    signature: Option<Signature>,
 }
 
 impl CompactReply {
@@ -68,12 +75,16 @@ impl CompactReply {
                     .take_while(|(ours, last)| ours == last)
                     .count();
                 last_path = path;
-                CompactOutcome::Acked {
+                let place = Place {
                     parcel: place as u16,
                     index,
                     path: last_path[..last_path.len() - shared].to_vec(),
                     shared: shared as u8,
                     signature: Some(submission.signature).filter(|&it| it != sent.signature),
+                };
+                match submission.claim.hash {
+                    hash if hash == sent.claim.hash => CompactOutcome::Acked(place),
+                    first => CompactOutcome::First(first, place),
                 }
             }
             Ok(Receipt::Listed { proof, batch, .. }) => CompactOutcome::Listed { proof, batch },
@@ -91,7 +102,8 @@ impl CompactReply {
     }
 
     /// Expands the reply into a full receipt or a refusal for each submission that was `sent`. Each
-    /// receipt is for the claim that was sent, and the caller must still verify it.
+    /// receipt is for the vote that was sent, though [perhaps](super::KEEP_FIRST_HEADER) with another hash, and the
+    /// caller must still verify it.
     pub fn into_answers(
         self,
         sent: &[Submission],
@@ -105,31 +117,26 @@ impl CompactReply {
             return Err(Invalid::Quorum);
         }
         let mut last_path = Vec::new();
+        let mut acked = |mut submission: Submission, hash, mut place: Place| {
+            let from = last_path.len().checked_sub(place.shared.into());
+            place
+                .path
+                .extend_from_slice(&last_path[from.ok_or(Invalid::Encoding)?..]);
+            last_path.clone_from(&place.path);
+            let parcel = self.parcels.get(usize::from(place.parcel));
+            submission.claim.hash = hash;
+            submission.signature = place.signature.unwrap_or(submission.signature);
+            Ok::<_, Invalid>(Receipt::Acked {
+                submission,
+                index: place.index,
+                path: place.path,
+                parcel: parcel.ok_or(Invalid::Encoding)?.clone(),
+            })
+        };
         let restore = |(outcome, sent): (_, &Submission)| {
             Ok(match outcome {
-                CompactOutcome::Acked {
-                    parcel,
-                    index,
-                    mut path,
-                    shared,
-                    signature,
-                } => {
-                    let from = last_path.len().checked_sub(shared.into());
-                    path.extend_from_slice(&last_path[from.ok_or(Invalid::Encoding)?..]);
-                    last_path.clone_from(&path);
-                    let parcel = self
-                        .parcels
-                        .get(usize::from(parcel))
-                        .ok_or(Invalid::Encoding)?;
-                    let signature = signature.unwrap_or(sent.signature);
-                    let submission = Submission { signature, ..*sent };
-                    Ok(Receipt::Acked {
-                        submission,
-                        index,
-                        path,
-                        parcel: parcel.clone(),
-                    })
-                }
+                CompactOutcome::Acked(place) => Ok(acked(*sent, sent.claim.hash, place)?),
+                CompactOutcome::First(hash, place) => Ok(acked(*sent, hash, place)?),
                 CompactOutcome::Listed { proof, batch } => Ok(Receipt::Listed {
                     claim: sent.claim,
                     proof,

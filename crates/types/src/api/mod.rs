@@ -55,6 +55,9 @@ pub const CROWD_HEADER: &str = "tidemark-crowd";
 /// The header in which a request for receipts says how many milliseconds it will queue. It is refused
 /// as `busy` at once if the validator's queue is longer.
 pub const WAIT_HEADER: &str = "tidemark-wait";
+/// The header with which a binary request for receipts says that it means to cancel no earlier vote. If a lane
+/// holds another hash for one of its votes, the answer is the receipt of that hash.
+pub const KEEP_FIRST_HEADER: &str = "tidemark-keep-first";
 /// The header, and its value, that ask for a status without its peers and recent epochs.
 pub const PREFER_MINIMAL: (&str, &str) = ("prefer", "return=minimal");
 

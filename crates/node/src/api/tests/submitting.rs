@@ -410,6 +410,7 @@ async fn a_validator_whose_disk_hangs_refuses_in_time() {
         false,
         ValidatorSet::EMPTY,
         None,
+        false,
         None,
     );
     let both = async { tokio::join!(submit, api.handle.evidence()) };
@@ -426,7 +427,7 @@ async fn a_validator_that_is_stopping_is_not_busy() {
     let api = Fixture::start();
     api.handle.inbox.close();
     let votes = vec![api.submission(0)];
-    let answers = (api.handle).submit(votes, false, ValidatorSet::EMPTY, None, None);
+    let answers = (api.handle).submit(votes, false, ValidatorSet::EMPTY, None, false, None);
     let refusal = answers.await.remove(0).unwrap_err();
     assert_eq!(refusal.code, RefusalCode::Recovering);
 }

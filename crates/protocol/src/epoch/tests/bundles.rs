@@ -29,7 +29,7 @@ impl Scene {
     }
 
     /// The submissions of each parcel of our own lane.
-    fn packed(&mut self) -> Vec<Vec<Submission>> {
+    pub(super) fn packed(&mut self) -> Vec<Vec<Submission>> {
         let me = self.cx.me;
         let lane = &self.open().lanes[me];
         let parcels = (0..).map_while(|height| lane.at(Height(height)));
@@ -37,7 +37,7 @@ impl Scene {
     }
 
     /// Has our parcels certified, and returns the claim of each receipt or the code of each refusal.
-    fn answers(&mut self) -> Vec<Result<Claim, RefusalCode>> {
+    pub(super) fn answers(&mut self) -> Vec<Result<Claim, RefusalCode>> {
         for height in 0..self.packed().len() as u32 {
             self.ack(LIAR, height, true);
             self.ack(HONEST, height, true);

@@ -71,6 +71,7 @@ impl Scene {
             sole: true,
             crowd: ValidatorSet::EMPTY,
             wait_ms,
+            keeps_first: false,
         }
     }
 

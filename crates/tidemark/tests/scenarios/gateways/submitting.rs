@@ -1,12 +1,13 @@
 //! What a gateway lets its validator see of clients' submissions.
 
 use futures_util::future::join_all;
-use tidemark_client::Client;
+use tidemark_client::{Client, Failure};
 use tidemark_lab::mesh::Mesh;
 use tidemark_lab::workload::submitter_key;
 use tidemark_types::api::{BINARY, CompactReply, SubmitRequest};
 use tidemark_types::{
-    Epoch, Hash, ProjectId, Receipt, RefusalCode, Submission, SubmitterId, decode, encode,
+    Epoch, Hash, ProjectId, Receipt, RefusalCode, Submission, SubmitterId, ValidatorId, decode,
+    encode,
 };
 
 use super::{FIRST, gateway_metric, http, start, submitter, sum, until};
@@ -164,5 +165,23 @@ async fn a_gateway_learns_new_keys_and_leaves_replaced_ones_to_its_validator() {
     let stale = post(&http, &mesh, &bundle(&client, 0, epoch)).await;
     assert_eq!(stale, vec![Err(RefusalCode::BadSignature); 3]);
     assert_eq!((counted("forged").await, counted("doubtful").await), (0, 3));
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_has_lost_its_record_is_told_its_first_hash_through_a_gateway() {
+    let (mesh, _) = start("gateway-first-hash", 1, 1).await;
+    let (client, forgetful) = (mesh.client().unwrap(), mesh.client().unwrap());
+    let (epoch, first) = (next_epoch(&client).await, Hash([1; 32]));
+    let vote = async |client: &Client, hashes: &[_]| {
+        let voter = submitter(client, 0).preferring(ValidatorId(0));
+        let signed = voter.sign_all(epoch, hashes).into_iter().flatten();
+        voter.submit(&Vec::from_iter(signed)).await
+    };
+    let receipt = vote(&client, &[(ProjectId(0), first)]).await.remove(0);
+    let answers = vote(&forgetful, &[0, 1].map(|it| (ProjectId(it), Hash::ZERO))).await;
+    assert_eq!(receipt.unwrap().deadline(), epoch);
+    assert_eq!(answers[0], Err(Failure::SecondHash(first)));
+    assert_eq!(answers[1].as_ref().unwrap().claim().project, ProjectId(1));
     clear_away(mesh);
 }
