@@ -1,5 +1,5 @@
 //! Learns how far behind the validator and its uplink are, so that the gateway can hold back what a
-//! validator would: new handshakes, and replies other than receipts. The same polls report the
+//! validator would: new handshakes, and replies. The same polls report the
 //! gateway's own strain, and show whether the validator [answers at all](crate::contact).
 
 use std::net::IpAddr;
@@ -13,7 +13,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidemark_client::Server;
 use tidemark_http::{
-    BACKLOG_HEADER, Reporter, STRAIN_HEADER, STRAIN_POLL, Site, UPLINK_QUEUE_HEADER, Uplink,
+    BACKLOG_HEADER, GATEWAYS_HEADER, PEER_BYTES_HEADER, Reporter, STRAIN_HEADER, STRAIN_POLL, Site,
+    UPLINK_QUEUE_HEADER, Uplink,
 };
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::warn;
@@ -31,8 +32,10 @@ const DOUBTED_REPORTS: u32 = 300;
 /// validator does not close them to make room for strangers.
 pub fn heed(validator: &Server, contact: Arc<Contact>, reporter: Reporter, site: Site) -> Site {
     let site = site.named(reporter.name());
-    // What the validator sends shows only as a longer queue.
-    let (uplink, backlog_ms) = (Uplink::new(|| 0), Arc::<AtomicU64>::default());
+    let [backlog_ms, peer_bytes] = [(); 2].map(|()| Arc::<AtomicU64>::default());
+    let sent = peer_bytes.clone();
+    let uplink = Uplink::new(move || sent.load(Relaxed));
+    let shared = uplink.clone();
     let (server, reading, mut probe) = (validator.clone(), backlog_ms.clone(), uplink.probe());
     probe.observe(Duration::ZERO);
     tokio::spawn(async move {
@@ -51,6 +54,8 @@ pub fn heed(validator: &Server, contact: Arc<Contact>, reporter: Reporter, site:
                 }
                 Some(reply) = polls.next() => reply.map(|reply| {
                     note_belief(&reply, &mut doubted);
+                    peer_bytes.store(number(&reply, PEER_BYTES_HEADER).unwrap_or(0), Relaxed);
+                    shared.share_among(number(&reply, GATEWAYS_HEADER).unwrap_or(1));
                     readings(&reply)
                 }),
             };

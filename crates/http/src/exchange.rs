@@ -10,7 +10,6 @@ use std::time::SystemTime;
 
 use axum::body::{Body, Bytes};
 use axum::response::IntoResponse;
-use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
 use hyper::header::{CACHE_CONTROL, DATE, EXPECT, HeaderValue};
@@ -32,7 +31,7 @@ use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
 /// The memory that a header map takes for each entry of its capacity.
 const HEADER_BYTES: usize = 112;
 /// Responses are sent in pieces of this size. Each counts as progress, and takes a turn on the uplink.
-const PIECE_BYTES: usize = 16 << 10;
+pub(crate) const PIECE_BYTES: usize = 16 << 10;
 /// A reply to a `GET` that is no longer than this goes ahead of the long ones.
 const SHORT_REPLY_BYTES: u64 = 4 << 10;
 /// A piece that is smaller than its packet's headers, such as a heartbeat, does not wait for the uplink.
@@ -107,14 +106,17 @@ impl Exchange {
         }
         let recipe = response.extensions_mut().remove();
         let is_short = matches!(response.size_hint().exact(), Some(..=SHORT_REPLY_BYTES));
-        let kind = match is_post || is_short {
-            true => Kind::Answer,
-            false => Kind::Read,
+        let kind = match (is_submission, is_post || is_short) {
+            (true, _) => Kind::Receipt,
+            (false, true) => Kind::Answer,
+            (false, false) => Kind::Read,
         };
-        let uplink = site.uplink.as_ref().filter(|_| !is_submission);
+        // TCP paces a connection that carries many submitters' receipts.
+        let is_shared = is_submission && self.client.sharers.are_many();
+        let uplink = site.uplink_to(&self.client).filter(|_| !is_shared);
         let pacing = uplink.map(|it| (it.clone(), kind));
         let mut response = response.map(|body| ResponseBody::new(body, recipe, pacing, self));
-        if kind == Kind::Answer {
+        if kind != Kind::Read {
             // The head waits too, so that it shares the body's packet.
             poll_fn(|context| response.body_mut().poll_room(context)).await;
         }
@@ -249,7 +251,7 @@ pub(crate) struct ResponseBody {
 /// The uplink's room for a response's next piece.
 enum Room {
     Unasked,
-    Awaited(BoxFuture<'static, ()>),
+    Awaited(oneshot::Receiver<()>),
     Given,
 }
 
@@ -294,14 +296,12 @@ impl ResponseBody {
         let bytes = self.unsent.len().min(PIECE_BYTES);
         if let (Room::Unasked, Some((uplink, kind))) = (&self.room, &self.pacing)
             && bytes >= LEAST_PACED_BYTES
-            && !uplink.try_pass(*kind, bytes)
+            && let Some(wait) = uplink.ask(&self.exchange.client, *kind, bytes)
         {
-            let (uplink, kind, client) = (uplink.clone(), *kind, self.exchange.client.clone());
-            let wait = async move { uplink.pass(&client, kind, bytes).await };
-            self.room = Room::Awaited(Box::pin(wait));
+            self.room = Room::Awaited(wait);
         }
         if let Room::Awaited(wait) = &mut self.room {
-            ready!(wait.as_mut().poll(context));
+            _ = ready!(Pin::new(wait).poll(context));
         }
         self.room = Room::Given;
         Poll::Ready(())

@@ -12,8 +12,11 @@ use crate::timers::{LONGEST_BURST, LONGEST_DEBT, PACE_STEP, SHORT_QUEUE};
 
 /// Bytes a second. A server begins a little below 200 Mbit/s.
 const FIRST_RATE: f64 = 180e6 / 8.0;
-/// Round trips also grow when processors are full, which must not stop the replies.
-const LEAST_RATE: f64 = 80e6 / 8.0;
+/// Round trips also grow when processors are full, which must not stop the readers.
+pub(crate) const LEAST_RATE: f64 = 80e6 / 8.0;
+/// Nor may it slow receipts and outcomes below the 200 Mbit/s that validators should have, less the
+/// headers that we do not count.
+pub(crate) const RATED: f64 = 190e6 / 8.0;
 /// The rate rises by one of these factors at each step. It is gentle near the *ceiling*, which is the rate
 /// that last met a queue. What overshoots is sent again and again, so even the other is small.
 const GENTLE_RISE: f64 = 1.01;
@@ -24,6 +27,7 @@ const RISE_AFTER_A_PAUSE: f64 = 1.1;
 /// A token bucket that everything which is sent draws on, and the control of its rate.
 pub(crate) struct Pace {
     rate: f64,
+    least_rate: f64,
     /// How many bytes may be sent now.
     credit: f64,
     /// When the credit was brought up to date, and how much had been sent in all by then.
@@ -57,24 +61,25 @@ impl Step {
 }
 
 impl Pace {
-    pub fn new(now: Instant, sent: u64) -> Self {
+    pub fn new(now: Instant, least_rate: f64) -> Self {
         Self {
-            rate: FIRST_RATE,
+            rate: FIRST_RATE.max(least_rate),
+            least_rate,
             credit: FIRST_RATE * LONGEST_BURST.as_secs_f64(),
-            counted: (now, sent),
-            step: Step::new(now, sent, false),
+            counted: (now, 0),
+            step: Step::new(now, 0, false),
             ceiling: FIRST_RATE / 0.9,
             has_fallen: false,
         }
     }
 
-    /// How long so many bytes take.
-    pub fn time_for(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.rate)
+    /// How many bytes pass in this time, or in the longest that can be owed.
+    pub fn bytes_in(&self, time: Duration) -> f64 {
+        self.rate * time.min(LONGEST_DEBT).as_secs_f64()
     }
 
-    /// Whether more may be sent now, given all that has been `sent`, and the length of the queue.
-    pub fn has_room(&mut self, now: Instant, sent: u64, queue: Duration) -> bool {
+    /// How many more bytes may be sent now, given all that has been `sent`, and the length of the queue.
+    pub fn room(&mut self, now: Instant, sent: u64, queue: Duration) -> f64 {
         let (then, sent_before) = std::mem::replace(&mut self.counted, (now, sent));
         let earned = self.rate * (now - then).as_secs_f64() - (sent - sent_before) as f64;
         let [most, debt] = [LONGEST_BURST, LONGEST_DEBT].map(|it| self.rate * it.as_secs_f64());
@@ -83,18 +88,18 @@ impl Pace {
             self.end_step(now, sent, queue);
         }
         self.step.has_held_back |= self.credit <= 0.0;
-        self.credit > 0.0
+        self.credit
     }
 
     /// Records that so many bytes, which had asked for room, are about to be sent.
-    pub fn let_pass(&mut self, bytes: usize) {
-        self.step.paced_bytes += bytes as u64;
+    pub fn let_pass(&mut self, bytes: u64) {
+        self.step.paced_bytes += bytes;
     }
 
     fn end_step(&mut self, now: Instant, sent: u64, queue: Duration) {
         let step = std::mem::replace(&mut self.step, Step::new(now, sent, false));
         if now - step.began > 2 * PACE_STEP {
-            // Outcomes come too seldom to undo by steps a fall that busy processors caused.
+            // Batches come too seldom to undo by steps a fall that busy processors caused.
             self.rate = self
                 .rate
                 .max(FIRST_RATE.min(self.rate * RISE_AFTER_A_PAUSE));
@@ -112,7 +117,7 @@ impl Pace {
                 self.ceiling = self.rate;
             }
             let fall = 1.0 / (1.0 + 2.0 * queue.div_duration_f64(PACE_STEP));
-            self.rate = LEAST_RATE.max(self.rate * fall.clamp(0.6, 0.9));
+            self.rate = self.least_rate.max(self.rate * fall.clamp(0.6, 0.9));
             self.step.is_draining = true;
         } else if NEAR_THE_CEILING.contains(&(self.rate / self.ceiling)) {
             self.rate *= GENTLE_RISE;
@@ -142,7 +147,7 @@ mod tests {
     impl Link {
         fn new() -> Self {
             Self {
-                pace: Pace::new(Instant::now(), 0),
+                pace: Pace::new(Instant::now(), LEAST_RATE),
                 now: Instant::now(),
                 sent: 0,
                 queued: 0.0,
@@ -159,7 +164,7 @@ mod tests {
                 self.now += Duration::from_millis(1);
                 let before = self.sent;
                 self.sent += urgent_mbit * 125;
-                while self.pace.has_room(self.now, self.sent, self.reported) {
+                while self.pace.room(self.now, self.sent, self.reported) > 0.0 {
                     self.pace.let_pass(16_000);
                     (self.sent, read) = (self.sent + 16_000, read + 16_000);
                 }

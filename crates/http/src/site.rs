@@ -12,6 +12,7 @@ use tidemark_types::{Hash, PublicKey, SecretKey};
 use tokio::sync::watch;
 use tower_service::Service;
 
+use crate::clients::OpenConnection;
 use crate::reports::{Hearing, NAME_HEADER, STRAIN_HEADER};
 use crate::tls::{KeyProof, Vouching};
 use crate::uplink::Uplink;
@@ -21,6 +22,11 @@ use crate::{BatchReader, Strain, conventions};
 pub const BACKLOG_HEADER: &str = "tidemark-backlog-ms";
 /// The same for the queue in front of the uplink. A gateway paces its own clients by both.
 pub const UPLINK_QUEUE_HEADER: &str = "tidemark-uplink-queue-ms";
+/// The same for the bytes that the validator has sent to its peers, and for the number of its gateways. Those
+/// on its machine divide between them what the peers leave of the uplink.
+pub const PEER_BYTES_HEADER: &str = "tidemark-peer-bytes";
+/// See [`PEER_BYTES_HEADER`].
+pub const GATEWAYS_HEADER: &str = "tidemark-gateways";
 /// In a request for `/livez`: the public key of a gateway that wants a voucher.
 pub const GATEWAY_HEADER: &str = "tidemark-gateway";
 /// In the reply: that voucher in JSON, if the key is one of the validator's gateways'. It is `later` while
@@ -85,7 +91,7 @@ impl Site {
         Self { backlog, ..self }
     }
 
-    /// Holds back every reply but a receipt while this uplink has no room for it.
+    /// Holds replies back while this uplink has no room for them.
     #[must_use]
     pub fn sharing(self, uplink: Arc<Uplink>) -> Self {
         let uplink = Some(uplink);
@@ -155,6 +161,18 @@ impl Site {
         serde_json::to_string(&voucher).ok()?.try_into().ok()
     }
 
+    /// The uplink that replies to this client cross. Those to a gateway on our machine cross none. A proxy
+    /// there passes every byte on, so loopback is spared only if we have gateways.
+    pub(crate) fn uplink_to(&self, client: &OpenConnection) -> Option<&Arc<Uplink>> {
+        // Only the network of an IPv6 address is kept, which leaves nothing of `::1`.
+        let is_local = client.address.is_loopback() || client.address.is_unspecified();
+        (self.uplink.as_ref()).filter(|_| !is_local || self.gateways() == 0)
+    }
+
+    fn gateways(&self) -> usize {
+        (self.strain.as_ref()).map_or(0, |it| it.gateways.lock().heard.len())
+    }
+
     pub(crate) fn uplink_queue(&self) -> Duration {
         self.uplink.as_ref().map_or(Duration::ZERO, |it| it.queue())
     }
@@ -187,14 +205,41 @@ impl Site {
                 self.name.clone().map(|it| headers.insert(NAME_HEADER, it));
                 let [backlog, queue] =
                     [(self.backlog)(), self.uplink_queue()].map(|it| it.as_millis() as u64);
-                response
-                    .headers_mut()
-                    .insert(BACKLOG_HEADER, backlog.into());
-                response
-                    .headers_mut()
-                    .insert(UPLINK_QUEUE_HEADER, queue.into());
+                headers.insert(BACKLOG_HEADER, backlog.into());
+                headers.insert(UPLINK_QUEUE_HEADER, queue.into());
+                if let (Some(uplink), Some(_)) = (&self.uplink, headers.get(STRAIN_HEADER)) {
+                    headers.insert(PEER_BYTES_HEADER, uplink.peer_bytes().into());
+                    headers.insert(GATEWAYS_HEADER, self.gateways().into());
+                }
             }
             response
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::Account;
+
+    #[tokio::test]
+    async fn replies_to_loopback_cross_the_uplink_only_while_there_is_no_gateway() {
+        let strain = Arc::<Strain>::default();
+        let site = Site::from(Router::new()).noting(strain.clone());
+        let site = site.sharing(Uplink::new(|| 0));
+        let cross = || {
+            ["127.0.0.1", "::1", "10.0.0.1"].map(|it| {
+                let account = Account::stranger(it.parse::<IpAddr>().unwrap());
+                site.uplink_to(&account.client).is_some()
+            })
+        };
+        assert_eq!(cross(), [true; 3]);
+        let heard = (Instant::now(), Arc::downgrade(&strain) as _);
+        strain.gateways.lock().heard.insert(Hash::ZERO, heard);
+        assert_eq!(cross(), [false, false, true]);
     }
 }

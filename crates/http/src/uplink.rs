@@ -1,60 +1,118 @@
-//! Gives a validator's uplink one order: peers, receipts, handshakes, other answers, and last long reads.
+//! Gives a machine's uplink one order: peers, handshakes and pongs, then receipts, other answers, and last long reads.
 //!
 //! TCP does not pace thousands of connections that each send a first window, so they would fill the
-//! queue in front of the link, and delay every vote. Peers' messages, receipts and handshakes are sent at
-//! once. The rest waits here for what those leave of the [`Pace`].
+//! queue in front of the link, and delay every vote. Peers' messages, handshakes and pongs are sent at
+//! once. Replies wait here for what those leave of the [`Pace`]. See journal/uplink.md.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use crate::clients::OpenConnection;
-use crate::pace::Pace;
+use crate::egress_bytes;
+use crate::exchange::PIECE_BYTES;
+use crate::pace::{LEAST_RATE, Pace, RATED};
+use crate::rotation::{Queue, Rotation};
 use crate::timers::{PACE_POLL, PACE_STEP, QUEUE_MEMORY, ROUND_TRIP_MEMORY, SHORT_QUEUE};
-use crate::{Line, egress_bytes};
-
-/// How many replies of one kind watch for room, while the others queue behind them.
-const WATCHERS: u32 = 4;
-/// Each kind gets at least one part in so many of the rate, however much goes ahead of it.
-const LEAST_SHARE: u32 = 10;
 
 /// What a paced reply is. The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
+    /// The reply to a lone client's votes.
+    Receipt,
     /// Outcomes, and any short reply.
     Answer,
     /// A stream, or a long reply to a `GET`.
     Read,
 }
 
-/// One machine's way out.
+impl Kind {
+    const ALL: [Self; 3] = [Self::Receipt, Self::Answer, Self::Read];
+
+    /// The part of the rate that it gets, however much goes ahead of it.
+    fn least_share(self) -> f64 {
+        match self {
+            Self::Receipt | Self::Answer => 1.0 / 3.0,
+            Self::Read => 0.1,
+        }
+    }
+}
+
+/// One process's view of its machine's way out.
 pub struct Uplink {
     peer_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
-    pace: Mutex<Pace>,
+    traffic: Mutex<Traffic>,
     /// By how much the round trip of each link to a peer has grown, and when that was seen.
     growths: Mutex<HashMap<u64, (Duration, Instant)>>,
     queue_micros: AtomicU64,
     /// When there was last a queue.
     was_full: Mutex<Option<Instant>>,
-    /// For each kind, its queue, and how many are in it.
-    lines: [(Line, AtomicUsize); 2],
+}
+
+/// What has been sent, and what waits.
+struct Traffic {
+    /// How many processes on this machine serve clients. Each is taken to send as much as we do.
+    servers: u64,
+    /// The bytes to our clients and to the peers, when they were last counted.
+    counted: [u64; 2],
+    /// What the whole machine has sent.
+    sent: u64,
+    /// For receipts and answers, and for reads.
+    paces: [Pace; 2],
+    lines: [Line; 3],
+    is_releasing: bool,
+}
+
+/// A waiting reply's length, and what releases it.
+type Reply = (usize, oneshot::Sender<()>);
+
+/// The replies of one kind that wait. Addresses take turns, and so do their connections.
+#[derive(Default)]
+struct Line {
+    waiting: Rotation<IpAddr, Rotation<u64, VecDeque<Reply>>>,
+    /// How many bytes of its least share it has yet to be given.
+    owed: f64,
+}
+
+impl Traffic {
+    fn pace(&mut self, kind: Kind) -> &mut Pace {
+        &mut self.paces[usize::from(kind == Kind::Read)]
+    }
 }
 
 impl Uplink {
-    /// `peer_bytes` says how much this process has sent in all, other than to its clients.
+    /// `peer_bytes` says how much the machine's validator has sent to its peers.
     pub fn new(peer_bytes: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
+        let traffic = Traffic {
+            servers: 1,
+            counted: [egress_bytes(), peer_bytes()],
+            sent: 0,
+            paces: [RATED, LEAST_RATE].map(|least| Pace::new(Instant::now(), least)),
+            lines: Default::default(),
+            is_releasing: false,
+        };
         Arc::new(Self {
-            pace: Pace::new(Instant::now(), egress_bytes() + peer_bytes()).into(),
+            traffic: traffic.into(),
             peer_bytes: Box::new(peer_bytes),
             growths: Mutex::default(),
             queue_micros: AtomicU64::new(0),
             was_full: Mutex::default(),
-            lines: [(); 2].map(|()| (Line::new(WATCHERS), AtomicUsize::new(0))),
         })
+    }
+
+    /// Leaves this process only its share of the link, as one of so many gateways on the machine.
+    pub fn share_among(&self, gateways: u64) {
+        self.traffic.lock().servers = gateways.max(1);
+    }
+
+    pub(crate) fn peer_bytes(&self) -> u64 {
+        (self.peer_bytes)()
     }
 
     /// Something to tell of one connection's round trips.
@@ -88,54 +146,81 @@ impl Uplink {
         }
     }
 
-    /// Lets so many bytes pass if they need not wait. Answers come in bursts that are too short to find
-    /// a fast link's rate by, so they wait only on a link that has lately been full.
-    pub(crate) fn try_pass(&self, kind: Kind, bytes: usize) -> bool {
-        let was_full = || (self.was_full.lock()).is_some_and(|at| at.elapsed() < QUEUE_MEMORY);
-        (kind == Kind::Answer && !was_full())
-            || (self.waiting(kind) == 0 && self.take_room(kind, bytes))
+    /// Asks to send so many bytes. If they must wait, the result resolves once they may pass.
+    ///
+    /// Receipts and answers come in bursts that are too short to find a fast link's rate by, so they wait only
+    /// on a link that has lately been full.
+    pub(crate) fn ask(
+        self: &Arc<Self>,
+        client: &OpenConnection,
+        kind: Kind,
+        bytes: usize,
+    ) -> Option<oneshot::Receiver<()>> {
+        let was_full = (self.was_full.lock()).is_some_and(|at| at.elapsed() < QUEUE_MEMORY);
+        if kind != Kind::Read && !was_full {
+            return None;
+        }
+        let traffic = &mut *self.traffic.lock();
+        let is_first = (traffic.lines[..=kind as usize].iter()).all(|it| it.waiting.is_empty());
+        if is_first && self.room(traffic, kind) > 0.0 {
+            let servers = traffic.servers;
+            traffic.pace(kind).let_pass(servers * bytes as u64);
+            return None;
+        }
+        let (release, released) = oneshot::channel();
+        let of_address = traffic.lines[kind as usize].waiting.of(client.address);
+        of_address.of(client.id).push_back((bytes, release));
+        if !std::mem::replace(&mut traffic.is_releasing, true) {
+            tokio::spawn(self.clone().release_all());
+        }
+        Some(released)
     }
 
-    /// Waits until so many bytes may pass. Addresses and connections take turns.
-    pub(crate) async fn pass(&self, client: &OpenConnection, kind: Kind, bytes: usize) {
-        let (line, waiting) = &self.lines[kind as usize];
-        let _counted = Counted::among(waiting);
-        let _turn = line.turn(client, 1).await;
-        let latest = Instant::now() + self.pace.lock().time_for(bytes) * WATCHERS * LEAST_SHARE;
-        while !self.take_room(kind, bytes) && Instant::now() < latest {
+    /// Releases the waiting replies as the link has room for them, until there are none.
+    async fn release_all(self: Arc<Self>) {
+        let mut last = Instant::now();
+        loop {
             sleep(PACE_POLL).await;
+            let passed = std::mem::replace(&mut last, Instant::now()).elapsed();
+            let traffic = &mut *self.traffic.lock();
+            // What is released is counted as sent only once it has been written.
+            let mut released = 0.0;
+            for kind in Kind::ALL {
+                if traffic.lines[kind as usize].waiting.is_empty() {
+                    continue;
+                }
+                let room = self.room(traffic, kind);
+                let share = kind.least_share() * traffic.pace(kind).bytes_in(passed);
+                let (servers, line) = (traffic.servers, &mut traffic.lines[kind as usize]);
+                let mut bytes = 0.0;
+                line.owed += share;
+                while bytes < line.owed.max(room - released)
+                    && let Some((length, release)) = line.waiting.pop()
+                {
+                    if release.send(()).is_ok() {
+                        bytes += (servers * length as u64) as f64;
+                    }
+                }
+                // It may be ahead by what the last reply overshot, and no more.
+                line.owed = (line.owed - bytes).max(-(PIECE_BYTES as f64)).min(0.0);
+                released += bytes;
+                traffic.pace(kind).let_pass(bytes as u64);
+            }
+            if traffic.lines.iter().all(|it| it.waiting.is_empty()) {
+                traffic.is_releasing = false;
+                return;
+            }
         }
     }
 
-    fn waiting(&self, kind: Kind) -> usize {
-        self.lines[kind as usize].1.load(Relaxed)
-    }
-
-    fn take_room(&self, kind: Kind, bytes: usize) -> bool {
-        let mut pace = self.pace.lock();
-        let sent = egress_bytes() + (self.peer_bytes)();
-        let may_pass = pace.has_room(Instant::now(), sent, self.queue())
-            && (kind == Kind::Answer || self.waiting(Kind::Answer) == 0);
-        if may_pass {
-            pace.let_pass(bytes);
-        }
-        may_pass
-    }
-}
-
-/// One of a count, until it is dropped.
-struct Counted<'a>(&'a AtomicUsize);
-
-impl<'a> Counted<'a> {
-    fn among(count: &'a AtomicUsize) -> Self {
-        count.fetch_add(1, Relaxed);
-        Self(count)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+    /// How many bytes the machine may send now.
+    fn room(&self, traffic: &mut Traffic, kind: Kind) -> f64 {
+        let now = [egress_bytes(), self.peer_bytes()];
+        let before = std::mem::replace(&mut traffic.counted, now);
+        // A gateway sees the peers' count begin again when its validator restarts.
+        traffic.sent += traffic.servers * (now[0] - before[0]) + now[1].saturating_sub(before[1]);
+        let sent = traffic.sent;
+        traffic.pace(kind).room(Instant::now(), sent, self.queue())
     }
 }
 
@@ -169,7 +254,8 @@ impl Drop for Probe {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::future::join_all;
+    use futures_util::future::{OptionFuture, join_all};
+    use tokio::task::unconstrained;
     use tokio::time::advance;
 
     use super::*;
@@ -207,10 +293,11 @@ mod tests {
         let all = move || count.load(Relaxed) + (start.elapsed().as_secs_f64() * peers_rate) as u64;
         let (uplink, order) = (Uplink::new(all), Mutex::new(Vec::new()));
         sent.store(1 << 20, Relaxed);
+        *uplink.was_full.lock() = Some(start);
         let send = async |host: u8| {
             let kind = [Kind::Read, Kind::Answer][usize::from(host / 100)];
             let client = Account::stranger([10, 0, 0, host].into()).client;
-            uplink.pass(&client, kind, 16_000).await;
+            OptionFuture::from(uplink.ask(&client, kind, 16_000)).await;
             sent.fetch_add(16_000, Relaxed);
             order.lock().push(kind);
         };
@@ -222,14 +309,18 @@ mod tests {
     async fn answers_wait_only_on_a_link_that_has_lately_been_full() {
         let start = Instant::now();
         let uplink = Uplink::new(move || start.elapsed().as_nanos() as u64);
-        let mut probe = uplink.probe();
+        let (mut probe, client) = (
+            uplink.probe(),
+            Account::stranger([10, 0, 0, 1].into()).client,
+        );
+        let passes = |kind| uplink.ask(&client, kind, 1000).is_none();
         advance(PACE_STEP).await;
         probe.observe(ms(10));
-        assert!(uplink.try_pass(Kind::Answer, 1000) && !uplink.try_pass(Kind::Read, 1000));
+        assert_eq!(Kind::ALL.map(passes), [true, true, false]);
         probe.observe(ms(50));
-        assert!(!uplink.try_pass(Kind::Answer, 1000));
+        assert_eq!(Kind::ALL.map(passes), [false; 3]);
         advance(QUEUE_MEMORY).await;
-        assert!(uplink.try_pass(Kind::Answer, 1000));
+        assert_eq!(Kind::ALL.map(passes), [true, true, false]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -237,6 +328,57 @@ mod tests {
         let (order, _) = order_beside(0.0).await;
         let last_answer = order.iter().rposition(|it| *it == Kind::Answer);
         assert!(last_answer < Some(130), "{last_answer:?}");
+    }
+
+    /// Queues these replies of 2 kB, each from a connection at its host, on a full link. Returns their indexes in
+    /// the order in which they pass, and the time that takes.
+    async fn release(gateways: u64, replies: &[(Kind, &Account)]) -> (Vec<usize>, Duration) {
+        let sent = Arc::new(AtomicU64::new(0));
+        let (count, start) = (sent.clone(), Instant::now());
+        let (uplink, order) = (
+            Uplink::new(move || count.load(Relaxed)),
+            Mutex::new(Vec::new()),
+        );
+        uplink.share_among(gateways);
+        *uplink.was_full.lock() = Some(start);
+        sent.store(400_000, Relaxed);
+        let send = async |(index, (kind, account)): (usize, &(Kind, &Account))| {
+            OptionFuture::from(uplink.ask(&account.client, *kind, 2000)).await;
+            sent.fetch_add(2000 * gateways, Relaxed);
+            order.lock().push(index);
+        };
+        // Each has a task's whole budget, as a connection does.
+        unconstrained(join_all(replies.iter().enumerate().map(send))).await;
+        (order.into_inner(), start.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn receipts_get_twice_the_share_of_answers_that_came_first_and_the_link_stays_full() {
+        let client = Account::stranger([10, 0, 0, 1].into());
+        let replies = [
+            [(Kind::Answer, &client); 6000],
+            [(Kind::Receipt, &client); 6000],
+        ];
+        let (order, time) = release(1, replies.as_flattened()).await;
+        let last_receipt = order.iter().rposition(|it| *it >= 6000).unwrap();
+        assert!((8500..9500).contains(&last_receipt), "{last_receipt}");
+        // At 200 Mbit/s they would take 960 ms.
+        assert!((ms(960)..ms(1040)).contains(&time), "{time:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_of_two_gateways_takes_half_of_the_link() {
+        let client = Account::stranger([10, 0, 0, 1].into());
+        let (_, time) = release(2, &[(Kind::Answer, &client); 6000]).await;
+        assert!((ms(960)..ms(1040)).contains(&time), "{time:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_with_many_replies_delays_another_by_one() {
+        let [greedy, quiet] = [1, 2].map(|host| Account::stranger([10, 0, 0, host].into()));
+        let mut replies = vec![(Kind::Answer, &greedy); 1000];
+        replies.push((Kind::Answer, &quiet));
+        assert_eq!(release(1, &replies).await.0[..3], [0, 1000, 1]);
     }
 
     #[tokio::test(start_paused = true)]

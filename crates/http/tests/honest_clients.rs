@@ -200,7 +200,7 @@ async fn and_neither_reconnects_while_there_is_room() {
 }
 
 #[tokio::test]
-async fn a_full_uplink_holds_back_readers_and_outcomes_but_no_receipt() {
+async fn a_full_uplink_holds_back_every_kind_of_reply() {
     let looks = Arc::new(AtomicU64::new(0));
     let count = looks.clone();
     // The peers are always found to have taken another gigabyte.
@@ -217,14 +217,14 @@ async fn a_full_uplink_holds_back_readers_and_outcomes_but_no_receipt() {
     tokio::spawn(serve(listener, site, ServerLimits::default(), drop, never));
 
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    for (request, waits) in [
-        (client.get(format!("{url}/batches/1")), true),
-        (client.post(format!("{url}/outcomes")), true),
-        (client.post(format!("{url}/submissions")), false),
-        (client.post(format!("{url}/submission")), false),
+    for request in [
+        client.get(format!("{url}/batches/1")),
+        client.post(format!("{url}/outcomes")),
+        client.post(format!("{url}/submissions")),
+        client.post(format!("{url}/submission")),
     ] {
         let before = looks.load(Relaxed);
         let reply = request.send().await.unwrap().bytes().await.unwrap();
-        assert_eq!((reply.len(), looks.load(Relaxed) > before), (40_000, waits));
+        assert_eq!((reply.len(), looks.load(Relaxed) > before), (40_000, true));
     }
 }
