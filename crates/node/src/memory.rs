@@ -26,6 +26,14 @@ pub fn keep_freed_pages() {
     }
 }
 
+/// Has the threads that start from now on keep their pages as long, each in its own arena. This is for a
+/// gateway, whose whole work is clients that come in waves.
+pub fn keep_all_freed_pages() {
+    if let Err(error) = b"arenas.dirty_decay_ms\0".name().write(DECAY_MS) {
+        warn!(%error, "the allocator will not keep freed pages, which costs processor time");
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
