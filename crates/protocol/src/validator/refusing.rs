@@ -14,6 +14,8 @@ pub(super) struct Refusing {
     latest: BTreeMap<ValidatorId, SignedRefusal>,
     /// When we began to serve.
     serves_since: Option<u64>,
+    /// When we last signed together with so many that, with the liars', a client might be shown a majority.
+    signed_with_many_at: Option<u64>,
 }
 
 impl Refusing {
@@ -28,7 +30,18 @@ impl Refusing {
             let ours = SignedRefusal::new(&cx.genesis, cx.me, &cx.key, cx.unix_ms);
             self.latest.insert(cx.me, ours);
             cx.broadcast(Message::Refusing(ours.at_ms, ours.signature));
+            if 2 * (self.recent(cx).len() + cx.committee().faults()) > cx.committee().size() {
+                self.signed_with_many_at = Some(cx.unix_ms);
+            }
         }
+    }
+
+    /// Whether clients may wait out the present epoch on our word, although the outage is over. We must then not
+    /// say that we took its last votes.
+    pub fn binds_us(&self, cx: &Context) -> bool {
+        let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
+        (self.signed_with_many_at)
+            .is_some_and(|at| at.abs_diff(cutoff_ms) <= SignedRefusal::BINDS_MS)
     }
 
     /// A forgery is not kept, since it would spoil the whole list for our clients.

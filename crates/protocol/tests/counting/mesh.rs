@@ -13,7 +13,7 @@ use tidemark_protocol::{
 };
 use tidemark_types::{
     Cause, Charter, Claim, Epoch, FinalBatch, Genesis, Hash, Limits, Listing, Member, News,
-    ProjectId, SecretKey, SubmitterId, ValidatorId, meter,
+    ProjectId, PublicKey, SecretKey, SubmitterId, ValidatorId, meter,
 };
 
 const TICK_MS: u64 = 10;
@@ -70,6 +70,11 @@ impl Disk for Data {
 
 impl Mesh {
     pub fn new(size: u8, epoch_ms: u32) -> Self {
+        Self::with_bystanders(size, epoch_ms, &[])
+    }
+
+    /// The same, with these further submitters, which never vote.
+    pub fn with_bystanders(size: u8, epoch_ms: u32, bystanders: &[PublicKey]) -> Self {
         meter::remember_valid_signatures();
         let key = |seed| SecretKey::from_seed([seed; 32]);
         let mut keys = Vec::from_iter((0..size).map(key));
@@ -87,7 +92,9 @@ impl Mesh {
             validators: keys.iter().enumerate().map(member).collect(),
             coin: coin.public,
             projects: 1,
-            submitters: submitters.iter().map(SecretKey::public).collect(),
+            submitters: (submitters.iter().map(SecretKey::public))
+                .chain(bystanders.iter().copied())
+                .collect(),
             described: Vec::new(),
             assignments: Vec::new(),
             registrar: None,

@@ -1,15 +1,32 @@
 //! Who signs that it can give no receipts, and what a client makes of the list.
 
+use std::sync::LazyLock;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_protocol::Message;
-use tidemark_types::api::{CompactReply, SignedRefusal};
-use tidemark_types::{ValidatorSet, encode};
+use tidemark_types::api::{CompactReply, LARGE_CROWD, SignedRefusal};
+use tidemark_types::{Cause, Hash, PublicKey, SecretKey, ValidatorSet, encode};
 
 use crate::mesh::Mesh;
 use crate::outages::EPOCH_MS;
 
 const FIRST_FOUR: ValidatorSet = ValidatorSet(0b1111);
+
+/// Validators with a large crowd's keys.
+fn crowded(size: u8) -> Mesh {
+    static KEYS: LazyLock<Vec<PublicKey>> = LazyLock::new(|| {
+        let key = |number| SecretKey::from_seed(Hash::tagged("bystander", &number).0).public();
+        (0..LARGE_CROWD).map(key).collect()
+    });
+    Mesh::with_bystanders(size, EPOCH_MS, &KEYS)
+}
+
+/// Cuts off the validators from `first` on.
+fn split(mesh: &mut Mesh, first: usize) {
+    let passes = move |(from, to)| (from < first) == (to < first);
+    mesh.network = Box::new(move |now, ends, _| passes(ends).then_some(now));
+}
 
 /// The validators whose fresh refusals this one would show a client.
 fn shown_by(mesh: &Mesh, host: usize) -> ValidatorSet {
@@ -19,17 +36,16 @@ fn shown_by(mesh: &Mesh, host: usize) -> ValidatorSet {
 
 /// Seven validators, of which those from `first` on have been cut off since the middle of epoch 1, for 2.4 s.
 fn split_at(first: usize) -> Mesh {
-    let mut mesh = Mesh::new(7, EPOCH_MS);
+    let mut mesh = crowded(7);
     mesh.run_to(1, 50);
-    let passes = move |(from, to)| (from < first) == (to < first);
-    mesh.network = Box::new(move |now, ends, _| passes(ends).then_some(now));
+    split(&mut mesh, first);
     mesh.run_to(1, 70);
     mesh
 }
 
 #[test]
 fn nobody_signs_in_a_healthy_mesh_even_while_it_starts() {
-    let mut mesh = Mesh::new(7, EPOCH_MS);
+    let mut mesh = crowded(7);
     mesh.network = Box::new(|now, (from, to), message| {
         assert!(!matches!(message, Message::Refusing(..)));
         Some(now + 20 * (from + to) as u64)
@@ -62,6 +78,33 @@ fn all_in_touch_sign_from_the_loss_of_the_quorum_until_an_epoch_is_open_again() 
     mesh.network = Box::new(|now, _, _| Some(now));
     mesh.run_to(7, 60);
     assert!((0..7).all(|host| mesh.status(host).refusals.is_empty()));
+}
+
+#[test]
+fn an_epoch_is_stopped_if_liars_could_show_its_last_clients_an_outage_that_is_over() {
+    let cause = |mut mesh: Mesh, first, until| {
+        mesh.run_to(1, 5);
+        split(&mut mesh, first);
+        mesh.run_to(1, until);
+        split(&mut mesh, 0);
+        mesh.run_to(3, 0);
+        mesh.outcome(1).0
+    };
+    assert_eq!(cause(crowded(7), 4, 55), Some(Cause::Stopped));
+    assert_eq!(cause(crowded(7), 4, 35), Some(Cause::Strained));
+    assert_eq!(cause(Mesh::new(7, EPOCH_MS), 4, 55), Some(Cause::Strained));
+
+    // A bare quorum is not stopped by one link's lapse.
+    let mut bare = crowded(10);
+    bare.run_to(0, 50);
+    bare.stop(7..10);
+    bare.run_to(1, 30);
+    bare.network = Box::new(|now, ends, _| (ends != (1, 0)).then_some(now));
+    bare.run_to(1, 55);
+    assert!(!shown_by(&bare, 0).is_empty());
+    split(&mut bare, 0);
+    bare.run_to(3, 0);
+    assert_eq!(bare.outcome(1).0, Some(Cause::Strained));
 }
 
 #[test]

@@ -61,6 +61,9 @@ pub const KEEP_FIRST_HEADER: &str = "tidemark-keep-first";
 /// The header, and its value, that ask for a status without its peers and recent epochs.
 pub const PREFER_MINIMAL: (&str, &str) = ("prefer", "return=minimal");
 
+/// From this many voters, handshakes are what fills validators. See journal/one-rule.md.
+pub const LARGE_CROWD: u32 = 50_000;
+
 /// How long a request will queue if it has no [`WAIT_HEADER`].
 pub const DEFAULT_WAIT_MS: u64 = 2400;
 

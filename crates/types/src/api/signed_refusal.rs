@@ -30,6 +30,10 @@ encodable! {
 }
 
 impl SignedRefusal {
+    /// A client may rely on one for a vote only if it was signed this close to that vote's cutoff. Liars can then
+    /// choose among their clients' votes, so its signers see to it that the epoch is [stopped](crate::Cause::Stopped).
+    pub const BINDS_MS: u64 = 6500;
+
     /// That of the member who has this key.
     pub fn new(era: &Membership, validator: ValidatorId, key: &SecretKey, at_ms: u64) -> Self {
         Self {

@@ -34,6 +34,10 @@ async fn start_with(name: &str, epochs: u64, gateways: usize, tls: bool) -> (Mes
         await_outcomes: true,
         ..Scenario::calm(name, epochs).spec
     };
+    start_as(name, spec, gateways, tls).await
+}
+
+async fn start_as(name: &str, spec: Spec, gateways: usize, tls: bool) -> (Mesh, Trace) {
     let folder = fresh_folder(name);
     let start_ms = || Mesh::genesis_ms(&spec, Epoch(1));
     let network = Network::found(&folder, &spec, DEFAULT_SEED, start_ms).unwrap();

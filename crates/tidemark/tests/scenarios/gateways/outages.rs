@@ -7,16 +7,18 @@ use reqwest::StatusCode;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tidemark_lab::mesh::{Mesh, Node};
+use tidemark_lab::workload::Spec;
 use tidemark_types::api::{
-    BINARY, CompactReply, PREFER_SIGNED_REFUSALS, Problem, SignedRefusal, SubmitRequest,
+    BINARY, CompactReply, LARGE_CROWD, PREFER_SIGNED_REFUSALS, Problem, SignedRefusal,
+    SubmitRequest,
 };
 use tidemark_types::{RefusalCode, ValidatorId, ValidatorSet, decode, encode};
 use tokio::time::sleep;
 
 use super::faults::assert_all_are_served;
 use super::submitting::{bundle, next_epoch};
-use super::{FIRST, PATIENCE, both_doors, http, start, until};
-use crate::harness::clear_away;
+use super::{FIRST, PATIENCE, both_doors, http, start, start_as, until};
+use crate::harness::{Scenario, clear_away};
 
 /// Signals the first validator, and not its gateways.
 fn signal(mesh: &Mesh, signal: Signal) {
@@ -115,7 +117,13 @@ async fn a_stream_of_the_next_batch_is_never_refused_as_not_final_while_the_vali
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_refusal_in_an_outage_brings_the_peers_signed_ones_by_both_doors_if_they_are_asked_for() {
-    let (mesh, _) = start("gateway-signed-refusals", 1, 1).await;
+    let name = "gateway-signed-refusals";
+    let spec = Spec {
+        validators: 4,
+        submitters: LARGE_CROWD,
+        ..Scenario::calm(name, 1).spec
+    };
+    let (mesh, _) = start_as(name, spec, 1, false).await;
     let (client, http) = (mesh.client().unwrap(), http());
     next_epoch(&client).await;
     for frozen in [2, 3].map(Node::Validator) {
