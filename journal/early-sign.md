@@ -47,4 +47,6 @@ The answer to a ping is no reply, so it never waits for [room on the uplink](upl
 
 ## Who pays
 
-Only a request whose progress failover watches has a ping. `connection/stages_tests.rs` shows that others have none.
+Only the vote of a large crowd's member has a ping. `connection/sign_tests.rs` shows that other requests have none.
+
+We also reported when TCP's call was accepted, and could call without a vote. Failover had no use for either, since a frozen validator accepts calls too. They are in the commit "Report how far a request for receipts has come".

@@ -23,7 +23,7 @@ With nine down that is one call, and it goes to a dead machine, where it costs t
 
 ## How it works
 
-A validator that refuses every client signs the time with each heartbeat, and sends that to its peers, who check it. It goes on signing after the quorum is back, until an epoch is open,
+In a network with 50,000 keys or more, a validator that refuses every client signs the time with each heartbeat, and sends that to its peers, who check it. It goes on signing after the quorum is back, until an epoch is open,
 since its `recovering` of those seconds would send the crowd away just when it can least afford handshakes. Gateways ask for the list with every request, and pass on the last that they got.
 
 | case | what happens |
@@ -41,10 +41,17 @@ We also thought of a route of its own for the list, which would have left the re
 ## What it costs
 
 *Computed,* for 16 signers: the list takes 1,172 bytes, so a refusal of three votes still fits one packet. The client checks 16 signatures in one batch, one fewer than for a receipt.
-A validator checks about 60 a second. A mesh that has its quorum signs and sends nothing.
+A validator checks about 60 a second. A mesh that has its quorum, or has fewer keys, signs and sends nothing.
 
 **One kind of vote counted before, and may now be late.** A vote that made the rounds was on standby at an honest validator, which packed it if the quorum returned even at the last moment.
-Now a client whose own validator lies may hear of the return only 2 s after it. That matters only if the outage ends in the epoch's last seconds, and such an epoch is stopped, so it publishes no result that is not proved.
+Now a client whose own validator lies may hear of the return too late, if that comes in the epoch's last 6.5 s: it asks for the last time up to 4.5 s before the cutoff, and a signature is good for 2 s.
 The only cure is to call f + 1 live validators, which is the storm.
 
-`protocol/tests/counting/signed_refusals.rs` shows who signs, and `tidemark/tests/scenarios/gateways/outages.rs` that the list comes by both doors.
+*Wrong guess:* that such an epoch is stopped anyway. That holds only if the outage lasts into the last call, 3.5 s before the cutoff. Eight liars and one crash could make an outage, end it just before that, and then choose among a third of the
+votes of an epoch that was merely strained. So a signature binds: whoever signs within 6.5 s of a cutoff does not say that it took that epoch's last votes. Either nine honest validators have not signed, and the client's further calls find one,
+or too few took votes, and the epoch is stopped. The price is that an outage which ends 3.5 to 6.5 s before a cutoff now withholds nearly all results, and not only the close ones. That is why small networks do not sign.
+
+It binds only if the signer heard so many others sign that liars could make them a majority, which is 5 of 25. With eight frozen, one or two survivors often lose their quorum for a moment, and that must not stop an epoch.
+What is left is nine or more honest validators that each hear fewer than four other signers, and that the liars all reach.
+
+`protocol/tests/counting/signed_refusals.rs` shows who signs, `client/tests/hostile/signed_refusals.rs` what a client believes, and `tidemark/tests/scenarios/gateways/outages.rs` that the list comes by both doors.

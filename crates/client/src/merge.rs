@@ -21,7 +21,7 @@ use tidemark_types::{
 use tokio::time::Instant;
 
 use crate::clock::Moment;
-use crate::connection::{Stages, Watchers};
+use crate::connection::{Watcher, Watchers};
 use crate::failover::Ask;
 use crate::gather::{Carrier, Gatherer};
 use crate::timers::{LONGEST_HOLD, PROMPT};
@@ -110,7 +110,7 @@ impl Client {
     }
 
     /// Sends one validator as many submissions as fit in a request. The result is `None` if it is
-    /// down, or its reply makes no sense. With `stages` it asks for an early sign, which costs a packet.
+    /// down, or its reply makes no sense. With a `watcher` it asks for an early sign, which costs a packet.
     /// Dropping the future cancels the request, and any call that no other request awaits.
     pub(crate) fn send(
         &self,
@@ -118,7 +118,7 @@ impl Client {
         ask: Ask,
         request: SubmitRequest,
         is_repeat: bool,
-        stages: Option<Stages>,
+        watcher: Option<Watcher>,
     ) -> BoxFuture<'static, Option<Said>> {
         let (validator, wait) = (ask.validator, ask.wait);
         let (server, keeps_first) = (
@@ -126,7 +126,7 @@ impl Client {
             self.keeps_first(&request.submissions),
         );
         let Some(shared) = self.merger.as_ref().filter(|_| request.sole) else {
-            let watchers = Watchers(Vec::from_iter(stages));
+            let watchers = Watchers(Vec::from_iter(watcher));
             return Box::pin(post(
                 server.clone(),
                 request,
@@ -151,7 +151,7 @@ impl Client {
         let Merger {
             queues, unanswered, ..
         } = &mut *merger;
-        queues.send(kind, (submissions, wait, stages), || {
+        queues.send(kind, (submissions, wait, watcher), || {
             let cutoff_ms = self
                 .genesis()
                 .cutoff_ms(kind.epochs.0.unwrap_or(now).clamp(now, now.next()));
@@ -207,8 +207,8 @@ impl SubmissionCarrier {
 }
 
 impl Carrier for SubmissionCarrier {
-    /// Whole bundles, how long they may queue, and who follows their progress.
-    type Part = (Vec<Submission>, Duration, Option<Stages>);
+    /// Whole bundles, how long they may queue, and who awaits an early sign.
+    type Part = (Vec<Submission>, Duration, Option<Watcher>);
     type Answer = Said;
 
     const ROOM: usize = MAX_SUBMISSIONS;

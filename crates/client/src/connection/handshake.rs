@@ -1,14 +1,12 @@
 //! Opens an HTTP/2 connection.
 
-use std::future::{Ready, ready};
 use std::net::IpAddr;
-use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use h2::PingPong;
 use h2::client::{Builder, SendRequest};
 use hyper::Uri;
-use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_rustls::MaybeHttpsStream;
 use hyper_util::rt::TokioIo;
 use tidemark_types::PublicKey;
 use tower_service::Service;
@@ -36,27 +34,22 @@ pub(super) struct Remote {
 }
 
 /// Opens a connection, which works for as long as the returned future runs. The server may prove
-/// `key` in place of a certificate. `on_accepted` runs between TCP's handshake and that of TLS.
+/// `key` in place of a certificate.
 pub(super) async fn handshake(
     uri: Uri,
     key: Option<PublicKey>,
-    on_accepted: &(dyn Fn() + Sync),
 ) -> Result<
     (
         SendRequest<Bytes>,
         PingPong,
         Remote,
-        impl Future<Output: Send> + Send + use<>,
+        impl Future<Output: Send> + Send,
     ),
     SendError,
 > {
     // An address may take a call, and then fail or hang in TLS.
     let mut failure = UnlessDone(Some(|| try_elsewhere(&uri)));
-    let mut route = Route::usual();
-    let socket = Accepted(Some(route.call(uri.clone()).await?));
-    on_accepted();
-    let mut tls = HttpsConnector::from((socket, route.expecting(key)));
-    let stream = tls.call(uri.clone()).await?;
+    let stream = Route::usual().expecting(key).call(uri.clone()).await?;
     failure.0.take();
     let is_direct = match &stream {
         MaybeHttpsStream::Http(_) => true,
@@ -77,23 +70,6 @@ pub(super) async fn handshake(
         .await?;
     let pings = connection.ping_pong().expect("this is the first call");
     Ok((sender, pings, Remote { address, is_direct }, connection))
-}
-
-/// A connector that gives the one socket which it holds.
-struct Accepted<S>(Option<S>);
-
-impl<S> Service<Uri> for Accepted<S> {
-    type Response = S;
-    type Error = &'static str;
-    type Future = Ready<Result<S, Self::Error>>;
-
-    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Self::Error>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, _: Uri) -> Self::Future {
-        ready(self.0.take().ok_or("its socket has been taken"))
-    }
 }
 
 /// Runs its function when it is dropped, so that a wait which is cancelled counts as failed too.

@@ -201,7 +201,7 @@ impl Pulse {
 
 /// Whether a server answers a ping on a new connection.
 async fn answers_afresh((uri, key): Target<'_>) -> bool {
-    let Ok((_sender, mut pings, _, connection)) = handshake(uri.clone(), key, &|| {}).await else {
+    let Ok((_sender, mut pings, _, connection)) = handshake(uri.clone(), key).await else {
         return false;
     };
     tokio::select! {

@@ -77,25 +77,22 @@ impl Route {
         Self { proxies, tls }
     }
 
-    /// The settings for HTTP/2, which also accept a server that proves this key.
-    pub(super) fn expecting(&self, key: Option<PublicKey>) -> ClientConfig {
-        match key {
-            Some(key) => known_key::expecting(key, self.tls.chains.clone()),
-            None => self.asking_for("h2"),
-        }
+    /// A connector for HTTP/2, which also accepts a server that proves this key.
+    pub(super) fn expecting(&self, key: Option<PublicKey>) -> HttpsConnector<Self> {
+        let Some(key) = key else {
+            return self.connector("h2");
+        };
+        let tls = known_key::expecting(key, self.tls.chains.clone());
+        (self.clone(), tls).into()
     }
 
     pub(super) fn connector(&self, protocol: &str) -> HttpsConnector<Self> {
-        (self.clone(), self.asking_for(protocol)).into()
-    }
-
-    fn asking_for(&self, protocol: &str) -> ClientConfig {
         let mut tls = ClientConfig::clone(&self.tls.config);
         tls.alpn_protocols = vec![protocol.into()];
         if !trust::RESUMES.load(Relaxed) {
             tls.resumption = Resumption::disabled();
         }
-        tls
+        (self.clone(), tls).into()
     }
 
     async fn open(self, server: Uri) -> Result<Stream, SendError> {

@@ -91,10 +91,6 @@ fn route(proxy: &str, no_proxy: &str, trusted: &[CertificateDer]) -> Route {
     }
 }
 
-fn expecting(route: &Route, key: Option<&SecretKey>) -> hyper_rustls::HttpsConnector<Route> {
-    (route.clone(), route.expecting(key.map(SecretKey::public))).into()
-}
-
 async fn call(route: &Route, url: &str, protocol: &str) -> Result<(), String> {
     let outcome = route.connector(protocol).call(url.parse().unwrap()).await;
     outcome.map(drop).map_err(|it| in_plain_words(&*it))
@@ -368,7 +364,7 @@ async fn a_validator_proves_its_own_key_or_shows_a_trusted_certificate_and_nothi
         (key_server(&ours, &ours).await, None, false),
     ] {
         let url = format!("https://localhost:{port}").parse().unwrap();
-        let mut connector = expecting(&route, expected);
+        let mut connector = route.expecting(expected.map(SecretKey::public));
         assert_eq!(connector.call(url).await.is_ok(), is_accepted);
     }
 }
@@ -405,7 +401,7 @@ async fn a_gateway_is_taken_for_its_validator_only_with_that_ones_unexpired_vouc
     ] {
         let port = server_showing(tidemark_types::encode(&shown), held).await;
         let url = format!("https://localhost:{port}").parse().unwrap();
-        let mut connector = expecting(&route("", "", &[]), Some(&ours));
+        let mut connector = route("", "", &[]).expecting(Some(ours.public()));
         assert_eq!(connector.call(url).await.is_ok(), is_accepted, "{shown:?}");
     }
 }
@@ -473,4 +469,20 @@ async fn the_handshake_ends_in_the_same_write_as_a_short_first_request_and_holds
     assert_eq!(writes_for_a_first_request(&TLS13, 400).await, 2);
     assert!(writes_for_a_first_request(&TLS13, 50_000).await > 2);
     assert!(writes_for_a_first_request(&TLS12, 400).await > 2);
+}
+
+#[tokio::test]
+async fn a_handshake_is_a_sign_and_the_validators_own_key_makes_a_connection_direct() {
+    let key = SecretKey::from_seed([1; 32]);
+    let url = format!("https://localhost:{}/", key_server(&key, &key).await);
+    let (connection, watcher) = (super::Connection::new(), super::Watcher::default());
+    connection.key.set(key.public()).unwrap();
+    assert!(!connection.is_direct());
+    let request = hyper::Request::get(url).extension(super::Watchers(vec![watcher.clone()]));
+    let request = request.body(Default::default()).unwrap();
+    // This server speaks no HTTP, so it answers no ping.
+    tokio::select! {
+        _ = connection.request(&request) => unreachable!(),
+        () = watcher.notified() => assert!(connection.is_direct()),
+    }
 }

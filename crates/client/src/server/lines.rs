@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, select_all};
+use hyper::Uri;
 use tidemark_types::PublicKey;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -67,8 +68,8 @@ impl Lines {
         all.for_each(|it| _ = it.key.set(key));
     }
 
-    pub fn is_established(&self) -> bool {
-        self.main.iter().any(Connection::is_established)
+    pub fn needs_handshake(&self, uri: &Uri) -> bool {
+        self.main.iter().all(|it| it.needs_handshake(uri))
     }
 
     pub fn is_direct(&self) -> bool {

@@ -34,7 +34,6 @@ use tokio::time::Instant;
 pub use self::stream::BatchStream;
 use crate::Error;
 use crate::clock::{Moment, ToldClock};
-use crate::connection::{Stages, Watchers, in_plain_words};
 use crate::eras::KnownEras;
 use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
 
@@ -201,18 +200,11 @@ impl Server {
 
     /// Whether a submission must wait for a TLS handshake.
     pub(crate) fn needs_handshake(&self) -> bool {
-        self.0.submissions.scheme_str() == Some("https") && !self.0.lines.is_established()
-    }
-
-    /// Opens the connection for submissions unless it is open, and sends none yet. Dropping the future ends the call.
-    pub async fn call(&self, stages: Stages) -> Result<(), Error> {
-        let (connection, watchers) = (self.0.lines.main(), Watchers(vec![stages]));
-        let call = connection.call(&self.0.submissions, &watchers).await;
-        call.map_err(|error| self.unreachable(in_plain_words(&*error)))
+        self.0.lines.needs_handshake(&self.0.submissions)
     }
 
     /// Whether it is connected with no proxy in between, which would answer pings for a frozen validator.
-    pub fn is_direct(&self) -> bool {
+    pub(crate) fn is_direct(&self) -> bool {
         self.0.lines.is_direct()
     }
 

@@ -17,6 +17,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidemark_types::api::SignedRefusal;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -271,7 +272,10 @@ impl<'a, E: Errand> Vote<'a, E> {
         self.tries.retain(|it| !it.is_call);
         let usual = now + age.max(ROUND / 2).mul_f32(1.0 + self.lot);
         let last_at = self.cutoff_at - LONGEST_HOLD.mul_f32(1.05 + 1.2 * self.lot);
-        let is_last = last_at <= now + PROMPT;
+        // Earlier signatures would not oblige their signers to have the epoch stopped.
+        let binds =
+            self.cutoff_at + LONGEST_HOLD <= now + Duration::from_millis(SignedRefusal::BINDS_MS);
+        let is_last = binds && last_at <= now + PROMPT;
         let is_usual = is_last || usual + ROUND / 2 < last_at;
         self.resumes_at = Some(if is_usual { usual } else { last_at });
         // A quorum that works has f + 1 honest members. None of them is a refuser, so these include one.

@@ -1,9 +1,10 @@
 use bytes::Bytes;
+use futures_util::FutureExt;
 use hyper::Request;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::{Connection, Stage, Stages, Watchers};
+use super::{Connection, Watcher, Watchers};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -15,13 +16,12 @@ async fn listen(scheme: &str) -> (TcpListener, String) {
     (listener, url)
 }
 
-fn vote(url: &str, stages: Option<&Stages>) -> Request<Bytes> {
-    let request = Request::post(url).extension(Watchers(Vec::from_iter(stages.cloned())));
+fn vote(url: &str, watcher: Option<&Watcher>) -> Request<Bytes> {
+    let mut request = Request::post(url);
+    if let Some(watcher) = watcher {
+        request = request.extension(Watchers(vec![watcher.clone()]));
+    }
     request.body(vec![7; 341].into()).unwrap()
-}
-
-async fn reach(stages: &Stages, stage: Stage) {
-    (stages.subscribe().wait_for(|it| *it == stage).await).unwrap();
 }
 
 /// The kinds of the frames that a client sends up to its first body, apart from its settings.
@@ -39,18 +39,17 @@ async fn frames(socket: &mut TcpStream) -> Vec<u8> {
 
 #[tokio::test]
 async fn a_server_that_holds_a_vote_gives_its_sign_only_once_it_runs() {
-    let ((listener, url), stages) = (listen("http").await, Stages::default());
-    let (connection, vote) = (Connection::new(), vote(&url, Some(&stages)));
+    let ((listener, url), watcher) = (listen("http").await, Watcher::default());
+    let (connection, vote) = (Connection::new(), vote(&url, Some(&watcher)));
     let serve = async {
         let socket = listener.accept().await.unwrap().0;
-        reach(&stages, Stage::Open).await;
         socket.readable().await.unwrap();
-        assert_eq!(*stages.borrow(), Stage::Open);
+        assert!(watcher.notified().now_or_never().is_none());
         let mut server = h2::server::handshake(socket).await.unwrap();
         let _held = server.accept().await;
         tokio::select! {
             _ = server.accept() => unreachable!(),
-            () = reach(&stages, Stage::Signed) => {}
+            () = watcher.notified() => {}
         }
     };
     tokio::select! {
@@ -61,35 +60,31 @@ async fn a_server_that_holds_a_vote_gives_its_sign_only_once_it_runs() {
 
 #[tokio::test]
 async fn only_a_watched_vote_has_a_ping_which_goes_ahead_of_it() {
-    let sent = async |stages: Option<&Stages>| {
+    let sent = async |watcher: Option<&Watcher>| {
         let (listener, url) = listen("http").await;
-        let (connection, vote) = (Connection::probing(true), vote(&url, stages));
+        let (connection, vote) = (Connection::probing(true), vote(&url, watcher));
         tokio::select! {
             _ = connection.request(&vote) => unreachable!(),
             kinds = async { frames(&mut listener.accept().await.unwrap().0).await } => kinds,
         }
     };
-    assert_eq!(sent(Some(&Stages::default())).await, [PING, HEADERS, DATA]);
+    assert_eq!(sent(Some(&Watcher::default())).await, [PING, HEADERS, DATA]);
     assert_eq!(sent(None).await, [HEADERS, DATA]);
 }
 
 #[tokio::test]
-async fn a_vote_shares_a_call_that_a_frozen_server_has_accepted_and_leaving_ends_it() {
-    let ((listener, url), connection) = (listen("https").await, Connection::new());
-    let (first, second) = (Stages::default(), Stages::default());
-    let (uri, watchers) = (url.parse().unwrap(), Watchers(vec![first.clone()]));
-    let vote = vote(&url, Some(&second));
-    let vote_meanwhile = async {
-        reach(&first, Stage::Accepted).await;
-        connection.request(&vote).await
+async fn a_frozen_server_that_accepts_a_call_gives_no_sign_and_leaving_it_ends_the_call() {
+    let ((listener, url), watcher) = (listen("https").await, Watcher::default());
+    let (connection, vote) = (Connection::new(), vote(&url, Some(&watcher)));
+    let hello = async {
+        let socket = listener.accept().await.unwrap().0;
+        socket.readable().await.unwrap();
+        socket
     };
-    tokio::select! {
-        _ = connection.call(&uri, &watchers) => unreachable!(),
-        _ = vote_meanwhile => unreachable!(),
-        () = reach(&second, Stage::Accepted) => {}
-    }
-    let mut socket = listener.accept().await.unwrap().0;
+    let mut socket = tokio::select! {
+        _ = connection.request(&vote) => unreachable!(),
+        socket = hello => socket,
+    };
     socket.read_to_end(&mut Vec::new()).await.unwrap();
-    let listener = listener.into_std().unwrap();
-    assert!(listener.accept().is_err());
+    assert!(watcher.notified().now_or_never().is_none());
 }
