@@ -1,6 +1,6 @@
 # A worker that has lost its record cancels its own vote
 
-**Status:** fixed, unless the validator that is asked lies or lacks the first hash.  **Found by:** an audit of the known bugs, and then shown on real processes.
+**Status:** partly fixed. The validator that is asked must be honest, and hold the first hash.  **Found by:** an audit of the known bugs, and then shown on real processes.
 
 **How it showed.** `tidemark submit` ran twice in containers with no volume, for two blocks of one epoch. Both runs got receipts, and the batch counted neither hash. Two machines with one key do the same.
 
