@@ -6,7 +6,7 @@ use tidemark_client::{Ballot, Failure, Named, SignError, VoteError, unix_ms};
 use tidemark_types::api::{BatchReply, Problem};
 use tidemark_types::*;
 
-use crate::mesh::{Mesh, NOW, Network, Reply, submitter_key};
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 /// Four validators with epochs of a second, and three to compute.
 fn hasty(start_ms: u64) -> Network {
@@ -88,20 +88,20 @@ async fn nor_one_who_is_the_first_to_answer_and_agrees_with_that_clock() {
 }
 
 #[tokio::test]
-async fn f_liars_cannot_set_our_clock_back() {
+async fn f_liars_cannot_set_our_clock_back_even_if_every_proxy_gives_their_time() {
     let mesh = Mesh::start(hasty(unix_ms() - 60_000), &[], |network, asked| {
         let sent = &asked.submit.submissions;
-        match sent.first() {
-            None => Reply::Body(200, "[]".into()),
-            Some(_) if asked.server == 0 => {
-                let refusal = Reply::answers([Err(RefusalCode::TooEarly.retry_after(8000))]);
-                Reply::Dated(unix_ms() - 8000, refusal.into())
-            }
-            Some(it) => Reply::answers(network.receipts(sent, it.claim.epoch).into_iter().map(Ok)),
-        }
+        let reply = match (sent.is_empty(), asked.server) {
+            (true, _) => Reply::Body(200, "[]".into()),
+            (false, 0) => Reply::answers([Err(RefusalCode::TooEarly.retry_after(3000))]),
+            _ => Reply::answers(network.receipts(sent, Epoch(60)).into_iter().map(Ok)),
+        };
+        Reply::Dated(unix_ms() - 3000, reply.into())
     });
     vote(&mesh, Epoch(60)).await.unwrap();
     assert_eq!(mesh.client.time_to_hold(Epoch(60)), None);
+    let to_liar = |it: &&Asked| it.server == 0 && it.route == "submissions";
+    assert_eq!(mesh.log().iter().filter(to_liar).count(), 1);
 }
 
 #[tokio::test]
