@@ -11,8 +11,8 @@ use crate::{Hash, parallel};
 /// The prefix bytes that distinguish the hash of a leaf from that of an inner node.
 const LEAF: u8 = 0;
 const NODE: u8 = 1;
-/// How many nodes a thread hashes at a time, which takes about a millisecond.
-pub(crate) const PIECE: usize = 1 << 13;
+/// How many leaves or nodes a thread hashes at a time, which takes a millisecond at most.
+const PIECE: usize = 1 << 11;
 
 /// A tree with all its levels, from which any path can be read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,10 +34,9 @@ impl Tree {
         leaves.shrink_to_fit();
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(match level.len() > 2 * PIECE {
-                true => parallel::map(level.chunks(2 * PIECE).collect(), threads, parents).concat(),
-                false => parents(level),
-            });
+            let above =
+                |it: Range<usize>| parents(&level[2 * it.start..level.len().min(2 * it.end)]);
+            levels.push(in_pieces(level.len().div_ceil(2), threads, above));
         }
         Self { levels }
     }
@@ -73,6 +72,24 @@ impl Tree {
             .copied()
             .collect()
     }
+}
+
+/// So many hashes, of which `hash` gives each range, on up to so many threads. Those threads keep nothing
+/// that they allocate, since fresh pages would cost them nearly as much as the hashing.
+pub(crate) fn in_pieces(
+    count: usize,
+    threads: usize,
+    hash: impl Fn(Range<usize>) -> Vec<Hash> + Sync,
+) -> Vec<Hash> {
+    if count <= PIECE {
+        return hash(0..count);
+    }
+    let mut hashes = vec![Hash::ZERO; count];
+    let pieces = (0..).step_by(PIECE).zip(hashes.chunks_mut(PIECE)).collect();
+    parallel::map(pieces, threads, |(from, piece): (usize, &mut [Hash])| {
+        piece.copy_from_slice(&hash(from..from + piece.len()))
+    });
+    hashes
 }
 
 /// The nodes above some of a level, which begin with a left child.

@@ -12,13 +12,11 @@ use borsh::BorshSerialize;
 use super::paged::{self, Commitment, PAGE, RangeProof};
 use super::{Entry, Listing};
 use crate::merkle::{self, Tree};
-use crate::{Claim, Snapshot, SubmitterId, parallel};
+use crate::{Claim, Snapshot, SubmitterId};
 
 /// How many of the latest snapshots a new entry's is compared with. An older match is stored again,
 /// so a project with a million different hashes costs memory, but never a long search.
 const RECENT_SNAPSHOTS: usize = 8;
-/// How many rows a thread hashes at a time, which takes about a millisecond.
-const HASHED_TOGETHER: usize = 2048 * PAGE;
 
 /// Entries in the order of their claims, with the Merkle tree over their pages.
 ///
@@ -88,12 +86,13 @@ impl Entries {
     /// The entries of rows that are in the order of their claims. It hashes them on up to so many threads.
     pub fn new(mut rows: Vec<EntryRow>, snapshots: Vec<Snapshot>, threads: usize) -> Self {
         rows.shrink_to_fit();
-        let hash = |rows: &[EntryRow]| {
+        let hash = |pages: Range<usize>| {
+            let rows = &rows[pages.start * PAGE..rows.len().min(pages.end * PAGE)];
             merkle::leaves(rows.chunks(PAGE).map(|page| RowsAsPage(page, &snapshots)))
         };
-        let leaves = parallel::map(rows.chunks(HASHED_TOGETHER).collect(), threads, hash);
+        let leaves = merkle::in_pieces(rows.len().div_ceil(PAGE), threads, hash);
         Self {
-            tree: Tree::over(leaves.concat(), threads).into(),
+            tree: Tree::over(leaves, threads).into(),
             rows: rows.into(),
             snapshots: snapshots.into(),
         }

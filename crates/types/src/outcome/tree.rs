@@ -1,5 +1,6 @@
 //! The tree of a batch's entries by submitter.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -60,12 +61,9 @@ impl OutcomeTree {
     fn of(header: &BatchHeader, results: &[ProjectResult], entries: &Entries) -> Self {
         let (leaves, threads) = (Leaves::new(results, entries), parallel::all_cores());
         let count = leaves.starts.len();
-        let hash = |from: usize| {
-            let indexes = from..count.min(from + merkle::PIECE);
-            merkle::leaves(indexes.map(|it| EncodedLeaf(&leaves, it)))
-        };
-        let hashes = parallel::map((0..count).step_by(merkle::PIECE).collect(), threads, hash);
-        let tree = Tree::over(hashes.concat(), threads);
+        let hash =
+            |indexes: Range<usize>| merkle::leaves(indexes.map(|it| EncodedLeaf(&leaves, it)));
+        let tree = Tree::over(merkle::in_pieces(count, threads, hash), threads);
         let voters = (0..count).filter(|it| leaves.rows(*it).len() > 0).count();
         let statement = Statement {
             epoch: header.epoch,
