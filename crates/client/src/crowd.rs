@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_types::{Genesis, Receipt, ValidatorSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -25,8 +24,6 @@ pub(crate) struct Crowd {
 struct State {
     /// Whether it last voted as a lone client in a large crowd. Readers and fleets are few, and never wait.
     is_member: bool,
-    /// The era of its latest receipt, and who signed that, and so was alive then.
-    signers: (u64, ValidatorSet),
     /// When it may next open a connection for an outcome.
     calls_at: Option<Instant>,
     /// When it may next ask the anchor log whether the committee has left.
@@ -52,20 +49,6 @@ impl Crowd {
 
     pub fn set_member(&self, is_member: bool) {
         self.state.lock().is_member = is_member;
-    }
-
-    /// Notes a receipt that was verified against these eras.
-    pub fn note_receipt(&self, eras: &Genesis, receipt: &Receipt) {
-        if let Receipt::Acked { parcel, .. } = receipt {
-            let era = eras.at(parcel.header.epoch).number();
-            self.state.lock().signers = (era, parcel.acks.signers);
-        }
-    }
-
-    /// The validators of this era that signed its latest receipt.
-    pub fn signers(&self, era: u64) -> ValidatorSet {
-        let signers = Some(self.state.lock().signers).filter(|it| it.0 == era);
-        signers.unwrap_or_default().1
     }
 
     /// Waits until it may ask the anchor log about an old outcome. All that it holds share one turn.

@@ -19,7 +19,6 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::crowd::Crowd;
-use crate::habit::Habit;
 use crate::timers::{FRESH, QUICK_LOOK};
 use crate::{Server, room, unix_ms};
 
@@ -42,7 +41,6 @@ pub(crate) struct KnownEras {
     /// Roughly how many vote in an epoch. Until a batch shows that, it is how many keys there are.
     pub voters: AtomicU32,
     pub crowd: Crowd,
-    pub habit: parking_lot::Mutex<Habit>,
     /// The last epoch that no server could settle, and when. It is locked during a search.
     pub sought_in_vain: Mutex<Option<(Epoch, Instant)>>,
     /// The bytes that the client's [long replies](crate::room) may take together.
@@ -62,7 +60,6 @@ impl KnownEras {
             is_untried: AtomicBool::new(true),
             final_before: watch::Sender::default(),
             crowd: Crowd::default(),
-            habit: Default::default(),
             sought_in_vain: Mutex::default(),
             long_replies: room::Budget::default(),
         })

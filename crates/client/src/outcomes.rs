@@ -19,7 +19,7 @@ use tidemark_types::{
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::timers::{EARLIEST, LONGEST_WAIT, OVERDUE, PAUSE};
-use crate::{Client, EraRoster, Error, Server, crowd, unix_ms};
+use crate::{Client, Error, Server, crowd, unix_ms};
 
 /// How many of one request's redeemable claims are asked about at once.
 const LISTINGS_AT_ONCE: usize = 16;
@@ -51,6 +51,15 @@ fn first_hedge() -> Duration {
 /// drawn by lot. That has spread the clients out already, and doubling it would only make the unlucky ones late.
 fn next_hedge(hedge: Duration, first: Duration) -> Duration {
     LONGEST_WAIT.min(2 * hedge - (first - OVERDUE))
+}
+
+/// When a member of a crowd repeats a request that was refused for now. It does so most often near the cutoff.
+fn time_to_ask_again(cutoff_ms: u64) -> Instant {
+    let distance = Duration::from_millis(cutoff_ms.abs_diff(unix_ms()));
+    Instant::now()
+        + PAUSE
+            .max(distance / 2)
+            .mul_f64(rand::random_range(1.0..2.0))
 }
 
 impl Client {
@@ -226,8 +235,11 @@ impl Client {
         }
         let (roster, crowd) = (self.roster(), &self.known.crowd);
         let (is_in_a_crowd, mut served) = (crowd.is_member(), crowd.served.subscribe());
-        let mut others = self.keepers_for_outcomes(&roster);
+        let mut others = self.keepers();
         others.retain(|other| other.url() != first.url());
+        // The best is last.
+        others.reverse();
+        others.sort_by_cached_key(|it| is_in_a_crowd && self.is_at_hand(it));
 
         let ask = |server| async move { (self.proved_by(&server, claims, wait_for).await, server) };
         let mut awaited = vec![first.clone()];
@@ -237,6 +249,7 @@ impl Client {
         let mut next_at = Instant::now() + until_cutoff() + hedge;
         let calm_ms = cutoff_ms + crowd::patience().as_millis() as u64;
         let calm_at = Instant::now() + Duration::from_millis(calm_ms.saturating_sub(unix_ms()));
+        let mut refuser = None::<(Server, Instant)>;
         while !(awaited.is_empty() && others.is_empty()) {
             let is_answered = awaited.is_empty();
             let turn = async {
@@ -260,7 +273,12 @@ impl Client {
                             }
                             return Ok((server, answer));
                         }
-                        Err(error) => errors.push(error),
+                        Err(error) => {
+                            if is_in_a_crowd && error.passes() && !error.is_silence() {
+                                refuser = Some((server.clone(), time_to_ask_again(cutoff_ms)));
+                            }
+                            errors.push(error);
+                        }
                     }
                     awaited.retain(|it| !it.is(&server));
                     (next_at, has_failed) = (Instant::now(), true);
@@ -270,6 +288,9 @@ impl Client {
                 _ = served.changed(), if is_in_a_crowd => {
                     let roster = self.roster();
                     roster.keeper.last().map(|it| roster.server(it).clone())
+                }
+                () = sleep_until(refuser.as_ref().map_or(next_at, |it| it.1)), if refuser.is_some() => {
+                    refuser.take().map(|it| it.0).filter(|it| it.open_connections() > 0)
                 }
                 () = turn, if !others.is_empty() => {
                     if !std::mem::take(&mut has_failed) {
@@ -292,20 +313,6 @@ impl Client {
         self.has_moved_on_from(roster.era.number()).await;
         let error = self.commonest(errors).unwrap_or(Error::SharedUrls);
         Err(Box::pin(self.unless_doubted(error, &roster)).await)
-    }
-
-    /// Whom to ask for outcomes, the best last. In a crowd, those that signed our latest receipt were alive then.
-    fn keepers_for_outcomes(&self, roster: &EraRoster) -> Vec<Server> {
-        let mut servers = self.keepers();
-        servers.reverse();
-        if self.known.crowd.is_member() {
-            let signers = self.known.crowd.signers(roster.era.number());
-            let signers = signers & roster.committee().everyone();
-            let has_signed =
-                |server: &Server| signers.iter().any(|it| roster.server(it).is(server));
-            servers.sort_by_cached_key(|it| (self.is_at_hand(it), has_signed(it)));
-        }
-        servers
     }
 
     /// Whether a server gave our last outcome or other read, on a connection that is still open.

@@ -334,9 +334,6 @@ impl Server {
         asked: &StatementRequest,
         patience: Duration,
     ) -> Result<OutcomeProof, Error> {
-        if let Some(known) = &self.0.known {
-            known.habit.lock().note_awaited(asked);
-        }
         let ahead = self
             .keeping(&Pace::fixed(patience), self.0.ahead.take(asked))
             .await?;
@@ -346,17 +343,19 @@ impl Server {
         }
     }
 
-    /// What asks for the statement of these votes beside them, if the caller is likely to want it soon.
+    /// What asks for the statement of these votes beside them, if they are those of one member of a crowd.
     fn escort_for(&self, votes: &[Submission]) -> Option<Escort> {
-        let (known, is_in_a_crowd) = (self.0.known.as_ref()?, self.is_in_a_crowd());
-        let request = known.habit.lock().foresee(votes, is_in_a_crowd)?;
-        let left_ms = (known.genesis().cutoff_ms(request.epoch)).checked_sub(unix_ms())?;
-        // Outside a crowd, a new connection is most often for a copy that will lose.
+        let known = self.0.known.as_ref().filter(|it| it.crowd.is_member())?;
+        let voter = |it: &Submission| (it.claim.epoch, it.claim.submitter);
+        let (epoch, submitter) = voter(votes.first()?);
+        let left_ms = known.genesis().cutoff_ms(epoch).checked_sub(unix_ms())?;
         if Duration::from_millis(left_ms) > EARLIEST
-            || !is_in_a_crowd && self.open_connections() == 0
+            || votes.iter().any(|it| voter(it) != (epoch, submitter))
         {
             return None;
         }
+        let submitters = vec![submitter];
+        let request = StatementRequest { epoch, submitters };
         let server = self.clone();
         Some(Escort(Arc::new(move || {
             let (to, asked) = (server.clone(), request.clone());

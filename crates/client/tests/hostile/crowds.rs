@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -86,6 +87,11 @@ async fn until_after_the_cutoff(mesh: &Mesh, seconds: u64) {
 
 fn servers_asked(mesh: &Mesh) -> BTreeSet<usize> {
     mesh.log().iter().map(|it| it.server).collect()
+}
+
+fn statements_asked(mesh: &Mesh) -> usize {
+    let log = mesh.log();
+    log.iter().filter(|it| it.route == "statement").count()
 }
 
 fn recovering() -> Reply {
@@ -238,4 +244,37 @@ async fn a_vote_on_a_new_connection_brings_the_request_for_its_outcome() {
     assert_eq!(statements(), 1);
     assert_eq!(submitter.outcomes(&[CLAIM]).await.unwrap(), [Fate::Backed]);
     assert_eq!(statements(), 1);
+}
+
+#[tokio::test]
+async fn only_a_members_first_vote_of_an_epoch_brings_the_request_for_its_outcome() {
+    let asked = async |network| {
+        let mesh = mesh(network, |_| None);
+        let submitter = mesh.submitter();
+        assert!(vote_at(&mesh, &submitter, 0).await && vote_at(&mesh, &submitter, 0).await);
+        sleep(Duration::from_secs(1)).await;
+        let ahead = statements_asked(&mesh);
+        assert_eq!(submitter.outcomes(&[CLAIM]).await.unwrap(), [Fate::Backed]);
+        assert!(vote_at(&mesh, &submitter, 0).await);
+        sleep(Duration::from_secs(1)).await;
+        (ahead, statements_asked(&mesh))
+    };
+    let (large, small) = (crowded(4, 12_000), Network::new(4, 12_000).with_coin());
+    assert_eq!(tokio::join!(asked(large), asked(small)), ((1, 1), (0, 1)));
+}
+
+#[tokio::test]
+async fn a_passing_refusal_is_asked_again_on_the_open_connection() {
+    let play = async |refusals: usize| {
+        let count = AtomicUsize::new(0);
+        let mesh = mesh(crowded(7, 8000), move |_| {
+            (count.fetch_add(1, Relaxed) < refusals).then(|| Reply::Typed(recovering().into()))
+        });
+        let submitter = mesh.submitter();
+        assert!(vote_at(&mesh, &submitter, 0).await);
+        assert_eq!(submitter.outcomes(&[CLAIM]).await.unwrap(), [Fate::Backed]);
+        assert_eq!(servers_asked(&mesh), [0].into());
+        assert_eq!(statements_asked(&mesh), refusals + 1);
+    };
+    tokio::join!(play(1), play(3));
 }

@@ -1,13 +1,10 @@
 //! Outcomes from statements, which servers forge, swap and withhold.
 
-use std::time::Duration;
-
-use tidemark_client::unix_ms;
 use tidemark_types::api::{Problem, RequestCode, Settlement, StatementRequest};
 use tidemark_types::outcome::{OutcomeProof, Outcomes};
 use tidemark_types::*;
 
-use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
+use crate::mesh::{ANCHOR, Asked, Mesh, Network, Reply};
 use crate::reading::CLAIM;
 
 fn network() -> Network {
@@ -118,66 +115,4 @@ fn a_statement_settles_only_its_own_batch() {
     };
     assert!(settles(&[&[], &[CLAIM]]));
     assert!(!settles(&[&[], &[]]) && !settles(&[&[], &[CLAIM], &[]]));
-}
-
-/// Votes in three epochs of 2 s, and awaits the outcomes that `awaits` picks. Gives what validator 0 had been
-/// asked about statements by each receipt, and in the end. It refuses so many such requests.
-async fn statements_asked(awaits: [bool; 3], refused: std::ops::Range<usize>) -> Vec<usize> {
-    let mut network = network();
-    let mut charter = network.genesis.charter().clone();
-    (charter.epoch_ms, charter.start_ms) = (2000, unix_ms() - 2000 * (NOW.0 - 1) - 1500);
-    network.genesis = Genesis::new(charter).unwrap().into();
-    let claims = [0, 1, 2, 3, 4, 5, 6, 7].map(|it| {
-        [Claim {
-            epoch: Epoch(it),
-            ..CLAIM
-        }]
-    });
-    let all = signed(&network, &claims.each_ref().map(|it| &it[..]));
-    let count = std::sync::atomic::AtomicUsize::new(0);
-    let mesh = Mesh::start(network, &[ANCHOR], move |network, asked| {
-        if let [vote] = asked.submit.submissions[..] {
-            let receipts = network.receipts(&[vote], vote.claim.epoch);
-            return Reply::After(200, Reply::answers(receipts.into_iter().map(Ok)).into());
-        }
-        match refused.contains(&count.fetch_add(1, std::sync::atomic::Ordering::Relaxed)) {
-            true => Reply::problem(&Problem::new(RefusalCode::Recovering, "No.").retry_after(1)),
-            false => serve(asked, |it| honestly(&all, &it)),
-        }
-    });
-    let mesh = mesh.with_statements();
-    let (submitter, mut counts) = (mesh.submitter(), Vec::new());
-    let count = || {
-        mesh.log()
-            .iter()
-            .filter(|it| it.route == "statement")
-            .count()
-    };
-    for ([claim], awaits) in claims[NOW.0 as usize..].iter().zip(awaits) {
-        let early_ms = (mesh.client.genesis().start_ms(claim.epoch)).saturating_sub(unix_ms());
-        tokio::time::sleep(Duration::from_millis(early_ms)).await;
-        let signed = submitter.sign(claim.project, claim.epoch, claim.hash);
-        assert!(submitter.submit(&[signed.unwrap()]).await[0].is_ok());
-        counts.push(count());
-        if awaits {
-            assert_eq!(submitter.outcomes(&[*claim]).await.unwrap(), [Fate::Backed]);
-        }
-    }
-    counts.push(count());
-    counts
-}
-
-#[tokio::test]
-async fn a_vote_brings_the_request_for_its_outcome_only_if_the_last_outcome_was_awaited() {
-    let (always, once, never, refused) = tokio::join!(
-        statements_asked([true; 3], 0..0),
-        statements_asked([true, false, false], 0..0),
-        statements_asked([false; 3], 0..0),
-        statements_asked([true; 3], 1..2),
-    );
-    assert_eq!(always, [0, 2, 3, 3]);
-    assert_eq!(once, [0, 2, 2, 2]);
-    assert_eq!(never, [0; 4]);
-    // A refusal that came before the caller asked is not held against the validator.
-    assert_eq!(refused, [0, 2, 4, 4]);
 }
