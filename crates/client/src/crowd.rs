@@ -16,7 +16,7 @@ use crate::timers::{CONFIRMING_GAP, CROWD_PATIENCE, FRESH, LOG_CALL_GAP};
 #[derive(Default)]
 pub(crate) struct Crowd {
     state: Mutex<State>,
-    /// Changes whenever a request for receipts has been served.
+    /// Changes whenever a validator has given a receipt, or has been found in a silent one's place.
     pub served: watch::Sender<()>,
 }
 
@@ -24,6 +24,8 @@ pub(crate) struct Crowd {
 struct State {
     /// Whether it last voted as a lone client in a large crowd. Readers and fleets are few, and never wait.
     is_member: bool,
+    /// When it was last served, or pinged its validator.
+    in_touch_at: Option<Instant>,
     /// When it may next open a connection for an outcome.
     calls_at: Option<Instant>,
     /// When it may next ask the anchor log whether the committee has left.
@@ -49,6 +51,18 @@ impl Crowd {
 
     pub fn set_member(&self, is_member: bool) {
         self.state.lock().is_member = is_member;
+    }
+
+    pub fn note_served(&self) {
+        self.state.lock().in_touch_at = Some(Instant::now());
+        self.served.send_replace(());
+    }
+
+    /// Whether it has been out of touch for so long. The caller must then ping, for all the outcomes that it awaits.
+    pub fn breaks_a_silence_of(&self, time: Duration) -> bool {
+        let (at, now) = (&mut self.state.lock().in_touch_at, Instant::now());
+        let long_ago = at.as_mut().filter(|at| now - **at >= time);
+        long_ago.map(|at| *at = now).is_some()
     }
 
     /// Waits until it may ask the anchor log about an old outcome. All that it holds share one turn.

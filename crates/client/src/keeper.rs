@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Server;
@@ -21,13 +20,12 @@ use crate::timers::REST;
 pub(crate) struct Keeper {
     servers: Vec<Server>,
     state: Mutex<State>,
-    /// The validator that the client is at: the last that served it, or the next to be asked in its place.
-    pub at: watch::Sender<Option<ValidatorId>>,
 }
 
 #[derive(Default)]
 struct State {
     leases: usize,
+    at: Option<ValidatorId>,
     /// What holds the order of a member of a crowd.
     member: Option<(SharedExperience, Committee)>,
     wanted_at: BTreeMap<ValidatorId, Instant>,
@@ -39,8 +37,7 @@ pub(crate) struct Lease(Arc<Keeper>);
 impl Keeper {
     pub fn of(servers: &[Server]) -> Arc<Self> {
         let (servers, state) = (servers.to_vec(), Mutex::default());
-        let at = watch::Sender::default();
-        Arc::new(Self { servers, state, at })
+        Arc::new(Self { servers, state })
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
@@ -48,9 +45,9 @@ impl Keeper {
         Lease(self.clone())
     }
 
-    /// The validator that the client is [at](Self::at).
+    /// The validator that the client is at: the last that served it, or the next to be asked in its place.
     pub fn last(&self) -> Option<ValidatorId> {
-        *self.at.borrow()
+        self.state.lock().at
     }
 
     /// Whether a request for receipts is under way.
@@ -66,7 +63,6 @@ impl Keeper {
     }
 
     /// The order in which a member of a crowd asks the validators. It is empty for any other client.
-    #[allow(dead_code)]
     pub fn order(&self) -> Vec<ValidatorId> {
         let member = self.state.lock().member.clone();
         member.map_or(Vec::new(), |(it, committee)| {
@@ -74,28 +70,25 @@ impl Keeper {
         })
     }
 
-    /// Moves a member of a crowd on from a silent validator, if it is still there and is not voting.
-    /// This calls nobody.
-    #[allow(dead_code)]
-    pub fn leave(&self, silent: ValidatorId) -> bool {
+    /// Moves a member of a crowd to a validator that has answered, and leaves the `silent` ones. It does nothing,
+    /// and gives false, if a vote is under way or has moved it `from` where it was.
+    pub fn move_on(&self, from: ValidatorId, to: ValidatorId, mut silent: ValidatorSet) -> bool {
         let member = self.state.lock().member.clone();
-        let member = member.filter(|_| self.last() == Some(silent) && !self.is_voting());
-        let left = ValidatorSet::of(silent);
-        let go_on = |(experience, committee): (SharedExperience, _)| {
-            let mut experience = experience.lock();
-            let order = experience.order(committee);
-            order.leave(left, None);
-            order.first()
+        let member = member.filter(|_| self.last() == Some(from) && !self.is_voting());
+        let Some((experience, committee)) = member else {
+            return false;
         };
-        member.map(go_on).map(|at| self.stay(at, left)).is_some()
+        silent = (silent | ValidatorSet::of(from)) - ValidatorSet::of(to);
+        experience.lock().order(committee).leave(silent, Some(to));
+        self.stay(to, silent);
+        true
     }
 
     /// Notes where a member of a crowd is, and closes the connections that it has left.
     pub fn stay(&self, at: ValidatorId, mut left: ValidatorSet) {
-        let before = self.last().filter(|&it| it != at);
+        let before = self.state.lock().at.replace(at).filter(|&it| it != at);
         left = left | before.into_iter().collect();
         (self.state.lock().wanted_at.keys()).for_each(|it| left.remove(*it));
-        self.at.send_if_modified(|it| it.replace(at) != Some(at));
         (left.iter()).for_each(|it| self.servers[it.index()].hang_up());
     }
 
@@ -106,7 +99,7 @@ impl Keeper {
             &mut *self.state.lock(),
             self.servers.iter().position(|it| it.is(server)),
         );
-        if let Some(place) = place.filter(|_| self.last().is_some()) {
+        if let Some(place) = place.filter(|_| state.at.is_some()) {
             (state.wanted_at).insert(ValidatorId(place as u8), Instant::now());
         }
     }
@@ -114,9 +107,7 @@ impl Keeper {
     /// Notes that a request has ended. The caller will ask those that it `named` again, whoever won.
     pub fn note(&self, asked: ValidatorSet, named: ValidatorSet, winner: Option<ValidatorId>) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        if winner.is_some() {
-            (self.at).send_if_modified(|it| std::mem::replace(it, winner) != winner);
-        }
+        state.at = winner.or(state.at);
         state.wanted_at.retain(|id, _| !asked.contains(*id));
         (state.wanted_at).extend(named.iter().chain(winner).map(|it| (it, now)));
     }
@@ -129,7 +120,7 @@ impl Drop for Lease {
         if state.leases == 0 {
             state.wanted_at.retain(|_, at| at.elapsed() < REST);
             for (id, server) in (0..).map(ValidatorId).zip(&self.0.servers) {
-                if self.0.last() != Some(id) && !state.wanted_at.contains_key(&id) {
+                if state.at != Some(id) && !state.wanted_at.contains_key(&id) {
                     server.hang_up();
                 }
             }

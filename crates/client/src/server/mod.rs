@@ -203,6 +203,17 @@ impl Server {
         self.0.lines.needs_handshake(&self.0.submissions)
     }
 
+    /// Opens the connection for submissions, and says whether the server has answered there. Dropping the future ends the call.
+    pub(crate) async fn answers_a_call(&self) -> bool {
+        // Without TLS, a frozen server's machine completes a call by itself.
+        let (needs_ping, connection) = (!self.needs_handshake(), self.0.lines.main());
+        let is_open = connection.call(&self.0.submissions).await.is_ok();
+        if is_open && needs_ping {
+            connection.ping().await;
+        }
+        is_open
+    }
+
     /// Whether it is connected with no proxy in between, which would answer pings for a frozen validator.
     pub(crate) fn is_direct(&self) -> bool {
         self.0.lines.is_direct()

@@ -278,3 +278,61 @@ async fn a_passing_refusal_is_asked_again_on_the_open_connection() {
     };
     tokio::join!(play(1), play(3));
 }
+
+/// A member gets its receipt from validator 0 of ten, and then these freeze. Like real ones, validators give
+/// no statement before the cutoff.
+async fn frozen_after_a_receipt(frozen: &[usize]) -> (Mesh, Submitter) {
+    let network = crowded(10, 12_000);
+    let cutoff_ms = network.genesis.cutoff_ms(NOW);
+    let mesh = mesh(network, move |_| {
+        (unix_ms() < cutoff_ms).then_some(Reply::Hang)
+    });
+    let submitter = mesh.submitter();
+    assert!(submit(&mesh, &submitter).await);
+    mesh.freeze(frozen);
+    (mesh, submitter)
+}
+
+async fn submit(mesh: &Mesh, submitter: &Submitter) -> bool {
+    let signed = submitter.sign(CLAIM.project, mesh.client.current_epoch(), CLAIM.hash);
+    submitter.submit(&[signed.unwrap()]).await[0].is_ok()
+}
+
+#[tokio::test]
+async fn a_member_leaves_a_frozen_validator_at_the_cutoff_with_one_call_that_its_next_vote_uses_too()
+ {
+    let (mesh, submitter) = frozen_after_a_receipt(&[0]).await;
+    let waits = join_all([&[CLAIM]; 3].map(|it| submitter.outcomes(it)));
+    let calls_in_the_last_call = async {
+        let at_ms = mesh.client.genesis().cutoff_ms(NOW) - 100;
+        sleep(Duration::from_millis(at_ms.saturating_sub(unix_ms()))).await;
+        mesh.calls()
+    };
+    let (fates, early_calls) = tokio::join!(waits, calls_in_the_last_call);
+    assert!(fates.into_iter().all(|it| it.unwrap() == [Fate::Backed]));
+    assert_eq!(early_calls, [0]);
+    assert_eq!(mesh.client.current_epoch(), NOW.next());
+    assert!(submit(&mesh, &submitter).await);
+    assert_eq!(mesh.calls().len(), 2);
+}
+
+#[tokio::test]
+async fn a_member_makes_three_calls_at_most_and_keeps_a_validator_that_answers_first() {
+    let calls = async |frozen_for: u64| {
+        let (mesh, submitter) = frozen_after_a_receipt(&Vec::from_iter(0..10)).await;
+        let watch = async {
+            until_after_the_cutoff(&mesh, frozen_for).await;
+            mesh.freeze(&Vec::from_iter(1..10));
+            until_after_the_cutoff(&mesh, 7).await;
+            assert!(submit(&mesh, &submitter).await);
+        };
+        tokio::select! {
+            _ = submitter.outcomes(&[CLAIM]) => panic!("nobody has given it"),
+            () = watch => {}
+        }
+        assert_eq!(servers_asked(&mesh), [0].into());
+        mesh.calls().len() - 1
+    };
+    let (brief, long) = tokio::join!(calls(0), calls(6));
+    assert!(brief <= 1 && long == 3, "{brief} {long}");
+}
