@@ -52,3 +52,16 @@ The bundle is 100 KB, or 36 KB compressed. A page must still fetch the whole gen
 - **Hedging suits small replies.** Doubling the servers every 500 ms would have a slow link carry 26 copies of the genesis. For that it now waits 5 s.
 - **Three guards had no test.** We took out twelve, one at a time. Nothing noticed the loss of the second look at the anchor log, of the limit on a remembered
   number, or of the rule that a proof's pages are consecutive. The test vectors have no case for that last rule.
+
+## The rule of a crowd
+
+TypeScript follows [the steps of a crowd's member](../docs/api.md#in-a-large-crowd), as far as `fetch` allows. It stays with a validator that refuses for the time being, calls only two after an overload, and sends a late vote only where its timely ones go.
+Its tests count the calls on a model of 25 validators. No crowd of TypeScript clients has been measured.
+
+| left out | why |
+|---|---|
+| Signs, and the ping before a cutoff | `fetch` shows no handshake and has no ping. A request in its place would need a second connection, which is a handshake for every client. So the first validator always gets two steps. |
+| The way home | Its point is to wait only 900 ms for a handshake, and that cannot be seen either. |
+| Signed refusals | Only the binary reply has them. An outage is known from a round in vain. |
+
+We hoped that the new rule would be shorter than the old, and it is about 35 lines longer. The old one shared its rounds with the rule of a small network, which stays.

@@ -20,6 +20,32 @@ const CONFIRMING_GAP_MS = 0.25;
 /** Each member draws its own time. */
 export const patienceMs = (): number => PATIENCE_MS * (1 + Math.random() / 2);
 
+/** A validator's time in a healthy mesh, and in an outage. */
+export const PROMPT_MS = 700;
+export const LONG_MS = 2000;
+/** However patient it is, a round ends this long before the cutoff. */
+export const LAST_CALL_MS = 1000;
+
+export type Trouble = "outage" | "overload";
+
+/**
+ * A member's round: its length, how many it asks in all, and when it asks how many more before its end. A runtime does
+ * not show handshakes or pings, so the first validator is taken to have given a proxy's sign, and gets two steps of four.
+ */
+export function crowdRound(trouble: Trouble | undefined, leftMs: number, isFirst: boolean, enough: number) {
+  const [isUsual, canCount] = [isFirst && !trouble, leftMs >= LONG_MS];
+  const longestMs = isUsual ? 3 * LONG_MS : canCount ? Infinity : patienceMs();
+  const lengthMs = Math.min(longestMs, canCount ? leftMs - LAST_CALL_MS : Infinity);
+  const paceMs = Math.max(lengthMs / 4, PROMPT_MS);
+  const inTurn = (fromMs: number, stepMs: number, counts: number[]) =>
+    counts.map((count, at) => [fromMs + at * stepMs, count] as const).filter(([ms]) => ms < lengthMs);
+  // More handshakes would prolong an overload, and a vote that cannot count follows those that can.
+  if (!isUsual && (!canCount || trouble === "overload"))
+    return { lengthMs, tries: 2, steps: inTurn(paceMs, paceMs, [0, +canCount, 0]) };
+  const stepMs = Math.max((lengthMs - 2 * paceMs) / 3, PROMPT_MS);
+  return { lengthMs, tries: enough, steps: inTurn(2 * paceMs, stepMs, [1, 1, 2]) };
+}
+
 /** A time in the future counts as old, since the clock has then been set back. */
 export function isRecent(ms = -Infinity, forMs = FRESH_MS): boolean {
   return ms <= Date.now() && Date.now() - ms <= forMs;
@@ -32,8 +58,6 @@ export class Crowd {
   readonly #network: Network;
   /** Readers are few, and never wait. */
   hasVoted = false;
-  /** The era of the latest receipt, and who signed it. */
-  #signed?: { era: number; signers: number[] };
   /** When it may ask the log about the old outcomes that it holds. */
   #confirmsMs = 0;
   #call: Rest = [-Infinity, 0];
@@ -52,15 +76,8 @@ export class Crowd {
     return this.isMember && isRecent(...this.#log);
   }
 
-  /** The present era's validators that signed the latest receipt, and so were alive then. */
-  get signers(): number[] {
-    return this.#signed?.era === this.#network.eras.at(this.#network.epochAt()).number ? this.#signed.signers : [];
-  }
-
   noteReceipt({ receipt, deadline }: Receipted): void {
-    if (receipt.kind !== "acked") return;
-    this.#signed = { era: this.#network.eras.at(deadline).number, signers: [...receipt.parcel.acks.signers] };
-    if (deadline >= this.#network.epochAt()) this.putOffTheLog();
+    if (receipt.kind === "acked" && deadline >= this.#network.epochAt()) this.putOffTheLog();
   }
 
   /** Its turn at the log is drawn from so long a time that the log can answer the whole crowd within it. */

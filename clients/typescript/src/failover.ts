@@ -1,7 +1,7 @@
-// Gets a receipt by the rule of "Failing over" in docs/api.md: ask the next validator once the last has had its time,
-// and all f + 1 by the round's end. It starts at the validator that served last.
+// Gets a receipt by the rules of "Failing over" in docs/api.md. Both start at the validator that served last, and have
+// asked f + 1 by a round's end. A small network asks the next once the last has had its time, and a crowd goes in steps.
 
-import { LARGE_CROWD } from "./crowd.js";
+import { crowdRound, isRecent, LARGE_CROWD, LAST_CALL_MS, LONG_MS, PROMPT_MS, type Trouble } from "./crowd.js";
 import { moment } from "./dates.js";
 import { type Era, faults } from "./eras.js";
 import { ensure, explained, type Reason, TidemarkError } from "./errors.js";
@@ -13,21 +13,14 @@ import { Race } from "./search.js";
 import { settle } from "./settled.js";
 import type { Receipted, Submission } from "./types.js";
 
-/** A validator's time in a healthy mesh, and the length of a round there. */
-const PROMPT_MS = 700;
+/** The length of a round in a small and healthy network. */
 const ROUND_MS = 1300;
-/** The same in a large crowd. */
-const LONG_MS = 2000;
-const LONG_ROUND_MS = 3 * LONG_MS;
-/** The time of the validator that served last, unless that would leave less than it takes to move to another. */
-const OWN_MS = 3000;
-const MOVING_MS = 3500;
-/** However patient it is, a round ends this long before the cutoff. */
-const LAST_CALL_MS = 1000;
 /** The fewest tries that are spread over an outage's epoch. */
 const TRIES_IN_AN_OUTAGE = 9;
 /** An overload that has cost a vote is taken to last until this many have been served. */
 const PROOFS_OF_ROOM = 4;
+/** For how long after a vote that could count the late ones follow it. */
+const FOLLOW_MS = 24_000;
 
 /** With `keep_first`, a validator that holds another hash for the same vote answers with the receipt of that. */
 type Outgoing = Submission & { keep_first?: boolean };
@@ -37,7 +30,8 @@ const jittered = (ms: number): number => ms * (0.75 + Math.random() / 2);
 export class Failover {
   readonly #mesh: Mesh;
   /** What has last cost a vote, by the word of f + 1 validators, and how many receipts it takes to end that. */
-  #trouble?: { kind: "outage" | "overload"; receipts: number };
+  #trouble?: { kind: Trouble; receipts: number };
+  #timelyAtMs = -Infinity;
   /** For each epoch, the one vote that keeps trying a busy mesh. The others follow when it has its receipt. */
   readonly #scouts = new Map<number, Promise<unknown>>();
 
@@ -50,6 +44,8 @@ export class Failover {
     if (this.#mesh.validators().length === 0) await this.#mesh.hearNews();
     let outcome: Receipted | Era = this.#eraFor(submission);
     while ("council" in outcome) outcome = await this.#sendTo(outcome, submission, giveUpMs, signal);
+    const isLateInACrowd = this.#mesh.network.voters >= LARGE_CROWD && outcome.deadline > submission.claim.epoch;
+    if (isLateInACrowd && this.#trouble?.kind === "overload") return outcome;
     if (this.#trouble && --this.#trouble.receipts === 0) this.#trouble = undefined;
     return outcome;
   }
@@ -66,14 +62,13 @@ export class Failover {
     const [mesh, race, enough] = [this.#mesh, new Race<Receipted | Era>(signal), faults(era) + 1];
     const [waiting, trouble] = [this.#inTurn(mesh.validators(era)), this.#trouble?.kind];
     const isCrowded = mesh.network.voters >= LARGE_CROWD;
-    const isPaced = trouble === "outage" || isCrowded;
+    let isPaced = trouble === "outage";
     const [reasons, refusals] = [new Map<string, Reason>(), [] as string[]];
     let [free, underWay, asks, rounds, endMs, isEnding] = [enough, 0, 0, 0, 0, false];
     const count = (is: (code: string) => boolean) => [...reasons.values()].filter((it) => is(it.code)).length;
     const isBusy = () => count((it) => it === "busy") >= (trouble === "overload" ? 1 : enough);
     const untilCutoff = () => mesh.network.cutoffMs(submission.claim.epoch) - mesh.dates.voteMs;
-    /** Handshakes take too long to save a vote that is sent at the last moment, so a crowd does not hurry for it. */
-    const hurries = !isCrowded || trouble === "outage" || untilCutoff() >= LONG_MS;
+    const couldCount = untilCutoff() > 0;
     /** The receipts that promise only a later batch, earliest first. */
     const late: Receipted[] = [];
 
@@ -83,9 +78,7 @@ export class Failover {
         void ask(url);
         const turn = ++asks;
         const timeMs = isPaced ? Math.min(Math.max((endMs - Date.now()) / 3, PROMPT_MS), LONG_MS) : PROMPT_MS;
-        const isOwn = isCrowded && turn === 1 && url === mesh.served;
-        copyAfter(timeMs, () => +(turn === asks && !(isOwn && reasons.get(url)?.code === "silent")));
-        if (isOwn) copyAfter(Math.min(Math.max(untilCutoff() - MOVING_MS, LONG_MS), OWN_MS), () => +(turn === asks));
+        if (!isCrowded) copyAfter(timeMs, () => +(turn === asks));
       }
     };
 
@@ -137,13 +130,14 @@ export class Failover {
           free++;
           return askFreely(1);
         }
-        const hasTime = isPaced && Date.now() < endMs && (trouble === "outage" || error instanceof Problem);
-        // In an outage, a large crowd waits on the connections that it has, until time gets short.
-        const stays = trouble === "outage" && isCrowded && error instanceof Problem;
-        waiting.splice(stays && untilCutoff() > 3 * LONG_MS ? 0 : waiting.length, 0, url);
+        const isAlive = ["busy", "recovering", "no_quorum"].includes(reason.code);
+        if (isCrowded && isAlive && url === (mesh.served ?? url)) return stayAt(url);
+        waiting.push(url);
         // A try at a validator that is down has added nothing to an overload, so another takes its place.
-        if (isBusy()) free = +(reason.code !== "busy" && count((it) => it !== "busy") < enough);
-        if (!hasTime) askFreely(1);
+        if (isBusy() && !isCrowded) free = +(reason.code !== "busy" && count((it) => it !== "busy") < enough);
+        if (!isPaced || Date.now() >= endMs) askFreely(1);
+        const number = rounds;
+        if (isCrowded && free + underWay === 0) unlessServedWithin(jittered(PROMPT_MS), () => afterSteps(number));
       }
     };
 
@@ -153,18 +147,17 @@ export class Failover {
       late.push(receipted);
       late.sort((a, b) => a.deadline - b.deadline);
       if (late.length >= enough) return giveUp();
-      if (untilCutoff() > 0) askFreely(1);
+      const leftMs = mesh.network.cutoffMs(submission.claim.epoch) - mesh.dates.earliestMs;
+      if (leftMs > 0) askFreely(1);
       else if (underWay === late.length) return giveUp();
-      giveUpAfter(Math.min(untilCutoff(), LONG_MS));
+      giveUpAfter(Math.min(leftMs, LONG_MS));
     };
 
     const hearNews = () => void mesh.wonder().then(() => mesh.era.number > era.number && race.win(mesh.era));
 
     const round = (tries: number) => {
       const [leftMs, number] = [untilCutoff(), ++rounds];
-      const longestMs = trouble === "outage" ? leftMs : LONG_ROUND_MS;
-      const pacedMs = leftMs > 0 && hurries ? Math.min(longestMs, leftMs - LAST_CALL_MS) : longestMs;
-      const lengthMs = isPaced && tries > 1 ? Math.max(pacedMs, ROUND_MS) : ROUND_MS;
+      const lengthMs = isPaced && tries > 1 ? Math.max(leftMs - LAST_CALL_MS, ROUND_MS) : ROUND_MS;
       // With more than f under way, an honest validator is at work.
       [free, endMs] = [underWay < enough ? tries : 0, Date.now() + lengthMs];
       askFreely(1);
@@ -172,6 +165,34 @@ export class Failover {
       // A wave or a restart is soon over, so a vote that can still count waits only about half way.
       const pauseMs = number === 1 ? PROMPT_MS : leftMs > LONG_MS ? (leftMs - PROMPT_MS) / 2 - lengthMs : 2 * LONG_MS;
       unlessServedWithin(Math.max(lengthMs + jittered(pauseMs), PROMPT_MS), () => retry(leftMs > LONG_MS));
+    };
+
+    /** Asking again on the open connection costs far less than a handshake, so each step of a crowd's round does that. */
+    const stayAt = (url: string) => {
+      mesh.served = url;
+      waiting.unshift(url);
+      if (Date.now() < endMs) free++;
+    };
+
+    const inSteps = (isFirst: boolean) => {
+      const [known, number] = [this.#trouble?.kind, ++rounds];
+      const { tries, lengthMs, steps } = crowdRound(known, untilCutoff(), isFirst, enough);
+      [free, endMs, isPaced] = [Math.max(tries - underWay, 0), Date.now() + lengthMs, known === "outage"];
+      askFreely(1);
+      const unlessBack = (count: number) => (number !== rounds ? 0 : waiting[0] === mesh.served ? 1 : count);
+      for (const [ms, count] of steps) copyAfter(ms, () => unlessBack(count));
+      copyAfter(lengthMs, () => (number === rounds ? tries : 0));
+      unlessServedWithin(lengthMs + LAST_CALL_MS, () => afterSteps(number));
+    };
+
+    const afterSteps = (number: number) => {
+      if (isEnding || number !== rounds) return;
+      hearNews();
+      noteLoss();
+      // Votes that an overload made late must not overload the next epoch too.
+      if (!couldCount || untilCutoff() >= LONG_MS || this.#trouble?.kind !== "overload") return inSteps(false);
+      if (underWay === 0) return end();
+      unlessServedWithin(LONG_MS, () => afterSteps(number));
     };
 
     /** Votes that an overload or an outage made late must not overload the next epoch too. */
@@ -221,7 +242,13 @@ export class Failover {
     };
 
     const noteLoss = () => {
-      if (isBusy()) [this.#trouble, mesh.served] = [{ kind: "overload", receipts: PROOFS_OF_ROOM }, undefined];
+      if (isCrowded) {
+        // It takes an honest validator to make most of f + 1.
+        const isDown = 2 * count((it) => !["silent", "busy", "too_early"].includes(it)) > enough;
+        if (count((it) => it !== "too_early") >= enough)
+          this.#trouble = { kind: isDown ? "outage" : "overload", receipts: 1 };
+        if (["silent", "unreachable"].includes(reasons.get(mesh.served ?? "")?.code ?? "")) mesh.served = undefined;
+      } else if (isBusy()) [this.#trouble, mesh.served] = [{ kind: "overload", receipts: PROOFS_OF_ROOM }, undefined];
       else if (count((it) => it !== "silent" && it !== "too_early") >= enough)
         this.#trouble = { kind: "outage", receipts: 1 };
     };
@@ -233,7 +260,9 @@ export class Failover {
       race.fail(explained("unavailable", message, [...reasons.values()]));
     };
 
-    round(trouble === "outage" ? Math.max(enough, TRIES_IN_AN_OUTAGE) : enough);
+    if (couldCount) this.#timelyAtMs = Date.now();
+    if (isCrowded) inSteps(couldCount || !isRecent(this.#timelyAtMs, FOLLOW_MS));
+    else round(trouble === "outage" ? Math.max(enough, TRIES_IN_AN_OUTAGE) : enough);
     unlessServedWithin(LONG_MS, hearNews);
     losePatience(0);
     return race.outcome;

@@ -162,16 +162,7 @@ export class Mesh {
 
   /** Every server but the anchor log, which keeps no entries. */
   keepers(): string[] {
-    const urls = this.urls(this.served).filter((url) => url !== this.#anchor);
-    if (!this.crowd.isMember) return urls;
-    const [{ era }, { signers }] = [this, this.crowd];
-    const validators = era.council.validators.filter((_, at) => signers.includes(at));
-    const alive = [
-      this.served,
-      this.#lastServer,
-      ...this.validators({ ...era, council: { ...era.council, validators } }),
-    ];
-    return urls.sort((a, b) => +alive.includes(b) - +alive.includes(a));
+    return this.urls(this.served).filter((url) => url !== this.#anchor);
   }
 
   /** Spreads a burst of calls over turns of the event loop. If all began in one, our own work would make every server seem silent. */

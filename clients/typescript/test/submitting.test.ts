@@ -254,9 +254,9 @@ test("so are all the votes of one submitter, although only one of them kept tryi
 });
 
 test.each([
-  [1000, [0, 3000, 4000, 4700, 5400, 6000, 6000, 6000, 6000]],
-  [8000, [0, 2000, 2700, 3000, 3000, 3000, 3000, 3000, 3000]],
-  [11_800, [0, 2000, 3300, 4200, 4900, 5600, 6000, 6000, 6000]],
+  [1000, [0, 3000, 4000, 5000, 5000, 6000, 6000, 6000, 6000]],
+  [8000, [0, 1500, 2200, 2900, 2900, 3000, 3000, 3000, 3000]],
+  [11_800, [0, 3000, 4000, 5000, 5000, 6000, 6000, 6000, 6000]],
 ])("in a crowd, a vote at %i ms whose own validator is silent asks at %j ms", async (sentMs, times) => {
   const { cast, postedAt } = modelMesh((_, ms) => (ms < sentMs ? "up" : "hung"), 50_000);
   cast();
@@ -268,12 +268,60 @@ test.each([
 
 test.each([
   [1, [0, 700, 1300, 1300, 1300, 1300, 1300, 1300, 1300]],
-  [50_000, [0, 2000, 3300, 4200, 4900, 5600, 6000, 6000, 6000]],
+  [50_000, [0, 3000, 4000, 5000, 5000, 6000, 6000, 6000, 6000]],
 ])("with %i keys, silent validators are asked at %j ms", async (keys, times) => {
   const { cast, postedAt } = modelMesh(() => "hung", keys);
   cast();
   await vi.advanceTimersByTimeAsync(11_000);
   expect(postedAt.map((ms) => ms - (ms % 100))).toEqual(times);
+});
+
+/** A member of a crowd, and the validators that it has asked, in order. `fateAt` is told each one's place in that order. */
+function member(fateAt: (place: number, ms: number) => "up" | "down" | "hung" | "busy") {
+  const asked = new Map<number, number>();
+  const mesh = modelMesh((validator, ms) => {
+    if (!asked.has(validator)) asked.set(validator, asked.size);
+    return fateAt(asked.get(validator), ms);
+  }, 50_000);
+  return { ...mesh, asked, submitter: mesh.client.submitter(SEED) };
+}
+
+test("in a crowd, a vote stays with a validator that is busy for a while", async () => {
+  const { cast, asked } = member((_, ms) => (ms < 4500 ? "busy" : "up"));
+  const vote = cast();
+  await vi.advanceTimersByTimeAsync(12_000);
+  expect([await vote, asked.size]).toEqual(["timely", 1]);
+});
+
+test.each(["busy", "hung", "down"] as const)("in a crowd, the first f being %s makes no vote late", async (way) => {
+  const { cast } = member((place) => (place < 8 ? way : "up"));
+  await vi.advanceTimersByTimeAsync(9500);
+  const vote = cast();
+  await vi.advanceTimersByTimeAsync(12_000);
+  expect(await vote).toBe("timely");
+});
+
+test.each(["busy", "hung"] as const)("in a crowd, after f + 1 were %s, a vote calls only two", async (way) => {
+  const { cast, submitter, asked, postedAt } = member(() => way);
+  cast(submitter);
+  await vi.advanceTimersByTimeAsync(36_000);
+  asked.clear();
+  cast(submitter);
+  await vi.advanceTimersByTimeAsync(36_000);
+  expect(asked.size).toBe(2);
+  expect(postedAt.filter((ms) => ms % 36_000 >= 12_000)).toEqual([]);
+});
+
+test("in a crowd, a late vote follows the timely ones, and calls nobody else for 12 s", async () => {
+  const { cast, submitter, asked } = member((_, ms) => (ms < 12_000 ? "up" : "hung"));
+  const time = new Date();
+  cast(submitter);
+  await vi.advanceTimersByTimeAsync(13_000);
+  submitter.submit({ ...vote, time }).catch(String);
+  await vi.advanceTimersByTimeAsync(11_900);
+  expect(asked.size).toBe(1);
+  await vi.advanceTimersByTimeAsync(6100);
+  expect(asked.size).toBe(2);
 });
 
 test("no vote of a burst waits to be sent while the others' receipts are verified", async () => {
