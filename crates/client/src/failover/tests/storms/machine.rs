@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use tidemark_admission::{
-    Callers, Conditions, HANDSHAKE_GAP, KERNEL_CALLERS, Landing, MOST_CALLERS, Patience, Queues,
-    SHORT_BACKLOG, Window,
+    Callers, Conditions, HANDSHAKE_GAP, KERNEL_CALLERS, LONG_WAIT_MS, Landing, MOST_CALLERS,
+    Patience, Queues, SHORT_BACKLOG, Window,
 };
+use tidemark_types::api::DEFAULT_WAIT_MS;
 use tidemark_types::{BusyReason, Refusal, RefusalCode, ValidatorId};
 use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -27,6 +28,10 @@ const UPLINK_BYTES: f64 = 25e6;
 const PLACES: u32 = 2 * 18_976;
 const THREADS: u32 = 4;
 const CALLERS: u32 = 2 * (KERNEL_CALLERS + MOST_CALLERS as u32);
+/// How many late submissions may wait.
+const MOST_LATE: u64 = 16_384;
+/// The uplink takes replies while its queue is this short, and the tunnel drops packets once its own is that long.
+const SHORT_QUEUE: Duration = Duration::from_millis(15);
 const TUNNEL_QUEUE: Duration = Duration::from_millis(600);
 
 /// Processor time in microseconds. A vote is one client's three submissions.
@@ -58,7 +63,7 @@ pub enum State {
 }
 
 /// Something that serves in order, and queues without limit.
-pub struct Line {
+struct Line {
     /// The seconds that it takes over one unit for each client that is played.
     unit: f64,
     free_at: Mutex<Instant>,
@@ -81,7 +86,7 @@ impl Line {
         begins_at
     }
 
-    pub fn queue(&self) -> Duration {
+    fn queue(&self) -> Duration {
         *self.free_at.lock() - Instant::now()
     }
 }
@@ -114,6 +119,7 @@ struct Queued {
 struct Lane {
     window: Window,
     queue: VecDeque<Queued>,
+    late: VecDeque<Queued>,
     /// When each parcel in flight set out, and its submissions.
     flying: Vec<(Instant, u64)>,
 }
@@ -123,13 +129,14 @@ pub struct Machine {
     state: watch::Sender<State>,
     way_in: Line,
     way_out: Line,
-    pub uplink: Line,
+    uplink: Line,
     processor: Line,
     links: Mutex<Vec<Arc<Link>>>,
     unaccepted: AtomicU32,
     callers: Mutex<Callers<oneshot::Sender<()>>>,
     has_callers: Notify,
     lane: Mutex<Lane>,
+    replies: tokio::sync::Mutex<()>,
 }
 
 impl Machine {
@@ -149,6 +156,7 @@ impl Machine {
             callers: Callers::new(HANDSHAKE_GAP / THREADS * scene.weight()).into(),
             has_callers: Notify::new(),
             lane: Mutex::default(),
+            replies: Default::default(),
         }
     }
 
@@ -267,19 +275,14 @@ impl Machine {
         }
         // A copy needs no place in a parcel.
         if !ballot.is_packed.load(Relaxed) {
-            let patience = Patience {
-                stated_ms: Some(wait.as_millis() as u64),
-                to_cutoff_ms: Some((world.cutoff(epoch) - Instant::now()).as_millis() as u64),
-                ..Patience::default()
-            };
-            self.queues(world).admit(patience, 100)?;
             let (verdict, packed) = oneshot::channel();
-            self.lane.lock().queue.push_back(Queued {
+            let vote = Queued {
                 ballot: ballot.clone(),
                 epoch,
-                until: (Instant::now() + wait).min(world.cutoff(world.epoch())),
+                until: Instant::now() + wait,
                 verdict,
-            });
+            };
+            self.enqueue(world, vote)?;
             (packed.await).map_err(|_| BusyReason::TooManyWaiting.retry_after(1_000))?;
             if !ballot.is_packed.load(Relaxed) {
                 return Err(RefusalCode::NoQuorum.retry_after(1_000));
@@ -287,6 +290,35 @@ impl Machine {
         }
         ballot.is_certified.wait().await;
         Ok(())
+    }
+
+    fn enqueue(&self, world: &World, mut vote: Queued) -> Result<(), Refusal> {
+        let (queues, lane) = (self.queues(world), &mut *self.lane.lock());
+        if vote.epoch == world.epoch() {
+            let ms_until = |at: Instant| Some((at - Instant::now()).as_millis() as u64);
+            let patience = Patience {
+                stated_ms: ms_until(vote.until),
+                to_cutoff_ms: ms_until(world.cutoff(vote.epoch)),
+                ..Patience::default()
+            };
+            queues.admit(patience, 100)?;
+            vote.until = vote.until.min(world.cutoff(vote.epoch));
+            lane.queue.push_back(vote);
+        } else if lane.late.len() as u64 * submissions(world) < MOST_LATE {
+            lane.late.push_back(vote);
+        } else {
+            return Err(BusyReason::TooManyWaiting.retry_after(DEFAULT_WAIT_MS));
+        }
+        Ok(())
+    }
+
+    /// Waits until the uplink has room for a reply, and keeps that for as long as the turn is held.
+    pub async fn uplinks_turn(&self) -> impl Drop {
+        let turn = self.replies.lock().await;
+        while self.uplink.queue().max(self.way_out.queue()) > SHORT_QUEUE {
+            sleep(ms(2)).await;
+        }
+        turn
     }
 
     fn queues(&self, world: &World) -> Queues {
@@ -346,6 +378,12 @@ impl Machine {
                 .first()
                 .map(|it| it.0.elapsed())
                 .unwrap_or_default();
+            let wanting = lane.in_flight() + lane.queue.len() as u64 * each;
+            let is_strained = self.processor.queue() > ms(LONG_WAIT_MS);
+            if lane.window.late_places(wanting, is_strained) > 0 || !world.has_quorum() {
+                lane.queue.extend(lane.late.pop_front());
+            }
+            lane.late.retain(|it| beat_at < it.until);
             let is_last = world.cutoff(world.epoch()) <= beat_at;
             let places = match lane.queue.len() as u64 * each {
                 _ if is_last => lane.window.last_places(&now, lane.in_flight()),

@@ -20,6 +20,7 @@ const LEAST_RTO: Duration = Duration::from_millis(200);
 const BARE_BYTES: f64 = 70.0;
 const HELLO_BYTES: f64 = 850.0;
 const RECEIPT_BYTES: f64 = 2_000.0;
+const REFUSAL_BYTES: f64 = 1_200.0;
 const OUTCOME_BYTES: f64 = 950.0;
 
 /// One connection, from the call on.
@@ -149,12 +150,10 @@ impl Path {
             let answer = machine.submit(world, &ballot, epoch, wait).await;
             it.link.is_voters.fetch_or(answer.is_ok(), Relaxed);
             it.link.requests.fetch_sub(1, Relaxed);
-            it.while_open(machine.work(REPLY_US)).await?;
             match answer {
-                Ok(()) => it.down(2.0, RECEIPT_BYTES).await,
-                Err(_) => it.down(1.0, 300.0).await,
+                Ok(()) => it.reply(2.0, RECEIPT_BYTES).await?,
+                Err(_) => it.reply(1.0, REFUSAL_BYTES).await?,
             }
-            it.aside(1.5, 0.0);
             Some(answer)
         });
         self.while_open(server).await?.ok()?
@@ -167,19 +166,21 @@ impl Path {
         self.aside(1.0, 0.0);
     }
 
-    /// The reply with an epoch's outcomes, which yields to all else on the uplink.
+    /// Replies wait for what parcels, handshakes and pongs leave of the uplink.
+    async fn reply(&self, packets: f64, bytes: f64) -> Option<()> {
+        let machine = self.machine();
+        self.while_open(machine.work(REPLY_US)).await?;
+        let turn = self.while_open(machine.uplinks_turn()).await?;
+        let sent_at = machine.send(&self.world, packets, bytes);
+        drop(turn);
+        sleep_until(sent_at + self.trip / 2).await;
+        self.lose(packets).await;
+        self.aside((1.0 + packets) / 2.0, 0.0);
+        Some(())
+    }
+
     pub async fn outcome(&self) {
-        while self.machine().uplink.queue() > ms(15) {
-            sleep(ms(200)).await;
-        }
-        if self
-            .while_open(self.machine().work(REPLY_US))
-            .await
-            .is_some()
-        {
-            self.down(1.0, OUTCOME_BYTES).await;
-            self.aside(1.0, 0.0);
-        }
+        self.reply(1.0, OUTCOME_BYTES).await;
     }
 
     pub fn hang_up(&self) {
