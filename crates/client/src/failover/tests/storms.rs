@@ -23,8 +23,23 @@ fn when_eight_freeze_at_a_crest_only_their_clients_need_a_handshake_and_votes_st
     let waves = FREEZE.play();
     assert!(waves.iter().all(|it| it.receipted >= 0.999));
     assert!(waves[0].handshakes < 1.1 && waves[1].calls < 0.01);
-    assert!(waves[FAILURE].handshakes < 0.5);
+    assert!(waves[FAILURE..].iter().map(|it| it.handshakes).sum::<f64>() < 0.5);
     assert!(waves[FAILURE..].iter().all(|it| it.calls < 0.6));
+}
+
+#[test]
+fn a_crowd_of_400_000_is_counted_when_eight_freeze() {
+    let waves = Scene {
+        crowd: 400_000,
+        ..FREEZE
+    }
+    .play();
+    assert!(
+        waves[..=FAILURE + 1]
+            .iter()
+            .all(|it| it.counted >= 0.999 && it.seconds() < 9.0)
+    );
+    assert!(waves[0].calls < 1.5);
 }
 
 #[test]
@@ -40,7 +55,21 @@ fn a_crowd_that_is_somewhat_too_large_loses_a_few_votes_and_does_not_collapse() 
 }
 
 #[test]
-#[ignore = "it only prints the runs that journal/storm-model.md compares with the field's"]
+fn a_crowd_makes_few_calls_in_an_outage_and_is_counted_as_soon_as_that_is_over() {
+    let waves = Scene {
+        fault: Fault::Outage,
+        epochs: FAILURE + 5,
+        ..FREEZE
+    }
+    .play();
+    let (outage, after) = waves[FAILURE..].split_at(3);
+    assert!(outage.iter().all(|it| it.calls < 2.0));
+    assert!(outage[1..].iter().all(|it| it.handshakes < 0.05));
+    assert!(after.iter().all(|it| it.counted >= 0.999));
+}
+
+#[test]
+#[ignore = "it only prints the runs of journal/storm-model.md"]
 fn the_fields_runs() {
     for seed in 1..=4 {
         let usual = Scene { seed, ..FREEZE };
