@@ -30,7 +30,6 @@ mod uploads;
 mod wanted;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_http::{BatchReader, Line, Pool, Site};
 use tidemark_types::SecretKey;
@@ -57,8 +56,6 @@ pub fn router(
     key: Option<SecretKey>,
     threads: usize,
 ) -> Site {
-    let gauge = intake.clone();
-    let backlog_ms = move || gauge.as_ref().map_or(0, |it| it.queues().longest_ms());
     let (title, amending, submitting) = match intake {
         None => (
             "Tidemark observer",
@@ -106,7 +103,5 @@ pub fn router(
         .merge(numbers)
         .merge(statements)
         .merge(tidemark_http::batch_routes(reader.clone()));
-    tidemark_http::finish(title, routes.merge(page::routes().into()))
-        .naming_the_era(reader)
-        .pacing_handshakes(move || Duration::from_millis(backlog_ms()))
+    tidemark_http::finish(title, routes.merge(page::routes().into())).naming_the_era(reader)
 }

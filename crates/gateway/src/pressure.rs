@@ -1,4 +1,4 @@
-//! Learns how far behind the validator and its uplink are, so that the gateway can hold back what a
+//! Learns how far behind the validator's uplink is, so that the gateway can hold back what a
 //! validator would: new handshakes, and replies. The same polls report the
 //! gateway's own strain, and show whether the validator [answers at all](crate::contact).
 
@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidemark_client::Server;
 use tidemark_http::{
-    BACKLOG_HEADER, GATEWAYS_HEADER, PEER_BYTES_HEADER, Reporter, STRAIN_HEADER, STRAIN_POLL, Site,
+    GATEWAYS_HEADER, PEER_BYTES_HEADER, Reporter, STRAIN_HEADER, STRAIN_POLL, Site,
     UPLINK_QUEUE_HEADER, Uplink,
 };
 use tokio::time::{MissedTickBehavior, interval};
@@ -32,11 +32,11 @@ const DOUBTED_REPORTS: u32 = 300;
 /// validator does not close them to make room for strangers.
 pub fn heed(validator: &Server, contact: Arc<Contact>, reporter: Reporter, site: Site) -> Site {
     let site = site.named(reporter.name());
-    let [backlog_ms, peer_bytes] = [(); 2].map(|()| Arc::<AtomicU64>::default());
+    let peer_bytes = Arc::<AtomicU64>::default();
     let sent = peer_bytes.clone();
     let uplink = Uplink::new(move || sent.load(Relaxed));
     let shared = uplink.clone();
-    let (server, reading, mut probe) = (validator.clone(), backlog_ms.clone(), uplink.probe());
+    let (server, mut probe) = (validator.clone(), uplink.probe());
     probe.observe(Duration::ZERO);
     tokio::spawn(async move {
         let (mut polls, mut steps) = (FuturesUnordered::new(), interval(STRAIN_POLL));
@@ -50,22 +50,20 @@ pub fn heed(validator: &Server, contact: Arc<Contact>, reporter: Reporter, site:
                         polls.push(ask(&server, &contact, &reporter));
                     }
                     // A lost validator holds nobody back, so that clients soon hear to go elsewhere.
-                    contact.is_lost().then_some([0; 2])
+                    contact.is_lost().then_some(0)
                 }
                 Some(reply) = polls.next() => reply.map(|reply| {
                     note_belief(&reply, &mut doubted);
                     peer_bytes.store(number(&reply, PEER_BYTES_HEADER).unwrap_or(0), Relaxed);
                     shared.share_among(number(&reply, GATEWAYS_HEADER).unwrap_or(1));
-                    readings(&reply)
+                    number(&reply, UPLINK_QUEUE_HEADER).unwrap_or(0)
                 }),
             };
-            if let Some([backlog_ms, queue_ms]) = latest {
-                reading.store(backlog_ms, Relaxed);
+            if let Some(queue_ms) = latest {
                 probe.observe(Duration::from_millis(queue_ms));
             }
         }
     });
-    let site = site.pacing_handshakes(move || Duration::from_millis(backlog_ms.load(Relaxed)));
     match is_on_this_machine(validator) {
         true => site.sharing(uplink),
         false => site,
@@ -94,11 +92,6 @@ fn note_belief(reply: &HeaderMap, doubted: &mut u32) {
     }
 }
 
-/// The validator's backlog and the queue at its uplink, in milliseconds.
-fn readings(reply: &HeaderMap) -> [u64; 2] {
-    [BACKLOG_HEADER, UPLINK_QUEUE_HEADER].map(|it| number(reply, it).unwrap_or(0))
-}
-
 fn number(reply: &HeaderMap, name: &str) -> Option<u64> {
     reply.get(name)?.to_str().ok()?.parse().ok()
 }
@@ -119,19 +112,18 @@ mod tests {
     use crate::upstream::tests::serving;
 
     #[tokio::test]
-    async fn a_gateway_takes_on_its_validators_backlog_and_the_queue_at_its_uplink() {
+    async fn a_gateway_takes_on_the_queue_at_its_validators_uplink() {
         let site = || tidemark_http::finish("test", Default::default());
         let uplink = Uplink::new(|| 0);
         let mut peer = uplink.probe();
         peer.observe(Duration::from_millis(10));
         peer.observe(Duration::from_millis(90));
-        let validator = site().pacing_handshakes(|| Duration::from_millis(700));
-        let validator = serving(validator.sharing(uplink));
+        let validator = serving(site().sharing(uplink));
         let reporter = || Reporter::new(Hash(rand::random()), None, Arc::default()).unwrap();
         let gateway = serving(heed(&validator, Arc::default(), reporter(), site()));
         let read = async || ask(&gateway, &Contact::default(), &reporter()).await;
         let is_heeded = async {
-            while read().await.map(|it| readings(&it)) != Some([700, 80]) {
+            while read().await.and_then(|it| number(&it, UPLINK_QUEUE_HEADER)) != Some(80) {
                 sleep(STRAIN_POLL).await;
             }
         };

@@ -18,9 +18,7 @@ use crate::tls::{KeyProof, Vouching};
 use crate::uplink::Uplink;
 use crate::{BatchReader, Strain, conventions};
 
-/// In a reply from `/livez`: how many milliseconds the admitted submissions will take to clear.
-pub const BACKLOG_HEADER: &str = "tidemark-backlog-ms";
-/// The same for the queue in front of the uplink. A gateway paces its own clients by both.
+/// In the reply to `/livez`: the milliseconds of queue in front of the uplink. A gateway paces its own clients by that.
 pub const UPLINK_QUEUE_HEADER: &str = "tidemark-uplink-queue-ms";
 /// The same for the bytes that the validator has sent to its peers, and for the number of its gateways. Those
 /// on its machine divide between them what the peers leave of the uplink.
@@ -42,7 +40,6 @@ pub struct Site {
     pub(crate) bare: Router,
     /// Gives the number of the newest era that is known.
     pub(crate) era: Option<Arc<dyn Fn() -> u64 + Send + Sync>>,
-    pub(crate) backlog: Arc<dyn Fn() -> Duration + Send + Sync>,
     pub(crate) uplink: Option<Arc<Uplink>>,
     /// The key that it proves to the clients which ask for that.
     pub(crate) proof: watch::Receiver<Option<KeyProof>>,
@@ -58,7 +55,6 @@ impl From<Router> for Site {
         Self {
             bare: router.clone(),
             router,
-            backlog: Arc::new(|| Duration::ZERO),
             era: None,
             uplink: None,
             proof: watch::channel(None).1,
@@ -84,14 +80,7 @@ impl Site {
         Self { era, ..self }
     }
 
-    /// Slows TLS handshakes down while `backlog` says that the admitted work will take long to clear.
-    #[must_use]
-    pub fn pacing_handshakes(self, backlog: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
-        let backlog = Arc::new(backlog);
-        Self { backlog, ..self }
-    }
-
-    /// Holds replies back while this uplink has no room for them.
+    /// Holds replies back, and slows handshakes, while this uplink has no room for them.
     #[must_use]
     pub fn sharing(self, uplink: Arc<Uplink>) -> Self {
         let uplink = Some(uplink);
@@ -203,9 +192,7 @@ impl Site {
                 let headers = response.headers_mut();
                 is_believed.map(|it| headers.insert(STRAIN_HEADER, it));
                 self.name.clone().map(|it| headers.insert(NAME_HEADER, it));
-                let [backlog, queue] =
-                    [(self.backlog)(), self.uplink_queue()].map(|it| it.as_millis() as u64);
-                headers.insert(BACKLOG_HEADER, backlog.into());
+                let queue = self.uplink_queue().as_millis() as u64;
                 headers.insert(UPLINK_QUEUE_HEADER, queue.into());
                 if let (Some(uplink), Some(_)) = (&self.uplink, headers.get(STRAIN_HEADER)) {
                     headers.insert(PEER_BYTES_HEADER, uplink.peer_bytes().into());
