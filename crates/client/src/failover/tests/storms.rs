@@ -45,7 +45,7 @@ fn a_crowd_of_400_000_is_counted_when_eight_freeze() {
 #[test]
 fn a_crowd_that_is_somewhat_too_large_loses_a_few_votes_and_does_not_collapse() {
     let waves = Scene {
-        crowd: 350_000,
+        crowd: 400_000,
         wave_ms: 4_700,
         ..FREEZE
     }
