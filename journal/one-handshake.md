@@ -1,5 +1,7 @@
 # One handshake for a failover
 
+This rule has since been [replaced](one-call.md).
+
 ## The problem
 
 When 8 of 25 validators froze at a crest, [a storm of handshakes](crowd-benchmark.md#a-second-trial-in-the-field) began and fed itself. Only the frozen validators' clients need a new connection, once.

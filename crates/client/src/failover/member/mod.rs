@@ -283,7 +283,7 @@ impl<'a, E: Errand> Vote<'a, E> {
             let needed = self.committee.quorum().saturating_sub(refusers.len());
             let others = self.order().all().into_iter();
             for validator in others.filter(|it| !refusers.contains(*it)).take(needed) {
-                self.ask(validator, ValidatorSet::EMPTY, false, now);
+                self.ask(validator, ValidatorSet::EMPTY, true, now);
             }
         }
     }

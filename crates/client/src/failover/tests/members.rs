@@ -141,6 +141,19 @@ async fn in_a_proved_outage_a_vote_makes_one_call_and_that_to_a_validator_that_i
     }
 }
 
+/// Otherwise it would thaw to find a ninth of the crowd calling.
+#[tokio::test(start_paused = true)]
+async fn such_a_call_is_ended_unless_it_is_taken_at_once() {
+    let client = Regular::new(0, |home, visit| {
+        visit.before_handshake = ms(1_000);
+        match from(home, 16).contains(visit.validator) {
+            true => Response::Outage(from(home, 16)),
+            false => Response::Receipt(ms(1_000)),
+        }
+    });
+    assert_eq!(client.await.vote(1).await.served_by, None);
+}
+
 /// The first eight that it asks lie. They show the proof for as long as it is fresh, and then only give signs.
 #[tokio::test(start_paused = true)]
 async fn liars_cannot_use_the_proof_of_an_outage_to_make_a_vote_late_after_the_quorum_is_back() {
