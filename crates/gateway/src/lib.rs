@@ -139,7 +139,7 @@ fn site(
     let waits = Waits::new(validator.clone(), metrics);
     let outcomes = Outcomes::new(validator.clone(), following.clone(), reads.clone(), metrics);
     let statements = Statements::new(validator.clone(), waits.clone(), reads.clone(), metrics);
-    let routes = tidemark_api::submit_routes(Arc::new(votes), config.threads.get())
+    let routes = tidemark_api::submit_routes(votes, config.threads.get())
         .merge(tidemark_http::genesis_routes(following.genesis.clone()))
         .merge(statements.routes())
         .merge(outcomes.routes())

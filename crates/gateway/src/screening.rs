@@ -37,12 +37,14 @@ pub fn check(
     genesis: &Genesis,
     membership: &Membership,
     bundles: &[Bundle<&[Submission]>],
+    sieve: &mut Sieve,
 ) -> Vec<Option<bool>> {
     let signer = |it: &Submission| membership.registry().signer(&it.claim).copied();
     let key = |it: &Bundle<&[Submission]>| it.iter().map(signer).reduce(Result::and)?.ok();
     let keys = Vec::from_iter(bundles.iter().map(key));
     let allowed = (bundles.iter().zip(&keys)).filter_map(|(it, key)| Some((it.shared(), (*key)?)));
-    let verdicts = verdicts::judge(genesis, &Vec::from_iter(allowed), Sieve::default());
+    let verdicts = verdicts::judge(genesis, &Vec::from_iter(allowed), *sieve);
+    *sieve = verdicts.sieve;
     let mut verdicts = verdicts.each.into_iter().map(|it| match it {
         verdicts::Verdict::Genuine => Some(true),
         verdicts::Verdict::Forged { but_for } => but_for.is_empty().then_some(false),
@@ -171,7 +173,7 @@ mod tests {
     ) -> Verdict {
         let genesis = genesis();
         let bundles = Vec::from_iter(bundles(sent));
-        let is_genuine = check(&genesis, &genesis, &bundles)[0];
+        let is_genuine = check(&genesis, &genesis, &bundles, &mut Sieve::default())[0];
         let now = (&genesis, genesis.cutoff_ms(NOW) - left_ms);
         screen.judge((&genesis, last_open), now, &bundles[0], is_genuine)
     }

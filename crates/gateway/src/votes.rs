@@ -4,11 +4,13 @@
 //! go on the connections that everyone needs. Forgeries stop here, and the rest go on other connections.
 //! The routes' own limit on waste applies to each client here, as it does at a validator.
 
-use std::sync::Arc;
+use std::mem::take;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, ready};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_admission::{Answer, Sign, is_blameless};
@@ -17,7 +19,11 @@ use tidemark_client::{Gatherer, unix_ms};
 use tidemark_http::{RETRY_MS, Strain};
 use tidemark_protocol::{Queues, Tuning, ahead_in_crowd};
 use tidemark_types::api::{Problem, SignedRefusal};
-use tidemark_types::{Epoch, Genesis, RefusalCode, Submission, ValidatorId, ValidatorSet, bundles};
+use tidemark_types::{
+    Epoch, Genesis, RefusalCode, Sieve, Submission, ValidatorId, ValidatorSet, bundles,
+};
+use tokio::sync::oneshot;
+use tokio::task::yield_now;
 
 use crate::carrier::{Part, Terms, VoteCarrier};
 use crate::contact::unreachable;
@@ -29,8 +35,11 @@ use crate::upstream::Validator;
 type Answers = Vec<Answer>;
 
 pub struct Votes {
+    this: Weak<Self>,
     validator: Arc<Validator>,
     following: Following,
+    arrivals: Mutex<Vec<Arrival>>,
+    sieve: Mutex<Sieve>,
     screen: Mutex<Screen>,
     queues: Gatherer<Kind, VoteCarrier>,
     strain: Arc<Strain>,
@@ -39,6 +48,14 @@ pub struct Votes {
     new: Counter,
     doubtful: Counter,
     forged: Counter,
+}
+
+/// A client's request that has yet to be screened.
+struct Arrival {
+    submissions: Vec<Submission>,
+    terms: Terms,
+    deposit: Deposit,
+    reply: oneshot::Sender<Answers>,
 }
 
 /// What the parts of one request to the validator have in common. It replies only when it has answered
@@ -80,6 +97,10 @@ impl Kind {
     }
 }
 
+fn unanswered(count: usize) -> Answers {
+    vec![Err(RefusalCode::Recovering.retry_after(RETRY_MS)); count]
+}
+
 /// Rounds a wait down by less than a fifth, or than 128 ms.
 fn wait_class(wait_ms: u64) -> u64 {
     let wait_ms = wait_ms.min(Tuning::default().request_ms);
@@ -92,10 +113,13 @@ impl Votes {
         following: Following,
         strain: Arc<Strain>,
         metrics: Arc<Metrics>,
-    ) -> Self {
-        Self {
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
             validator,
             following,
+            arrivals: Mutex::default(),
+            sieve: Mutex::default(),
             screen: Mutex::default(),
             queues: Gatherer::default(),
             traffic: metrics.traffic("submissions"),
@@ -104,13 +128,40 @@ impl Votes {
             forged: metrics.submissions("forged"),
             strain,
             metrics,
-        }
+        })
     }
 
-    /// Cuts a request into its bundles, each with its verdict.
-    fn screen(&self, view: &View, submissions: &[Submission]) -> Vec<(Verdict, Vec<Submission>)> {
-        let (genesis, bundles) = (self.genesis(), Vec::from_iter(bundles(submissions)));
-        let checked = screening::check(genesis, &view.membership, &bundles);
+    /// Screens and answers all the requests that have come by the time this thread has nothing else to do. So
+    /// a busy gateway checks their signatures in batches, at a fraction of the cost, and an idle one delays none.
+    async fn serve_arrivals(self: Arc<Self>) {
+        yield_now().await;
+        let (arrivals, view) = (take(&mut *self.arrivals.lock()), self.following.view());
+        let mut screened = self.screen(&view, &arrivals).into_iter();
+        let serve = |mut arrival: Arrival| {
+            let screened = Vec::from_iter(
+                screened
+                    .by_ref()
+                    .take(bundles(&arrival.submissions).count()),
+            );
+            // The rest have been checked here in vain, so no refusal returns their share. Junk would
+            // otherwise be free for as long as the validator said `busy` to it.
+            let new = (screened.iter()).filter(|it| matches!(it.0, Verdict::New(_)));
+            arrival.deposit.repay(new.map(|it| it.1.len()).sum());
+            let sender = (!arrival.deposit.is_borrowed(), view.seat);
+            let answers = (screened.into_iter()).map(|it| self.answer(it, arrival.terms, sender));
+            join_all(answers)
+                .map(move |it| _ = arrival.reply.send(it.into_iter().flatten().collect()))
+        };
+        let answering = FuturesUnordered::from_iter(arrivals.into_iter().map(serve));
+        answering.collect::<()>().await;
+    }
+
+    /// Cuts the requests into their bundles, each with its verdict.
+    fn screen(&self, view: &View, arrivals: &[Arrival]) -> Vec<(Verdict, Vec<Submission>)> {
+        let bundles = Vec::from_iter(arrivals.iter().flat_map(|it| bundles(&it.submissions)));
+        let (genesis, mut sieve) = (self.genesis(), *self.sieve.lock());
+        let checked = screening::check(genesis, &view.membership, &bundles, &mut sieve);
+        *self.sieve.lock() = sieve;
         let known = (&*view.membership, view.tip.map(|it| it.last_open));
         let (mut screen, now_ms) = (self.screen.lock(), unix_ms());
         let judge = |(bundle, is_genuine)| {
@@ -152,8 +203,7 @@ impl Votes {
         let kind = Kind::new(standing, first.epoch, terms, seat);
         let answers = self.queues.send(kind, part, || self.carrier(standing));
         Box::pin(async move {
-            let unreachable = || vec![Err(RefusalCode::Recovering.retry_after(RETRY_MS)); count];
-            let answers = answers.await.unwrap_or_else(unreachable);
+            let answers = answers.await.unwrap_or_else(|| unanswered(count));
             if let Verdict::New(new) = verdict
                 && answers.iter().all(is_blameless)
             {
@@ -213,28 +263,28 @@ impl Intake for Votes {
         crowd: ValidatorSet,
         wait_ms: Option<u64>,
         keeps_first: bool,
-        mut deposit: Deposit,
+        deposit: Deposit,
     ) -> BoxFuture<'_, Answers> {
-        let (began, view) = (Instant::now(), self.following.view());
-        let screened = self.screen(&view, &submissions);
         self.traffic.from_clients.inc();
-        // The rest have been checked here in vain, so no refusal returns their share. Junk would
-        // otherwise be free for as long as the validator said `busy` to it.
-        let new = (screened.iter()).filter(|it| matches!(it.0, Verdict::New(_)));
-        deposit.repay(new.map(|it| it.1.len()).sum());
         let terms = Terms {
             sole,
             crowd,
             wait_ms,
             keeps_first,
         };
-        let sender = (!deposit.is_borrowed(), view.seat);
-        let answers = screened
-            .into_iter()
-            .map(|it| self.answer(it, terms, sender));
-        let answers = join_all(answers);
+        let (began, (reply, answers)) = (Instant::now(), oneshot::channel());
+        let (count, mut arrivals) = (submissions.len(), self.arrivals.lock());
+        if arrivals.is_empty() {
+            tokio::spawn(self.this.upgrade().expect("we exist").serve_arrivals());
+        }
+        arrivals.push(Arrival {
+            submissions,
+            terms,
+            deposit,
+            reply,
+        });
         Box::pin(async move {
-            let answers: Answers = answers.await.into_iter().flatten().collect();
+            let answers = answers.await.unwrap_or_else(|_| unanswered(count));
             self.count(&answers, began);
             answers
         })
