@@ -22,6 +22,8 @@ These places in the client opened a connection, or kept calling:
 
 ## The model
 
+This one was far too kind, and [another](storm-model.md) has replaced it.
+
 `crates/client/src/failover/tests/storms.rs` plays 5,000 clients for seven epochs of the benchmark's waves, and scales their costs to the crowd. Eight validators freeze at the third crest. It has two kinds of validator:
 
 - **Few packets,** as in the field. One passes 40,000 a second, and queues the rest without limit. A vote takes 7, a handshake 10, and a SYN is sent again every second.

@@ -21,6 +21,8 @@ The network came from `tidemark layout --tls --open-projects --scale 0.5`, with 
 
 ## The order of handshakes
 
+[A short queue](short-queue.md) has since replaced the rule that we kept here.
+
 Callers queued in order, for up to 5 s. Once the queue was longer than their patience, the server reached each one just as it hung up.
 
 | 16,000 callers, starved | receipts in the first epoch of each run | in the second |
