@@ -38,6 +38,19 @@ since its `recovering` of those seconds would send the crowd away just when it c
 
 We also thought of a route of its own for the list, which would have left the reply alone. That doubles the requests of a client that also wants its receipt.
 
+## What it gains by itself
+
+We ran 25 validators as processes, with 120,000 keys and 600 lone TLS clients. Eight were killed at a crest, and a ninth was frozen. Both runs have [the crowd's new rule](one-call.md), and in one the clients do not ask for the list.
+These are the kernel's counts for each client, in the outage's three epochs:
+
+| | calls | calls that were accepted |
+|---|---|---|
+| without the list | 12.7, 12.4, 10.6 | 7.8, 7.2, 5.7 |
+| **with it** | 3.4, 3.3, 3.3 | **0.7, 0.3, 0.3** |
+
+A capture of a second run's last two epochs divides those 3.3. The validators' own calls to their dead peers' plain ports are 1.75, and do not grow with the crowd. Another 1.4 go to the TLS ports of the nine that are down,
+and **0.14 to those of the living.**
+
 ## What it costs
 
 *Computed,* for 16 signers: the list takes 1,172 bytes, so a refusal of three votes still fits one packet. The client checks 16 signatures in one batch, one fewer than for a receipt.
