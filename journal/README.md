@@ -282,11 +282,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [In an outage a crowd calls without end, and three more epochs are spoilt](one-handshake.md) | not tried | none, since it takes many machines |
 | [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
 | [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
-| [With a fast clock, a large fleet resends its held votes until its due ones are refused](bugs/clients/fast-clock-makes-a-fleet-flood-itself-out.md) | not tried | `fast-clock-makes-a-fleet-flood-itself-out.py`, by name |
-| [With a fast clock, an outage or a new key ends a held vote for good](bugs/clients/fast-clock-ends-the-hold-for-good.md) | not tried | `tests/known/run fast-clock-ends-the-hold-for-good` |
-| [With a fast clock, `submit --key` loses a held vote to a handover](bugs/clients/fast-clock-loses-a-vote-to-a-handover.md) | not tried | `tests/known/run fast-clock-loses-a-vote-to-a-handover` |
-| [With a fast clock, TypeScript loses the vote of a key that an amendment added](bugs/clients/fast-clock-fails-an-added-key-in-typescript.md) | not tried | `tests/known/run fast-clock-fails-an-added-key-in-typescript` |
-| [One validator's fast clock fails a new key's vote in TypeScript](bugs/clients/one-validators-date-fails-a-new-keys-vote.md) | not tried | `tests/known/run one-validators-date-fails-a-new-keys-vote` |
+| [A fast clock that has heard only liars believes that its held vote is late](holding-votes.md) | partial | an expected failure in `crates/client/tests/hostile/holding.rs` |
 | [While an upgrade can be taken back, a void epoch calls timely votes late](troubled-epochs.md#the-switch) | the rest is fixed | pinned by `an_outages_epoch_is_void_while_more_than_f_can_go_back` |
 | [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
 | [Whoever holds enough registered keys can push honest votes out](bugs/load/many-keys-crowd-out-votes.md) | partial | none |

@@ -151,3 +151,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A `mesh.json` that named the next committee too early made good votes fail](waiting-newcomers-fail-votes.md) | a tester on real processes |
 | [A client that awaited many fates could send no votes](waits-block-votes.md) | a tester on real processes |
 | [Two silent validators delayed an outcome by over 12 s](two-silent-validators-delay-an-outcome.md) | a fault test |
+| [With a fast clock, a large fleet resends its held votes until its due ones are refused](fast-clock-makes-a-fleet-flood-itself-out.md) | an independent test of gateways, voting clients and orders |
+| [With a fast clock, an outage or a new key ends a held vote for good](fast-clock-ends-the-hold-for-good.md) | an independent test of gateways, voting clients and orders |
+| [With a fast clock, `submit --key` loses a held vote to a handover](fast-clock-loses-a-vote-to-a-handover.md) | an independent test of gateways, voting clients and orders |
+| [With a fast clock, TypeScript loses the vote of a key that an amendment added](fast-clock-fails-an-added-key-in-typescript.md) | an independent test of gateways, voting clients and orders |
+| [One validator's fast clock fails a new key's vote in TypeScript](one-validators-date-fails-a-new-keys-vote.md) | an independent test of gateways, voting clients and orders |
