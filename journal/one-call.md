@@ -44,7 +44,8 @@ These are four runs with 300,000 clients, no quorum for three epochs, and 40% wh
 | without the proof | 6.1, 4.1 | 28%, 1.9% |
 | late votes have rounds of their own | 1.4, 2.0 | 0.15%, 35% |
 
-On real processes, 600 clients without a quorum made 1.2 calls each in an epoch, of which 0.1 went to a live validator. The same count had been 12 to 17, of which 2.1 are validators that call their dead peers.
+On real processes, `tests/known/run outage-makes-a-crowd-call-without-end` counts the calls of 600 clients in three epochs without a quorum. They were 12.8, 15.1 and 10.3 each, and became 1.6.
+Of those, 0.3 are the load's own look at the dead validators, and 0.3 sought an outcome that the outage held up, which a client now waits for.
 
 ## What stands in the way
 
@@ -54,7 +55,7 @@ So the calls are only made cheap: they last 900 ms, their votes queue for 2 s at
 
 ## The price
 
-- **The code grew,** from 901 lines to about 1,260, with no more timers. Small networks and fleets keep their rule, less the crowd's cases. Their copies, queues and overloads need mechanisms that a crowd does not, so one rule for both would have had them all.
+- **The code grew,** from 901 lines to about 1,260, with one timer fewer. Small networks and fleets keep their rule, less the crowd's cases.
 - A validator that freezes after its sign holds the vote for 4.5 s, where it held it for 3.
 - A client stays with a validator that is slow but serves it within the round. So a liar can make all its clients' receipts take nearly 6 s, where it lost them in about eight epochs.
 - Liars can hold a late vote of a client that is voting for longer than 7 s.
@@ -67,6 +68,21 @@ So the calls are only made cheap: they last 900 ms, their votes queue for 2 s at
 - *A second ping keeps clients at a slow validator.* It gains nothing in the model, since it only stretches 4.5 s to 6. It stays for slow validators behind proxies, and for those who would otherwise make a copy at 4.5 s.
 - *A first handshake can have 4.5 s.* That saves an eighth of a cold wave's calls. But a newcomer whose home is frozen then reaches the round's end, and makes nine.
 - *In a jam, a second validator can be called in earnest.* Every client then made a handshake in every epoch, and the jam never ended. While the first shows life, that call is brief too.
+
+## One rule for everyone lost
+
+We gave every client this rule, with a round of 1.3 s, no holding and no time for a refusal in small networks. It failed 25 of the 52 tests that we ran, which are those of small networks and fleets:
+slow links got copies for ever, an overload got several asks for each vote, and no client found a near validator. We then took the small rule's mechanisms out, one at a time.
+
+| without | tests that fail |
+|---|---|
+| asking a queue again just in time for the cutoff | 5 |
+| leaving a strained mesh's validator now and then | 4 |
+| an early copy for long queues; leaving after two overdue receipts; rests that double; caution after a loss; slow rounds in an outage | 2 each |
+| no copies while queues move; races for a nearer validator; the least time after a copy | 1 each |
+| more time while a fleet's queues fill; spare tries for `over_quota` | none, but [the first](one-rule.md#wrong-guesses) saves a tenth of a fleet's asks over ten seeds, and the second is for real lanes |
+
+So one rule would need nearly all of both. The two share only their loop, which is 45 lines.
 
 ## Not built
 

@@ -7,7 +7,6 @@
 //! ping, of which one goes with the vote. So a frozen validator is left after one step, and a slow one is not.
 //! A liar can give signs too, which is why the round's end waits for nothing. See journal/one-call.md.
 
-mod order;
 mod round;
 mod tries;
 
@@ -21,11 +20,10 @@ use tidemark_types::api::SignedRefusal;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep_until};
 
-pub(crate) use self::order::Order;
 use self::round::Round;
 use self::tries::{Event, Try};
 use super::{Ask, Errand, Experience, ReplySummary};
-use crate::experience::Trouble;
+use crate::order::{Order, Trouble};
 use crate::timers::{LAST_CALL, LONGEST_HOLD, PROMPT, REST, ROUND};
 
 /// For how many steps a sign holds the vote. The validator is pinged again before the last of them.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::experience::Trouble;
+use crate::order::Trouble;
 use crate::timers::{CROWD_PATIENCE, LAST_CALL, LONGEST_HOLD, PROMPT, ROUND};
 
 const STEPS: usize = 4;

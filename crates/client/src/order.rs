@@ -11,8 +11,16 @@ use rand::{RngExt, SeedableRng};
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use crate::experience::Trouble;
 use crate::timers::{LONGEST_HOLD, REST};
+
+/// Why a request ended with no receipt, by the word of f + 1 validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trouble {
+    /// They were busy. Asking again would add to the load, and get nobody more receipts.
+    Overload,
+    /// They were down, or had no quorum. One receipt ends this.
+    Outage,
+}
 
 /// All that a member of a crowd remembers from one request to the next.
 #[derive(Debug)]
