@@ -10,14 +10,15 @@
 //!    also foretells the wait of step 1.
 //! 5. The [`Answers`] are collected into the request's one [`Reply`].
 //!
-//! A validator without a quorum refuses at once, but keeps the votes on [`Standby`] until their cutoff.
-//! One that may be keeping honest votes out shows a [`Sign`] of that.
+//! A [`Late`] vote first waits for room to spare. A validator without a quorum refuses at once, but keeps the votes on
+//! [`Standby`] until their cutoff. One that may be keeping honest votes out shows a [`Sign`] of that.
 //!
 //! Nothing here reads a clock or waits, so validators, gateways and the simulator all run the same code.
 
 mod answers;
 mod forecast;
 mod handshakes;
+mod late;
 mod queue;
 mod rate_limit;
 mod sightings;
@@ -30,6 +31,7 @@ pub use self::forecast::{Patience, Queues};
 pub use self::handshakes::{
     Arrival, Callers, HANDSHAKE_GAP, KERNEL_CALLERS, MOST_CALLERS, SHORT_BACKLOG,
 };
+pub use self::late::Late;
 pub use self::queue::{Budget, Class, Entry, Queue, Ring};
 pub use self::rate_limit::{Credit, Deposit, RateLimit, WASTE_PER_THREAD, is_blameless};
 pub use self::sightings::Sightings;

@@ -9,7 +9,7 @@ use tidemark_types::{BusyReason, Epoch, Refusal, RefusalCode, Submission, Valida
 use super::doubt::{final_unless, may_count_earlier};
 use super::route::count;
 use super::screening::likely_registry;
-use super::{Desk, DeskInputs, Waiter, late, least_retry_ms, ring};
+use super::{Desk, DeskInputs, Waiter, least_retry_ms, ring};
 use crate::context::Context;
 use crate::epoch::OpenEpoch;
 use crate::job::Work;
@@ -75,8 +75,8 @@ impl Desk {
                 // Orphans may have receipts already, so no overload may keep them out.
                 Class::Promised => Ok(()),
                 _ if is_full => Err(BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))),
-                _ if !is_timely && self.late.is_full() => Err(late::refusal()),
-                _ => queues.admit(patience, least_retry_ms),
+                _ if is_timely => queues.admit(patience, least_retry_ms),
+                _ => (self.late.admit()).and_then(|()| queues.admit(patience, least_retry_ms)),
             };
             if admitted.is_err() && (is_full || queues.lack_room_for(patience)) {
                 self.note_no_room(cx, cutoff_ms.saturating_sub(cx.unix_ms));

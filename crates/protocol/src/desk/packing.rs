@@ -7,7 +7,7 @@
 //! the lead allow.
 
 use foldhash::HashMap;
-use tidemark_admission::{Budget, Class, Entry, Queue};
+use tidemark_admission::{Budget, Class, Entry, LONG_WAIT_MS, Queue};
 use tidemark_types::{
     BusyReason, Epoch, Refusal, RefusalCode, Signature, Submission, SubmitterId, ValidatorSet,
 };
@@ -39,7 +39,7 @@ struct NextParcel {
 
 impl Desk {
     /// Queues a bundle for our lane in this epoch, unless it is beyond its submitter's quota. That bounds
-    /// how many can wait. A [late](super::late) one first waits for its turn.
+    /// how many can wait. A [late](tidemark_admission::Late) one first waits for its turn.
     pub(super) fn enqueue(
         &mut self,
         cx: &mut Context,
@@ -87,6 +87,40 @@ impl Desk {
             is_repeat: waiter.is_repeat || waiter.own_lane_only,
             item: waiter,
         });
+    }
+
+    /// Moves to the lane's queue the late bundles for which this beat has room, and refuses those whose waits
+    /// are over.
+    pub(super) fn release_late(
+        &mut self,
+        cx: &mut Context,
+        space: &mut DeskInputs,
+        beat: &mut RoutingFacts,
+    ) {
+        self.late.keep_counts_of(&beat.packing);
+        let queued: u64 = self.queues.values().map(Queue::total).sum();
+        let is_strained = self.signs.values().any(|at| cx.now < at + LONG_WAIT_MS);
+        let spare = (self.window).late_places(self.in_flight + queued, is_strained);
+        let mut budget = Budget {
+            places: spare.min(beat.places),
+            bytes: u64::MAX,
+            spare_bytes: u64::MAX,
+        };
+        let (mut late, living) = (
+            std::mem::take(&mut self.late.queue),
+            space.peers.reachable(cx),
+        );
+        while let Some(mut entry) = late.pop(&budget) {
+            if !self.serve_without_packing(cx, space, beat, &mut entry.item)
+                && let Some(epoch) = self.epoch_or_refusal(cx, space, beat, &entry.item)
+            {
+                budget.spend(&entry);
+                entry.item.has_turn = true;
+                self.enqueue(cx, &space.epochs[&epoch], living, entry.item);
+            }
+        }
+        self.expire(cx, space, beat, &mut late, false);
+        self.late.queue = late;
     }
 
     /// Packs as much of an epoch's queue as our lane should take in a beat, and refuses what can wait no
@@ -181,7 +215,7 @@ impl Desk {
     /// Refuses the bundles whose deadlines have passed. A closed lane ends every wait, since those votes
     /// would take the places of the next epoch's. They may try there only if the window was not what
     /// kept them out, or if they may have receipts already.
-    pub(super) fn expire(
+    fn expire(
         &mut self,
         cx: &mut Context,
         space: &mut DeskInputs,
