@@ -25,13 +25,11 @@ use crate::rewritable::Recipe;
 use crate::slots::Slot;
 use crate::timers::DISCARD_PATIENCE;
 use crate::turns::Backlog;
-use crate::uplink::{Kind, Uplink};
+use crate::uplink::{Kind, PIECE_BYTES, Uplink};
 use crate::{Error, RETRY_MS, ServerLimits, Site, conventions, cross_origin};
 
 /// The memory that a header map takes for each entry of its capacity.
 const HEADER_BYTES: usize = 112;
-/// Responses are sent in pieces of this size. Each counts as progress, and takes a turn on the uplink.
-pub(crate) const PIECE_BYTES: usize = 16 << 10;
 /// A reply to a `GET` that is no longer than this goes ahead of the long ones.
 const SHORT_REPLY_BYTES: u64 = 4 << 10;
 /// A piece that is smaller than its packet's headers, such as a heartbeat, does not wait for the uplink.

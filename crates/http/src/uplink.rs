@@ -16,10 +16,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::clients::OpenConnection;
 use crate::egress_bytes;
-use crate::exchange::PIECE_BYTES;
 use crate::pace::{LEAST_RATE, Pace, RATED};
 use crate::rotation::{Queue, Rotation};
 use crate::timers::{PACE_POLL, PACE_STEP, QUEUE_MEMORY, ROUND_TRIP_MEMORY, SHORT_QUEUE};
+
+/// Responses are sent in pieces of this size. Each counts as progress, and takes a turn on the uplink.
+pub(crate) const PIECE_BYTES: usize = 16 << 10;
 
 /// What a paced reply is. The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
