@@ -22,14 +22,15 @@ use tokio::time::{Instant, sleep_until};
 
 use self::round::Round;
 use self::tries::{Event, Try};
-use super::{Ask, Errand, Experience, ReplySummary};
+use super::errand::{Ask, Errand, ReplySummary};
+use crate::experience::Experience;
 use crate::order::{Order, Trouble};
 use crate::timers::{LAST_CALL, LONGEST_HOLD, PROMPT, REST, ROUND};
 
 /// For how many steps a sign holds the vote. The validator is pinged again before the last of them.
 const HOLD: u32 = 3;
 
-/// Does for a member of a crowd what [`super::run`] says.
+/// Does for a member of a crowd what `failover::run` says.
 pub(super) async fn run<E: Errand>(
     errand: &mut E,
     committee: Committee,

@@ -7,7 +7,7 @@ use tidemark_types::ValidatorId;
 use tokio::time::Instant;
 
 use crate::experience::UnderWay;
-use crate::failover::ReplySummary;
+use crate::failover::errand::ReplySummary;
 use crate::timers::{BRIEF_CALL, REST};
 
 pub enum Event<R> {
