@@ -30,7 +30,7 @@ There were no pings, settings or window updates. Only 5 and 6 can go.
 | **and on a new connection too** | 3.04, 3.04 | **8.08, 6.09** |
 
 The last column already has the shorter handshake. The request goes with the votes if the caller awaited its last outcome. In a large crowd it also goes with a client's first votes.
-A wrong guess costs one statement. The server is unchanged, so older clients need nothing. Through a gateway we counted the same: 3.04 and 3.06.
+A wrong guess costs one statement. ([Now](outcomes-on-time.md#the-client) it goes with a crowd's votes always, and with no others.) The server is unchanged, so older clients need nothing. Through a gateway we counted the same: 3.04 and 3.06.
 
 *Wrong guess:* that two requests which are queued together leave together. `h2` ends a write with any body of 256 bytes or more, and three votes have 341. So the short request must be first.
 *Wrong guess:* that a new connection would save two packets as well. There the request had carried the receipt's acknowledgement.

@@ -28,7 +28,7 @@ A *member* of a crowd is a lone client that has voted among 50,000 or more. Read
 
 - **The wait is 12 to 18 s.** By then the next vote has been served. It is under the 20 s after which an outcome needs the log's word, and the 24 s for which a statement is kept.
 - **The turns belong to the client,** and not to each outcome, or an outage would multiply them. At worst 400,000 make about 1,000 handshakes a second at each validator.
-- **The turn goes to a signer of the last receipt.** With 8 frozen, those are exactly the 17 that live.
+- **The turn goes to a signer of the last receipt.** With 8 frozen, those are exactly the 17 that live. [A ping](outcomes-on-time.md#the-client) has since replaced that.
 - **A refusal that is no sign of load,** such as `not_kept`, needs no turn once the wait is over. Otherwise it would take minutes to learn that nobody has an old batch.
 - **The log** is left alone for 20 s and up to 1 ms for each voter, after each receipt and each call. A member hangs up after its answer.
 - **An outcome that is over 20 s old is held back** until the member's turn at the log, which comes within 0.25 ms for each voter. It is verified first, so a liar cannot start that wait.
