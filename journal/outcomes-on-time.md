@@ -68,13 +68,17 @@ So a newcomer's turn is drawn only when validators [prove an outage](early-sign.
 
 ## What stands in the way
 
-One run of 400,000 on the older processors, which lost a fifth of their time to other tenants, gave these seconds. Where there are two figures, they are for half of the validators and for the last.
+These seconds are from single runs on the older processors, which lost a fifth of their time to other tenants, and could not carry 400,000. Where there are two figures, they are for half of the validators and for the last.
 
 | | agreed | signed | final | stated | outcome p50, p99 |
 |---|---|---|---|---|---|
-| all up | 0.7, 1.2 | 0.9, 2.4 | 1.2, 2.7 | 1.4, 3.3 | 2.1, 4.0 |
-| 8 frozen, an epoch after the freeze | 1.7, 1.7 | 1.7, 2.5 | 2.8, 3.0 | 3.3, 3.5 | 4.8, 6.5 |
+| 300,000, all up | 0.5, 0.6 | 0.5, 0.7 | 0.7, 1.1 | 0.8, 1.2 | 1.2, 1.7 |
+| 300,000, the epoch in which 8 froze | 1.2, 1.3 | 1.3, 1.8 | 2.0, 2.2 | 2.4, 2.6 | 3.2, 4.3 |
+| the same, without the burst of calls before the cutoff | 0.7, 0.8 | 0.7, 0.9 | 1.1, 1.3 | 1.4, 1.5 | 2.1, 3.3 |
+| 400,000, all up | 0.7, 1.2 | 0.9, 2.4 | 1.2, 2.7 | 1.4, 3.3 | 2.1, 4.0 |
+| 400,000, 8 frozen, an epoch after the freeze | 1.7, 1.7 | 1.7, 2.5 | 2.8, 3.0 | 3.3, 3.5 | 4.8, 6.5 |
 
-- **With all up, it is the slowest machine.** The typical validator's clients had a p99 of about 3 s. The last had lost 57% of its cores, and held over 1% of the clients, who can ask nobody else without a handshake.
+- **Much of the lag with 8 frozen was the clients' own calls,** which filled the machines at the cutoff.
+- **At 400,000 with all up, it is the slowest machine.** The typical validator's clients had a p99 of about 3 s. The last had lost 57% of its cores, and held over 1% of the clients, who can ask nobody else without a handshake.
 - **With 8 frozen, everyone waits for that machine,** at each step of the agreement, for its count and for its tree. It signs last, so its tree is not hidden behind the signatures.
 - **The replies take a second,** at 380,000 a second for the mesh. If the next wave has begun, they share the machines with it, and take several.
