@@ -17,6 +17,7 @@ const LOSS: f64 = 0.005;
 /// How often a kernel repeats a call, and how much longer than a round trip it waits before it repeats data.
 const SYN_AGAIN: Duration = Duration::from_secs(1);
 const LEAST_RTO: Duration = Duration::from_millis(200);
+const LONGEST_RTO: Duration = Duration::from_secs(30);
 const BARE_BYTES: f64 = 70.0;
 const HELLO_BYTES: f64 = 850.0;
 const RECEIPT_BYTES: f64 = 2_000.0;
@@ -112,6 +113,15 @@ impl Path {
         let server = tokio::spawn(async move {
             let (world, machine) = (&it.world, it.machine());
             it.up(2.0).await;
+            // The queue may have filled since the call was answered. The caller's kernel then repeats
+            // its hello, even if the caller has left.
+            let mut pause = 2 * it.trip + LEAST_RTO;
+            while !machine.picks_up(world) {
+                (pause < LONGEST_RTO).then_some(())?;
+                sleep(pause).await;
+                it.up(1.0).await;
+                pause *= 2;
+            }
             machine.accept(world, &it.link).await;
             let since = Instant::now();
             machine.turn(world, &it.link).await?;
