@@ -54,6 +54,16 @@ So a starved server gives a third more receipts. [An earlier trial](storms.md#wh
 - A flood of calls competes for the kernel's queue, where it competed for being newest. An honest caller's chance is still its share of the calls.
 - Where the kernel allows fewer than 1,024 (`net.core.somaxconn`, which was 128 before Linux 5.4), a brief overflow leaves no sign.
 
+## In the field
+
+With 400,000 clients on the older machines, validators accepted 0.5 to 1.1 calls for each client and epoch, where they had accepted 1.6 to 3.5. That run also had the new client, so it does not measure the queue alone.
+
+**Dropping a call does not make it free.** The calls of a round's end still filled the tunnels, and did so for seconds after their callers had left. The kernel answers every call that comes while the queue has one free place, and then drops the hellos that do not fit.
+The callers' kernels repeat those even after the socket is closed.
+
+Ending an unanswered call with a reset stops that. With 8,000 callers who left a real kernel's queue on a slow link, the packets from then on fell from 50,000 and 55,000 to 38,000, and the calls accepted for nothing from 3,000 to 2,300 and 1,600.
+In the model, the epoch after a freeze lost 3.4% and not 4.7%, which is within its noise. We have not kept it.
+
 ## The cost of a handshake
 
 We cut nothing. In a profile of the first row, X25519 and the signature took about 12% of the validator, and no other function of ours over 1%.

@@ -13,7 +13,7 @@ Its machines were alike, and it had no uplink, no peers and none of the server's
 
 | the rest is modelled | its figure | from |
 |---|---|---|
-| processors, after other tenants and the tunnel | 2.5 cores on the newer machines, 2.0 on the older | fitted, near the shares in [the tables](where-the-time-goes.md) |
+| processors, after other tenants and the tunnel | 2.5 cores on the newer machines, 2.0 on the older, and later 1.7 | fitted, near the shares in [the tables](where-the-time-goes.md) |
 | uneven machines | four of 25 at 0.6 to 0.8 of that, the rest at 0.9 to 1.2 | the time that they lost to other tenants |
 | the tunnel | 54,000 or 46,000 packets a second each way. It drops those that would wait over 0.6 s. | fitted |
 | processor time | 10 µs a packet, 50 an accept, 200 a handshake, 130 a request, 100 a reply, and 7 at every peer for a vote | the same tables, divided by their counts |
@@ -87,6 +87,22 @@ The next rows are from slightly earlier states of the model, so each has its own
 
 In an outage, 300,000 clients make 1.7 calls each in its first epoch and 1.0 in later ones, and all are counted from the return. **400,000 are not:** the second epoch after it lost 23%.
 Late votes then take the gateways' processors, which the window that admits them cannot see.
+
+## Against the field, with the new rules
+
+The first trial of the new rules had 400,000 clients on older machines, which lost 21% to other tenants and not 18%. The model had been too hopeful, so the older machines now have 1.7 cores. The tables above are of 2.0.
+It also gained the hellos that a full queue drops, and which the caller's kernel repeats. These are means of four seeds, with the trial's waves.
+
+| | cold, from 4.5 s | the second epoch | 8 frozen, from 4.4 s | the fourth |
+|---|---|---|---|---|
+| counted: the field | 69% | 99.98% | 78% | 93% |
+| the model, beforehand | 90% | all | 86% | 99.3% |
+| refitted | 70% | 99.99% | 78% | 84% |
+| calls a client: the field | 4.9 | 1.0 | 3.9 | 2.8 |
+| refitted | 4.9 | 0.5 | 3.7 | 2.3 |
+
+**It was wrong about the outage.** On those machines, 300,000 clients made 3.8, 2.5 and 3.6 calls each, and the first full epoch after the return counted about 75%. The model had said 1.9, 1.2 and 1.7, and 99.97%.
+In the field a refusal cost a gateway enough to fill it, and validators refused for 5 s more while old batches closed. The model has no such pause. So its test of an outage guards the client's rule, and predicts nothing.
 
 ## What it leaves out
 

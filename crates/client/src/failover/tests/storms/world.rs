@@ -33,7 +33,7 @@ pub const NEWER: Hardware = Hardware {
     packets: 54_000.0,
 };
 pub const OLDER: Hardware = Hardware {
-    cores: 2.0,
+    cores: 1.7,
     packets: 46_000.0,
 };
 
