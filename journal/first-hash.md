@@ -21,6 +21,7 @@ None was timed, since they differ in what they get right and in how many request
 
 - **The flag** is a header in a binary request, and a field of the body in `/v1/submission`. Older validators ignore both. A query would be refused by them, and a header would cost a browser a round trip.
   The clients set it for whatever they have signed as a first hash, unless the caller has allowed a second for that vote.
+  [Another process may have allowed one](bugs/clients/withdrawn-held-vote-counts.md), so a client that gets another hash's receipt reads the record again.
 - **A stolen key learns nothing.** The answer tells how the submitter has voted, so it is given only to a bundle that would otherwise be packed. A key that has been replaced gets none.
 - **A liar's forged first hash delays nobody.** It counts only if its parcel is known to be valid, or else its signature is checked on the spot.
 - **A liar cannot misuse a true receipt.** The client ignores it if the second hash is meant, or if the receipt's deadline is later than the vote's epoch, since the second hash could then count alone.

@@ -77,21 +77,22 @@ function storage(prefix: string): Shelf {
 export class Votes {
   /** The first hash of each, by its submitter's and its project's numbers, with a space between them. */
   readonly first = new Map<string, string>();
-  /** The votes for which the caller has allowed a second hash. */
+  /** The votes for which a second hash has been allowed, here or by another process. */
   readonly contested = new Set<string>();
   /** The last whole line that has been read, and where it begins. */
   #last = { position: 0, line: "" };
 
-  /** Adds a hash to the shelf unless its vote has one, and learns which came first there. */
-  share(shelf: Shelf, epoch: number, vote: string, hash: string): void {
-    if (!this.first.has(vote)) this.#learn(shelf, epoch);
-    if (this.first.has(vote)) return;
+  /** Adds a vote's first hash to the shelf, or a second that is allowed, and learns which came first there. */
+  share(shelf: Shelf, epoch: number, vote: string, hash: string, allowSecond: boolean): void {
+    if (!this.first.has(vote)) this.learn(shelf, epoch);
+    if (this.first.has(vote) && (!allowSecond || this.first.get(vote) === hash)) return;
     // It begins a new line, since a full disk may have cut the last one short.
     shelf.append(epoch, `\n${vote} ${hash}\n`);
-    this.#learn(shelf, epoch);
+    this.learn(shelf, epoch);
   }
 
-  #learn(shelf: Shelf, epoch: number): void {
+  /** Reads what has been added to the shelf. */
+  learn(shelf: Shelf, epoch: number): void {
     let text = shelf.read(epoch, this.#last.position);
     if (!text.startsWith(this.#last.line)) {
       // The text has been deleted, and this is a new one.
@@ -99,6 +100,7 @@ export class Votes {
     }
     for (const [, vote = "", hash = ""] of text.matchAll(/^(\d+ \d+) ([0-9a-f]{64})$/gm)) {
       if (!this.first.has(vote)) this.first.set(vote, hash);
+      else if (this.first.get(vote) !== hash) this.contested.add(vote);
     }
     // Another process may be in the middle of a line.
     const whole = text.slice(0, text.lastIndexOf("\n") + 1).trimEnd();

@@ -81,6 +81,16 @@ export class Signed {
     return this.#epochs.get(epoch)?.contested.has(`${submitter} ${project}`) === false;
   }
 
+  /** Whether a second hash has by now been allowed for a claim's vote, perhaps by another process. */
+  isContested(claim: Claim): boolean {
+    try {
+      if (this.#shelf) this.#epochs.get(claim.epoch)?.learn(this.#shelf, claim.epoch);
+    } catch {
+      // What is in memory must do.
+    }
+    return !this.keepsFirst(claim);
+  }
+
   record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, network: Network): void {
     const [votes, vote] = [this.#epochs.get(epoch) ?? new Votes(), `${submitter} ${project}`];
     ensureInput(
@@ -88,7 +98,7 @@ export class Signed {
       `Epoch ${epoch} is too old: what was signed for it is forgotten.`,
     );
     try {
-      if (this.#shelf) votes.share(this.#shelf, epoch, vote, hash);
+      if (this.#shelf) votes.share(this.#shelf, epoch, vote, hash, allowSecond);
       if (this.#shelf && !this.#epochs.has(epoch)) tidy(this.#shelf, Math.min(epoch, network.epochAt()));
     } catch (error) {
       const message = `Cannot record the vote in ${this.#shelf?.place}, so another run could cancel it: ${(error as Error).message}`;
@@ -160,7 +170,10 @@ export function submitterOf(
       },
     };
     mesh.crowd.hasVoted = true;
-    const receipted = await holding.whenDue(epoch, () => failover.send(submission, signal), signal);
+    const send = () => holding.whenDue(epoch, () => failover.send(submission, signal), signal);
+    let receipted = await send();
+    // A hash that was meant to cancel this one must not count alone.
+    if (receipted.claim.hash !== claim.hash && signed.isContested(claim)) receipted = await send();
     mesh.crowd.noteReceipt(receipted);
     if (receipted.claim.hash !== claim.hash) {
       const message = `This submitter has already sent ${receipted.claim.hash} for that project and epoch, from another machine or before its record was lost. That vote stands, since a second hash would cancel both.`;

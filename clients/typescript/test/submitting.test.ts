@@ -68,6 +68,17 @@ test("the receipt of a hash that the record lacks stops a second, unless that is
   expect((await client.submitter(SEED).submit({ ...vote, allowSecondHash: true })).claim.hash).toBe(HASH);
 });
 
+test("a first hash is sent again if another client's second, which is meant to cancel it, has overtaken it", async () => {
+  const overtaken: Handler = async (request, response) => {
+    const { claim, signature, keep_first } = request.body;
+    if (!keep_first) return honest(request, response);
+    const second = await other.client.submitter(SEED).submit({ ...vote, hash: OTHER, allowSecondHash: true });
+    response.end(JSON.stringify(history.receipt({ claim: { ...claim, hash: second.claim.hash }, signature })));
+  };
+  const [{ client }, other] = [await meshThat(overtaken), await meshThat()];
+  expect((await client.submitter(SEED).submit(vote)).claim.hash).toBe(HASH);
+});
+
 test("an epoch whose votes are forgotten gets no further one", async () => {
   const submitter = (await meshThat()).client.submitter(SEED);
   for (let epoch = 0; epoch < 20; epoch++) await submitter.submit({ ...vote, time: during(epoch) });

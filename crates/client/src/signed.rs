@@ -50,7 +50,7 @@ pub(crate) struct Signed {
     forgotten: BTreeSet<Epoch>,
     /// When there are too many of those, the oldest give way to this. Every epoch before it is refused.
     floor: Epoch,
-    /// The remembered votes for which the caller has allowed a second hash.
+    /// The remembered votes for which a second hash has been allowed, here or by another process.
     contested: BTreeSet<(Epoch, SubmitterId, ProjectId)>,
     shared: Option<SharedClaims>,
 }
@@ -129,6 +129,21 @@ impl Client {
         let (hashes, contested) = (&signed.hashes, &mut signed.contested);
         let votes = claims.iter().map(|it| (it.epoch, it.submitter, it.project));
         contested.extend(votes.filter(|it| hashes.contains_key(it)));
+        // Another process may have yet to send the first hash.
+        let Some(shared) = &signed.shared else { return };
+        let mut seconds = claims.to_vec();
+        seconds.retain(|it| hashes.get(&(it.epoch, it.submitter, it.project)) != Some(&it.hash));
+        for claims in seconds.chunk_by(|a, b| a.epoch == b.epoch) {
+            _ = shared.append(claims[0].epoch, claims);
+        }
+    }
+
+    /// Whether a second hash has by now been allowed for a claim's vote, perhaps by another process.
+    pub(crate) fn is_contested(&self, claim: &Claim) -> bool {
+        let (now, near) = (self.current_epoch(), self.near_epochs());
+        let mut signed = self.signed.lock();
+        _ = signed.learn(claim.epoch, now, near);
+        (signed.contested).contains(&(claim.epoch, claim.submitter, claim.project))
     }
 
     /// Records claims that are signed whatever the objection. A first hash must still be remembered.
@@ -167,7 +182,9 @@ impl Signed {
         let news = self.shared.as_mut().map(|it| it.news(epoch, now));
         for claim in news.transpose()?.unwrap_or_default() {
             // Of two hashes for one vote, the first stays.
-            _ = self.record(&claim, now, near);
+            if let Err(SignError::SecondHash { .. }) = self.record(&claim, now, near) {
+                (self.contested).insert((epoch, claim.submitter, claim.project));
+            }
         }
         Ok(())
     }
