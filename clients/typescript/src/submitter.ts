@@ -176,7 +176,7 @@ export function submitterOf(
     if (receipted.claim.hash !== claim.hash && signed.isContested(claim)) receipted = await send();
     mesh.crowd.noteReceipt(receipted);
     if (receipted.claim.hash !== claim.hash) {
-      const message = `This submitter has already sent ${receipted.claim.hash} for that project and epoch, from another machine or before its record was lost. That vote stands, since a second hash would cancel both.`;
+      const message = `This submitter has already sent ${receipted.claim.hash} for that project and epoch, from another machine or before its record was lost, and a second hash would cancel both.`;
       throw new TidemarkError("second_hash", message);
     }
     return receipted;
