@@ -14,7 +14,9 @@ KEYS, COMPUTE_EPOCHS, EPOCH_S = 16, 2, 8
 
 
 def main() -> tuple[object, str]:
-    with Mesh(epoch_s=EPOCH_S, keys=KEYS, projects=KEYS, compute_s=COMPUTE_EPOCHS * EPOCH_S) as mesh:
+    with Mesh(
+        epoch_s=EPOCH_S, keys=KEYS, projects=KEYS, compute_s=COMPUTE_EPOCHS * EPOCH_S
+    ) as mesh:
         os.environ["XDG_DATA_HOME"] = str(mesh.dir / "home")
         epoch = mesh.next_epoch() + COMPUTE_EPOCHS
 

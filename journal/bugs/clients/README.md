@@ -156,3 +156,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [With a fast clock, `submit --key` loses a held vote to a handover](fast-clock-loses-a-vote-to-a-handover.md) | an independent test of gateways, voting clients and orders |
 | [With a fast clock, TypeScript loses the vote of a key that an amendment added](fast-clock-fails-an-added-key-in-typescript.md) | an independent test of gateways, voting clients and orders |
 | [One validator's fast clock fails a new key's vote in TypeScript](one-validators-date-fails-a-new-keys-vote.md) | an independent test of gateways, voting clients and orders |
+| [The hash that was meant to cancel a held vote was counted in its place](withdrawn-held-vote-counts.md) | an independent test of the clients |
