@@ -138,7 +138,7 @@ impl Sender {
         Ok(())
     }
 
-    /// Sends each request when it is due, until the planner has no more.
+    /// Sends each request when it is due, until the planner has no more, and then keeps its clients.
     async fn run(mut self, slices: mpsc::Receiver<Vec<PlannedRequest>>) {
         let (queue, mut prepared) = mpsc::channel(slices.max_capacity());
         let own_clients = Arc::new(OwnClients {
@@ -173,6 +173,9 @@ impl Sender {
             }
         };
         tokio::join!(send_all, count_connections);
+        // Real clients stay connected. If each left with its last outcome, that would delay the others' outcomes.
+        drop((self, recorder));
+        std::future::pending().await
     }
 
     async fn send_when_due(&mut self, prepared: Prepared) {

@@ -64,7 +64,7 @@ pub(super) fn run(setup: &WorkerSetup) -> Result<()> {
     runtime.block_on(async {
         tokio::select! {
             ended = on_a_thread(|| take_requests(queues)) => ended,
-            ended = on_a_thread(|| report(finished)) => ended,
+            Err(error) = on_a_thread(|| report(finished)) => Err(error),
             error = until_out_of_sockets() => Err(error),
         }
     })
