@@ -6,7 +6,7 @@ Five clients of another validator vote for a second hash. With --control the rou
 
 import signal
 
-from rigs.crowd import EPOCH_MS, Mesh, far_link, proxy
+from rigs.members import EPOCH_MS, Mesh, far_link, proxy
 from rigs.small_mesh import CONTROL, PORT, judge
 
 MAJORITY, MINORITY = 20, 5

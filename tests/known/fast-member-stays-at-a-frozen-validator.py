@@ -8,7 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from rigs.crowd import Mesh
+from rigs.members import Mesh
 from rigs.small_mesh import CONTROL, judge
 
 CLIENTS, SKEW_S = 20, 0 if CONTROL else 6

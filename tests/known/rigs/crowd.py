@@ -1,133 +1,105 @@
-"""A small mesh with TLS, and a few lone clients that act as members of a large crowd, since 50,000 keys are registered.
+"""A mesh and a crowd of lone TLS clients. Far more keys are registered than vote, so the clients take the crowd for large."""
 
-They ask for no outcomes, which would show them how few they are.
-"""
-
-import asyncio
-import contextlib
 import json
-import ssl
+import os
+import random
+import re
+import signal
+import subprocess
 import tempfile
-import threading
 import time
+import urllib.request
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
-from . import small_mesh
-from .small_mesh import PORT, TIDEMARK, get, until
+from .verdict import CannotJudge
 
-EPOCH_MS, KEYS = 12_000, 50_000
-SETTINGS, PING, ACK = 4, 6, 1
-
-
-class Mesh(small_mesh.Mesh):
-    """Each of the `votes` is (at_ms, submitter, project, epoch, variant, validator), as in a trace."""
-
-    def __init__(self, n, votes):
-        self.n, self.port, self.epoch_s, self.processes = n, PORT, EPOCH_MS / 1000, {}
-        self.top = Path(tempfile.mkdtemp(prefix="tidemark-"))
-        self.dir, self.trace = self.top / "net", self.top / "trace"
-        self.trace.mkdir()
-        epochs = max(it[3] for it in votes) + 1
-        size = dict(validators=n, submitters=KEYS, projects=100, epochs=epochs, epoch_ms=EPOCH_MS)
-        (self.trace / "workload.json").write_text(json.dumps({"name": "crowd", **size}))
-        rows = "".join(",".join(map(str, it)) + ",0\n" for it in sorted(votes))
-        header = "at_ms,submitter,project,epoch,variant,validator,forged\n"
-        (self.trace / "trace.csv").write_text(header + rows)
-        host = "127.0.0.1"
-        places = ["--hosts", ",".join([host] * n), "--anchor", host, "--listen", host]
-        layout = ["layout", self.dir, *places, "--port", PORT, "--tls", "--trace", self.trace]
-        self.run(*layout, cwd=self.top, check=True)
-        self.start_s = json.loads((self.dir / "genesis.json").read_text())["start_ms"] / 1000
-
-    def tls_port(self, i):
-        return self.port + 2 * i + 1
-
-    def load(self, ports=None, env=None, notice_s=5):
-        """Starts the clients. They call validator i at `ports[i]`, if that is given."""
-        directory = json.loads((self.dir / "mesh.json").read_text())
-        if ports:
-            directory["validators"] = [f"https://127.0.0.1:{it}" for it in ports]
-        (self.dir / "clients.json").write_text(json.dumps(directory))
-        self.first = int((time.time() + notice_s - self.start_s) / self.epoch_s) + 1
-        flags = ["--mesh", "clients.json", "--trace", self.trace, "--first-epoch", self.first]
-        trust = {"SSL_CERT_FILE": str(self.dir / "authority.pem")}
-        self.spawn("load", [TIDEMARK, "load", *flags], {**trust, **(env or {})})
-
-    def signal_at(self, second, number, validators):
-        """`second` is counted from the start of the trace."""
-        time.sleep(max(0, self.start_s + self.first * self.epoch_s + second - time.time()))
-        for i in validators:
-            self.processes[f"v{i}"].send_signal(number)
-
-    def result(self, epoch):
-        """How many votes this epoch of the trace counts, and how many of its projects have no hash."""
-        url = f"{self.api(0)}/v1/batches/{self.first + epoch}"
-        header = until(lambda: json.loads(get(url)), 90, f"epoch {epoch}")["batch"]["header"]
-        totals = header["totals"]
-        return header["entries"]["count"] - totals["late"], totals["no_consensus"]
+EPOCH_MS, VALIDATORS, KEYS = 12_000, 25, 120_000
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def _serve(port, converse, tls=None):
-    async def guarded(reader, writer):
-        with contextlib.suppress(OSError, EOFError), contextlib.closing(writer):
-            await converse(reader, writer)
-
-    loop = asyncio.new_event_loop()
-    loop.run_until_complete(asyncio.start_server(guarded, "127.0.0.1", port, ssl=tls))
-    threading.Thread(target=loop.run_forever, daemon=True).start()
-    return port
+def calls() -> tuple[int, int]:
+    """How many TCP calls have been begun on this loopback, and how many were accepted."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (it.split() for it in lines if it.startswith("Tcp:"))
+    counts = dict(zip(names, values, strict=True))
+    return int(counts["ActiveOpens"]), int(counts["PassiveOpens"])
 
 
-def far_link(port, to, round_trip_s):
-    """Forwards TCP with this delay, and one more round trip for TCP's own handshake."""
+class Crowd:
+    def __init__(self) -> None:
+        self.folder, self.port = tempfile.TemporaryDirectory(), int(os.environ["PORT"])
+        self.dir = Path(self.folder.name)
+        self.children: list[subprocess.Popen[bytes]] = []
 
-    async def pump(reader, writer, opens_at):
-        queue = asyncio.Queue()
+    def spawn(self, *words: object) -> subprocess.Popen[bytes]:
+        with (self.dir / f"{words[0]}.log").open("a") as log:
+            command = [os.environ["TIDEMARK"], *map(str, words)]
+            self.children.append(subprocess.Popen(command, cwd=self.dir, stdout=log, stderr=log))
+        return self.children[-1]
 
-        async def take():
-            with contextlib.suppress(OSError):
-                while data := await reader.read(65536):
-                    queue.put_nowait((max(time.time(), opens_at) + round_trip_s / 2, data))
-            queue.put_nowait(None)
+    def finish(self, children: Iterable[subprocess.Popen[bytes]]) -> None:
+        if any(it.wait() for it in list(children)):
+            raise CannotJudge("the mesh could not be set up")
 
-        async def give():
-            while piece := await queue.get():
-                await asyncio.sleep(piece[0] - time.time())
-                writer.write(piece[1])
-            writer.close()
+    def write_trace(self, clients: int, epochs: int) -> None:
+        """Each client votes once an epoch, from 1.5 to 4.5 s into it."""
+        lots, rows = random.Random(1), []
+        for epoch in range(epochs):
+            for client in range(clients):
+                span = (1500, 2500) if lots.random() < 0.6 else (2500, 4500)
+                at = epoch * EPOCH_MS + lots.randrange(*span)
+                rows.append((at, client, client % 100, epoch, 0, client % VALIDATORS, 0))
+        sizes = {"validators": VALIDATORS, "submitters": KEYS, "projects": 100, "epochs": epochs}
+        workload = {"name": "crowd", "epoch_ms": EPOCH_MS, "await_outcomes": True, **sizes}
+        lines = ["at_ms,submitter,project,epoch,variant,validator,forged"]
+        lines += [",".join(map(str, it)) for it in sorted(rows)]
+        (self.dir / "trace").mkdir()
+        (self.dir / "trace/workload.json").write_text(json.dumps(workload))
+        (self.dir / "trace/trace.csv").write_text("\n".join(lines) + "\n")
 
-        await asyncio.gather(take(), give())
+    def start(self, clients: int, epochs: int) -> None:
+        self.write_trace(clients, epochs)
+        hosts = ",".join(["127.0.0.1"] * VALIDATORS)
+        layout = f"layout net --hosts {hosts} --anchor 127.0.0.1 --listen 127.0.0.1 --tls"
+        self.finish([self.spawn(*layout.split(), "--port", self.port, "--trace", "trace")])
+        genesis = (self.dir / "net/genesis.json").read_text()
+        start_ms = int(re.findall(r'"start_ms": (\d+)', genesis[:200])[0])
+        self.spawn("anchor", "--config", "net/anchor/anchor.toml")
+        configs = [f"net/validator-{it}/validator.toml" for it in range(VALIDATORS)]
+        self.finish(self.spawn("init", "--config", it) for it in configs)
+        self.validators = [
+            self.spawn("validator", "--config", it, "--threads", 1) for it in configs
+        ]
+        while self.states(range(VALIDATORS)) != {"ready"}:
+            time.sleep(0.3)
+        self.first = (int(time.time() * 1000) + 6000 - start_ms) // EPOCH_MS + 1
+        self.began_at = (start_ms + self.first * EPOCH_MS) / 1000
+        load = "load --mesh net/mesh.json --trace trace --tls --spread --out record"
+        self.load = self.spawn(*load.split(), "--first-epoch", self.first)
 
-    async def converse(reader, writer):
-        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", to)
-        opens_at = time.time() + round_trip_s
-        await asyncio.gather(pump(reader, far_writer, opens_at), pump(far_reader, writer, 0))
+    def get(self, offset: int, path: str) -> Any:
+        try:
+            return json.load(HTTP.open(f"http://127.0.0.1:{self.port + offset}{path}", timeout=5))
+        except (OSError, ValueError):
+            return {}
 
-    return _serve(port, converse)
+    def states(self, validators: Iterable[int]) -> set[str | None]:
+        return {self.get(2 * it + 2, "/v1/status").get("state") for it in validators}
 
+    def counted(self, epoch: int) -> int:
+        """How many votes the batch of this epoch of the trace counts."""
+        header = self.get(0, f"/v1/batches/{self.first + epoch}")["batch"]["header"]
+        return int(header["entries"]["count"] - header["totals"]["late"])
 
-def proxy(port, mesh, i):
-    """Ends TLS in front of validator i, and answers HTTP/2's pings itself, as reverse proxies do."""
+    def wait_until(self, second: float) -> None:
+        time.sleep(max(0, self.began_at + second - time.time()))
+        if self.load.poll():
+            raise CannotJudge("the load failed")
 
-    def frame(kind, flags, payload=b""):
-        return len(payload).to_bytes(3) + bytes([kind, flags, 0, 0, 0, 0]) + payload
-
-    async def pump(reader, back, onward):
-        with contextlib.suppress(OSError, EOFError), contextlib.closing(onward):
-            while head := await reader.readexactly(9):
-                payload = await reader.readexactly(int.from_bytes(head[:3]))
-                if head[3] not in (SETTINGS, PING):
-                    onward.write(head + payload)
-                elif not head[4] & ACK:
-                    back.write(frame(head[3], ACK, payload if head[3] == PING else b""))
-
-    async def converse(reader, writer):
-        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", mesh.tls_port(i) + 1)
-        writer.write(frame(SETTINGS, 0))
-        far_writer.write(await reader.readexactly(24) + frame(SETTINGS, 0))
-        await asyncio.gather(pump(reader, writer, far_writer), pump(far_reader, far_writer, writer))
-
-    tls, home = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), mesh.dir / f"validator-{i}"
-    tls.load_cert_chain(home / "tls.pem", home / "tls.key")
-    tls.set_alpn_protocols(["h2"])
-    return _serve(port, converse, tls)
+    def close(self) -> None:
+        for child in self.children:
+            child.send_signal(signal.SIGKILL)
+            child.wait()
+        self.folder.cleanup()
