@@ -42,6 +42,9 @@ pub(super) struct Attendance {
     /// The slices in which we did not take votes throughout, and those in which we were strained.
     missed: u32,
     strained: u32,
+    /// The steady time at which we last took votes, and the slices since. If that *lapse* is soon over, it is
+    /// only strain: what it turned away has been on standby, and a bare quorum has such moments at a crest.
+    lapse: (Option<u64>, u32),
     /// The steady time and the time of day of the last step, and whether we then took votes.
     last: Option<(u64, u64, bool)>,
 }
@@ -60,6 +63,7 @@ impl Attendance {
             said: vec![nothing; cx.committee().size()],
             missed: 0,
             strained: 0,
+            lapse: (None, 0),
             last: None,
         }
     }
@@ -96,14 +100,21 @@ impl Attendance {
             false => self.slice_at(cx, cx.unix_ms).unwrap_or(0),
         };
         let last = (self.last).replace((cx.now, cx.unix_ms, service.takes_votes));
-        let was_at_work = last.is_some_and(|(steady_ms, unix_ms, took_votes)| {
-            let pause_ms = (cx.now - steady_ms).max(cx.unix_ms.abs_diff(unix_ms));
-            took_votes && service.takes_votes && pause_ms <= cx.tuning.silence_ms
+        let was_running = last.is_some_and(|(steady_ms, unix_ms, _)| {
+            (cx.now - steady_ms).max(cx.unix_ms.abs_diff(unix_ms)) <= cx.tuning.silence_ms
         });
+        let was_at_work = was_running && service.takes_votes && last.is_some_and(|it| it.2);
         if !was_at_work && (is_verdict || self.slice_at(cx, cx.unix_ms).is_some()) {
             let since = last.and_then(|(_, unix_ms, _)| self.slice_at(cx, unix_ms));
             let judged = if service.is_founding { LAST_CALL } else { ALL };
-            self.missed |= slices(since.unwrap_or(0).min(now), now) & judged;
+            self.lapse.1 |= slices(since.unwrap_or(0).min(now), now) & judged;
+        }
+        if service.takes_votes {
+            let (took_at, lapse) = std::mem::replace(&mut self.lapse, (Some(cx.now), 0));
+            match was_running && took_at.is_some_and(|at| cx.now - at <= cx.tuning.silence_ms) {
+                true => self.strained |= lapse,
+                false => self.missed |= lapse,
+            }
         }
         self.strained |= self.spoilt_by(cx, service.turned_away_at)
             | self.spoilt_by(cx, service.kept_waiting_at) & LAST_CALL;
@@ -113,7 +124,7 @@ impl Attendance {
         let next = self.slice_at(cx, cx.unix_ms + cx.tuning.heartbeat_ms);
         let until = next.filter(|_| service.takes_votes);
         let ended = !slices(now, JUDGED) & ALL;
-        let took = (ended | until.map_or(0, |it| slices(0, it))) & !self.missed;
+        let took = (ended | until.map_or(0, |it| slices(0, it))) & !(self.missed | self.lapse.1);
         self.said[cx.me.index()] = Attended {
             epoch: self.epoch,
             first: last.map_or(now as u8, |_| self.ours(cx).first),

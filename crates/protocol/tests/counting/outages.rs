@@ -110,6 +110,18 @@ fn a_pause_or_a_cut_that_is_shorter_than_a_silence_costs_no_result() {
     }
 }
 
+/// With a bare quorum, a crest that holds up one validator's heartbeats takes another's quorum away.
+#[test]
+fn a_moment_without_a_quorum_in_the_last_call_only_strains_an_epoch() {
+    let cut: Harm = |mesh, begins| {
+        mesh.stop([3]);
+        mesh.network = Box::new(move |now, ends, _| (!begins || ends != (1, 0)).then_some(now));
+    };
+    assert_eq!(outcome_of_outage(62, 17, cut), (Some(Strained), None));
+    assert_eq!(outcome_of_outage(62, 28, cut), (Some(Stopped), None));
+    assert_eq!(outcome_of_outage(82, 17, cut), (Some(Stopped), None));
+}
+
 #[test]
 fn most_of_the_keys_still_decide_an_epoch_of_an_outage() {
     let mut mesh = Mesh::new(4, EPOCH_MS);
