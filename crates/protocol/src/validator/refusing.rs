@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_types::api::SignedRefusal;
-use tidemark_types::{Signature, ValidatorId};
+use tidemark_types::{Epoch, Signature, ValidatorId};
 
 use crate::context::Context;
 use crate::{Fault, Message};
@@ -36,10 +36,10 @@ impl Refusing {
         }
     }
 
-    /// Whether clients may wait out the present epoch on our word, although the outage is over. We must then not
+    /// Whether clients may wait out this epoch on our word, although the outage is over. We must then not
     /// say that we took its last votes.
-    pub fn binds_us(&self, cx: &Context) -> bool {
-        let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
+    pub fn binds_us(&self, cx: &Context, epoch: Epoch) -> bool {
+        let cutoff_ms = cx.genesis.cutoff_ms(epoch);
         (self.signed_with_many_at)
             .is_some_and(|at| at.abs_diff(cutoff_ms) <= SignedRefusal::BINDS_MS)
     }

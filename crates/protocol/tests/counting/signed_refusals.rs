@@ -108,6 +108,18 @@ fn an_epoch_is_stopped_if_liars_could_show_its_last_clients_an_outage_that_is_ov
 }
 
 #[test]
+fn the_epoch_after_it_is_calm() {
+    let mut mesh = crowded(7);
+    mesh.run_to(1, 5);
+    split(&mut mesh, 4);
+    mesh.run_to(1, 55);
+    split(&mut mesh, 0);
+    mesh.run_to(4, 0);
+    let causes = [1, 2].map(|epoch| mesh.outcome(epoch).0);
+    assert_eq!(causes, [Some(Cause::Stopped), None]);
+}
+
+#[test]
 fn old_repeated_or_altered_refusals_add_no_signer() {
     let mesh = split_at(4);
     let (real, now) = (mesh.status(0).refusals, mesh.now_ms);
