@@ -31,7 +31,7 @@ pub use self::forecast::{Patience, Queues};
 pub use self::handshakes::{
     Arrival, Callers, HANDSHAKE_GAP, KERNEL_CALLERS, MOST_CALLERS, SHORT_BACKLOG,
 };
-pub use self::late::Late;
+pub use self::late::{Late, Wave};
 pub use self::queue::{Budget, Class, Entry, Queue, Ring};
 pub use self::rate_limit::{Credit, Deposit, RateLimit, WASTE_PER_THREAD, is_blameless};
 pub use self::sightings::Sightings;

@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tidemark_admission::{Answer, Sign, is_blameless};
+use tidemark_admission::{Answer, Sign, Wave, is_blameless};
 use tidemark_api::{Deposit, Intake};
 use tidemark_client::{Gatherer, unix_ms};
 use tidemark_http::{RETRY_MS, Strain};
@@ -39,6 +39,7 @@ pub struct Votes {
     validator: Arc<Validator>,
     following: Following,
     arrivals: Mutex<Vec<Arrival>>,
+    wave: Wave,
     sieve: Mutex<Sieve>,
     screen: Mutex<Screen>,
     queues: Gatherer<Kind, VoteCarrier>,
@@ -119,6 +120,7 @@ impl Votes {
             validator,
             following,
             arrivals: Mutex::default(),
+            wave: Wave::default(),
             sieve: Mutex::default(),
             screen: Mutex::default(),
             queues: Gatherer::default(),
@@ -266,6 +268,17 @@ impl Intake for Votes {
         deposit: Deposit,
     ) -> BoxFuture<'_, Answers> {
         self.traffic.from_clients.inc();
+        let (newest, now_ms) = (submissions.iter().map(|it| it.claim.epoch).max(), unix_ms());
+        let is_before = |unix_ms| newest < Some(self.genesis().epoch_at(unix_ms));
+        // Our clock may be ahead, and only the validator may refuse a vote that could still count.
+        if is_before(now_ms.saturating_sub(Tuning::default().skew_ms))
+            && let Err(busy) = self.wave.admit_late()
+        {
+            deposit.refund();
+            self.count_refusal(busy.code, submissions.len());
+            return ready(vec![Err(busy); submissions.len()]).boxed();
+        }
+        let place = (!is_before(now_ms)).then(|| self.wave.join());
         let terms = Terms {
             sole,
             crowd,
@@ -285,6 +298,7 @@ impl Intake for Votes {
         });
         Box::pin(async move {
             let answers = answers.await.unwrap_or_else(|_| unanswered(count));
+            drop(place);
             self.count(&answers, began);
             answers
         })
