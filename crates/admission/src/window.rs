@@ -69,7 +69,9 @@ pub struct Window {
 pub struct Landing {
     /// How many submissions were in flight when its own set out, counting those.
     pub in_flight: u64,
-    /// How long they took to be checked, and then certified.
+    /// How many are in flight now.
+    pub following: u64,
+    /// How long its own took to be checked, and then certified.
     pub flight_ms: u64,
     /// The longest that heartbeats take to a quorum and back. It follows a slower link at once.
     pub round_trip_ms: u64,
@@ -164,8 +166,13 @@ impl Window {
         let flight_ms = parcel.flight_ms.max(parcel.backlog_ms).max(1);
         // The peers' flights include our holdup once, so with it twice our window narrows before theirs.
         let charged_ms = flight_ms + 2 * parcel.holdup_ms;
+        let mut carried = parcel.in_flight;
         if charged_ms <= goal_ms {
-            self.prompt = Some(parcel.in_flight);
+            self.prompt = Some(carried);
+        } else {
+            // What followed it has slowed it too. If a wave's first, small parcel stood for all that the mesh
+            // can carry, the queue would seem several times as long as it is.
+            carried = carried.max(carried.midpoint(parcel.following));
         }
         // A queue builds up as more sets out. Any other delay strikes parcels just like the prompt ones.
         let few = (self.prompt).map_or(u64::MAX, |it| it + it / 4 + NARROWEST / 16);
@@ -178,8 +185,7 @@ impl Window {
         // They grow in step with the width, so the room that we made for it must shrink faster.
         let least =
             room_for_a_delay(self.quiet_ms * self.quiet_ms / flight_ms * self.quiet_ms / flight_ms);
-        let fitting =
-            least.max(parcel.in_flight * goal_ms / charged_ms + wanting / WANTING_PER_PLACE);
+        let fitting = least.max(carried * goal_ms / charged_ms + wanting / WANTING_PER_PLACE);
         if charged_ms > goal_ms {
             self.is_narrowed = wanting > 0 && (self.is_narrowed || !is_last_third(now));
             self.proved = fitting;
@@ -190,7 +196,7 @@ impl Window {
         }
         (self.flight_ms, self.goal_ms) = (flight_ms, Some(goal_ms));
         self.round_ms = match self.is_narrowed {
-            true => (self.proved * flight_ms / parcel.in_flight.max(1)).min(flight_ms.max(goal_ms)),
+            true => (self.proved * flight_ms / carried.max(1)).min(flight_ms.max(goal_ms)),
             false => flight_ms,
         };
     }

@@ -76,8 +76,9 @@ impl Model {
         self.now += 40;
         self.cx.age_ms += 40 * u64::from(self.has_clock);
         let (cx, mut longest_ms) = (&self.cx, 0);
-        while let Some((_, size, parcel)) = self.parcels.pop_front_if(|it| it.0 <= self.now) {
+        while let Some((_, size, mut parcel)) = self.parcels.pop_front_if(|it| it.0 <= self.now) {
             self.in_flight -= size;
+            parcel.following = self.in_flight;
             self.longest_wait_ms = self.longest_wait_ms.max(self.now - self.arrivals[0]);
             self.arrivals.drain(..size as usize);
             self.window
@@ -108,6 +109,7 @@ impl Model {
     fn landing(&self, in_flight: u64, flight_ms: u64) -> Landing {
         Landing {
             in_flight,
+            following: 0,
             flight_ms,
             round_trip_ms: self.distance_ms,
             backlog_ms: 0,
@@ -194,11 +196,24 @@ fn the_queue_that_is_foretold_is_the_one_that_is_met() {
     assert!(model.in_room.abs_diff(32_000) < 3200, "{}", model.in_room);
 }
 
+/// These are a real validator's figures, six seconds before a cutoff.
+#[test]
+fn a_waves_first_slow_parcel_foretells_no_queue_that_outlasts_the_epoch() {
+    let mut model = Model::new(474, 0);
+    let parcel = Landing {
+        following: 12_100,
+        ..model.landing(2613, 1172)
+    };
+    model.window.on_landing(&model.cx, &parcel, 31_681);
+    assert!((3000..6000).contains(&model.window.queue_ms(&model.cx, 31_681)));
+}
+
 #[test]
 fn the_queue_behind_a_short_lead_moves_by_one_lead_in_a_flight() {
     let (cx, mut window) = (Conditions { lead: 6, ..USUAL }, Window::default());
     let parcel = Landing {
         in_flight: cx.lead,
+        following: 0,
         flight_ms: 100,
         round_trip_ms: 100,
         backlog_ms: 0,
@@ -229,6 +244,7 @@ fn the_validator_that_holds_the_others_up_narrows_its_window_sooner_and_further(
     let width = |flight_ms, holdup_ms| {
         let parcel = Landing {
             in_flight: 8000,
+            following: 0,
             flight_ms,
             round_trip_ms: 200,
             backlog_ms: 0,

@@ -433,6 +433,7 @@ impl Machine {
             lane.flying.retain(|it| it.0 != began_at);
             let landing = Landing {
                 in_flight,
+                following: lane.in_flight(),
                 flight_ms: began_at.elapsed().as_millis() as u64,
                 round_trip_ms: trips.iter().max().map_or(0, |it| it.as_millis() as u64),
                 backlog_ms: 0,
