@@ -42,7 +42,8 @@ impl Desk {
         if refusal.is_some() || size == 0 {
             let keeps = self.is_in_outage(ledger) && ticket != Ticket::ORPHANS;
             for bundle in bundles(&request.submissions).filter(|_| keeps) {
-                self.standby.keep(now, ring(cx), &bundle);
+                self.standby
+                    .keep(now, ring(cx), &bundle, request.keeps_first);
             }
             // A validator that is not serving may have an old registry. It skips the screening, so
             // that it never gives a permanent refusal that is based on that registry.
@@ -233,27 +234,28 @@ impl Desk {
         let Some(open) = open.filter(|it| it.is_packing(cx)) else {
             return self.standby.pause();
         };
-        let (lap_ms, mut submissions) = (space.peers.distance_ms() + 2 * beat_ms, Vec::new());
+        let (lap_ms, mut due) = (space.peers.distance_ms() + 2 * beat_ms, [vec![], vec![]]);
         while self.checking.is_empty()
             && self.queues.is_empty()
-            && submissions.len() < JOB_SUBMISSIONS as usize / 2
-            && let Some(bundle) = self.standby.next_due(cx.now, ring(cx), lap_ms)
+            && due[0].len() + due[1].len() < JOB_SUBMISSIONS as usize / 2
+            && let Some((bundle, keeps_first)) = self.standby.next_due(cx.now, ring(cx), lap_ms)
         {
             if bundle.iter().any(|it| open.lanes.find(it).is_none()) {
-                submissions.extend_from_slice(&bundle);
+                due[usize::from(keeps_first)].extend_from_slice(&bundle);
             }
         }
-        let request = Request {
-            ticket: Ticket::UNATTENDED,
-            submissions,
-            sole: true,
-            crowd: ValidatorSet::EMPTY,
-            wait_ms: None,
-            // Its client may not have meant to cancel a vote, and was promised nothing.
-            keeps_first: true,
-        };
-        if !request.submissions.is_empty() {
-            self.admit(cx, (space.epochs, space.ledger), request, None, true);
+        for (submissions, keeps_first) in due.into_iter().zip([false, true]) {
+            let request = Request {
+                ticket: Ticket::UNATTENDED,
+                submissions,
+                sole: true,
+                crowd: ValidatorSet::EMPTY,
+                wait_ms: None,
+                keeps_first,
+            };
+            if !request.submissions.is_empty() {
+                self.admit(cx, (space.epochs, space.ledger), request, None, true);
+            }
         }
     }
 
