@@ -173,11 +173,12 @@ impl<'a, E: Errand> Vote<'a, E> {
         let wanted = self
             .round
             .wanted(failed, !self.tries.iter().any(is_refused));
-        // The calls at a round's end only guard against liars, and a healthy mesh takes them at once.
-        let is_brief = is_end && (wanted >= enough || self.tries.iter().any(|it| it.is_alive));
+        // The calls at a round's end only guard against liars, and a healthy mesh takes them at once. But a client
+        // that is far from all needs longer, so it has one call in earnest.
         for validator in order {
             let is_new = self.tries.iter().all(|it| it.validator != validator);
             if is_new && self.tries.len() < wanted.min(enough) {
+                let is_brief = is_end && self.tries.iter().any(|it| it.is_call && !it.is_brief);
                 self.ask(validator, ValidatorSet::EMPTY, is_brief, now);
                 self.round.begin_the_step(now);
             }
@@ -191,7 +192,7 @@ impl<'a, E: Errand> Vote<'a, E> {
 
     /// A try that `is_brief` is only for a validator with time to spare.
     fn ask(&mut self, validator: ValidatorId, crowd: ValidatorSet, is_brief: bool, now: Instant) {
-        let is_copy = is_brief && now < self.held_until();
+        let is_copy = now >= self.round.ends_at && now < self.held_until();
         let (reply, sign) = self.errand.watch(Ask {
             validator,
             crowd,
@@ -299,6 +300,8 @@ impl<'a, E: Errand> Vote<'a, E> {
         let trouble = self.order().trouble;
         let is_outage = trouble == Some(Trouble::Outage);
         (self.tries.iter_mut().filter(|_| is_outage)).for_each(Try::end);
+        // The kernel repeats each unanswered call every second, which would keep a jam going.
+        (self.tries.iter_mut().filter(|it| it.is_call).skip(1)).for_each(Try::end);
         let first = self.settle();
         let matters = |it: &Try<_>| it.is_awaited() || it.validator == first && it.is_alive;
         self.tries.retain(|it| matters(it) && !is_outage);

@@ -112,6 +112,21 @@ async fn a_late_sign_closes_the_call_that_its_absence_began() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_whose_handshakes_are_all_slow_still_leaves_a_validator_that_only_gives_signs() {
+    for seed in 0..50 {
+        let client = Regular::new(seed, |home, visit| {
+            if visit.validator == home {
+                return Response::Receipt(100 * EPOCH);
+            }
+            visit.before_handshake = ms(1_500);
+            Response::Receipt(ms(2_000))
+        });
+        let record = client.await.vote(1).await;
+        assert!(record.wait.is_some_and(|it| it < ms(9_000)), "{record:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_vote_that_all_must_refuse_does_not_move_its_client() {
     let client = Regular::new(0, |_, _| Response::Rejection).await;
     for epoch in 1..3 {
