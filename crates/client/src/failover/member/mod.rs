@@ -221,9 +221,11 @@ impl<'a, E: Errand> Vote<'a, E> {
         awaited.fold(self.started_at, |at, it| at.max(it.holds_until))
     }
 
-    /// When to ask for another sign, if that could put off a step.
+    /// When to ask for another sign, if that could put off a step. One that has held the vote for a whole
+    /// round can put off no more.
     fn pings_at(&self, it: &Try<E::Reply>) -> Option<Instant> {
-        let has_steps = self.resumes_at.is_none() && !self.round.is_late;
+        let has_steps =
+            self.resumes_at.is_none() && !self.round.is_late && it.asked_at >= self.round.began_at;
         let is_useful = it.is_awaited() && it.sign.is_none() && it.holds_until < self.round.ends_at;
         (has_steps && is_useful && self.trusts(it)).then(|| it.holds_until - self.round.pace)
     }

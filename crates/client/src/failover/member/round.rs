@@ -24,6 +24,7 @@ pub struct Round {
     pub pace: Duration,
     steps: usize,
     pub step_at: Instant,
+    pub began_at: Instant,
     pub ends_at: Instant,
 }
 
@@ -44,6 +45,7 @@ impl Round {
             pace,
             steps: 0,
             step_at: now + pace,
+            began_at: now,
             ends_at: now + length,
         }
     }
