@@ -26,6 +26,11 @@ pub trait Errand {
     /// How long it is until the last cutoff by which any of the request can be counted.
     fn time_to_cutoff(&self) -> Duration;
 
+    /// Whether that cutoff has passed even if our clock is fast.
+    fn is_surely_late(&self) -> bool {
+        self.time_to_cutoff().is_zero()
+    }
+
     /// Like [`ask`](Self::ask). The second future ends at the validator's first sign of life, which is the
     /// end of the handshake if the try needs one. Dropping both ends that handshake.
     fn watch(&mut self, ask: Ask) -> (BoxFuture<'static, Self::Reply>, BoxFuture<'static, ()>) {

@@ -102,7 +102,9 @@ impl<'a, E: Errand> Vote<'a, E> {
             named.iter().for_each(|it| order.prefer(it));
         }
         // The client's timely votes find it a validator, and its late ones follow them there.
-        let follows = left.is_zero() && order.voted_at.is_some_and(|at| now < at + REST);
+        let follows = left.is_zero()
+            && errand.is_surely_late()
+            && order.voted_at.is_some_and(|at| now < at + REST);
         order.voted_at = (!left.is_zero()).then_some(now).or(order.voted_at);
         let has_time = left >= 2 * LONGEST_HOLD && named.len() <= 1;
         let home = has_time.then(|| order.turn_to_go_home()).flatten();
@@ -115,7 +117,7 @@ impl<'a, E: Errand> Vote<'a, E> {
             cutoff_at: now + left,
             lot,
             must_look_further: !follows,
-            round: Round::new(order.trouble, left, !follows, lot),
+            round: Round::new(order.trouble, now, left, !follows, lot),
             first: order.first(),
             tries: Vec::new(),
             resumes_at: None,
@@ -170,15 +172,19 @@ impl<'a, E: Errand> Vote<'a, E> {
         let failed = self.tries.iter().filter(|it| it.has_failed()).count();
         let is_refused = |it: &Try<_>| it.is_alive && it.said(|it| !it.busy);
         let enough = self.committee.faults() + 1;
-        let wanted = self
-            .round
-            .wanted(failed, !self.tries.iter().any(is_refused));
+        let is_cold =
+            (self.tries.first()).is_some_and(|it| it.is_call && it.validator == self.first);
+        let wanted = (self.round).wanted(failed, !self.tries.iter().any(is_refused), is_cold);
         // The calls at a round's end only guard against liars, and a healthy mesh takes them at once. But a client
-        // that is far from all needs longer, so it has one call in earnest.
+        // that is far from all needs longer. So one call is in earnest, unless that could not save the vote, and
+        // nothing has gone wrong before.
+        let is_futile =
+            self.round.trouble.is_none() && (now..now + LONGEST_HOLD).contains(&self.cutoff_at);
         for validator in order {
             let is_new = self.tries.iter().all(|it| it.validator != validator);
             if is_new && self.tries.len() < wanted.min(enough) {
-                let is_brief = is_end && self.tries.iter().any(|it| it.is_call && !it.is_brief);
+                let is_brief =
+                    is_end && (is_futile || self.tries.iter().any(|it| it.is_call && !it.is_brief));
                 self.ask(validator, ValidatorSet::EMPTY, is_brief, now);
                 self.round.begin_the_step(now);
             }
@@ -267,6 +273,7 @@ impl<'a, E: Errand> Vote<'a, E> {
     /// may be a liar, so it is asked again, and for the last time while a round can still save the vote.
     fn wait_for_a_quorum(&mut self, refusers: ValidatorSet, now: Instant) {
         let age = self.order().note_outage();
+        self.round.has_had_proof = true;
         self.settle();
         if self.tries.iter().filter(|it| it.proves_an_outage()).count() > 1 {
             return;
@@ -291,8 +298,9 @@ impl<'a, E: Errand> Vote<'a, E> {
     }
 
     fn begin_another_round(&mut self, now: Instant) {
+        let has_had_proof = self.round.has_had_proof;
         // An honest validator has failed the round, which no f liars can bring about.
-        if !self.round.is_late && !self.tries.iter().any(Try::proves_an_outage) {
+        if !self.round.is_late && !has_had_proof {
             let down = self.tries.iter().filter(|it| it.said(|it| !it.busy));
             self.order().trouble = Some(match 2 * down.count() > self.committee.faults() + 1 {
                 true => Trouble::Outage,
@@ -307,7 +315,8 @@ impl<'a, E: Errand> Vote<'a, E> {
         let first = self.settle();
         let matters = |it: &Try<_>| it.is_awaited() || it.validator == first && it.is_alive;
         self.tries.retain(|it| matters(it) && !is_outage);
-        self.round = Round::new(trouble, self.cutoff_at - now, false, self.lot);
+        self.round = Round::new(trouble, now, self.cutoff_at - now, false, self.lot);
+        self.round.has_had_proof = has_had_proof;
         (self.first, self.resumes_at) = (first, None);
     }
 

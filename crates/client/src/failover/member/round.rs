@@ -3,8 +3,10 @@
 //! | the round | its length | asked |
 //! |---|---|---|
 //! | usual | 6 s, or until a second before the cutoff | 1, 2, 3, 5, f + 1 |
+//! | the same, while its first handshake is pending, since a whole crowd's may be | the same | 1, 2, 2, 3, f + 1 |
 //! | after f + 1 were down or had no quorum | until a second before the cutoff | the same |
 //! | after f + 1 were silent or busy, since more calls would prolong that | the same | 1, 1, 2, 2, 2 |
+//! | after a proof that most have no quorum, since those count as asked | the same | 1, 1, 2, 2, 3 |
 //! | of a vote that can no longer count | 12 to 18 s | 1, 1, 1, 1, 2 |
 
 use std::time::Duration;
@@ -20,6 +22,8 @@ pub struct Round {
     /// What the client knew when it began.
     pub trouble: Option<Trouble>,
     pub is_late: bool,
+    /// Whether its vote has been refused with the proof of an outage.
+    pub has_had_proof: bool,
     /// The time of its first step.
     pub pace: Duration,
     steps: usize,
@@ -30,7 +34,13 @@ pub struct Round {
 
 impl Round {
     /// One that `is_first` is a usual one even if it cannot save its vote, which may be the client's only one.
-    pub fn new(trouble: Option<Trouble>, left: Duration, is_first: bool, lot: f32) -> Self {
+    pub fn new(
+        trouble: Option<Trouble>,
+        now: Instant,
+        left: Duration,
+        is_first: bool,
+        lot: f32,
+    ) -> Self {
         let is_usual = is_first && trouble.is_none();
         let length = match (is_usual, left >= LONGEST_HOLD) {
             (true, true) => ROUND.min(left - LAST_CALL),
@@ -38,10 +48,11 @@ impl Round {
             (false, true) => left - LAST_CALL,
             (false, false) => CROWD_PATIENCE.mul_f32(1.0 + lot / 2.0),
         };
-        let (now, pace) = (Instant::now(), (length / STEPS as u32).max(PROMPT));
+        let pace = (length / STEPS as u32).max(PROMPT);
         Self {
             trouble,
             is_late: !is_usual && left < LONGEST_HOLD,
+            has_had_proof: false,
             pace,
             steps: 0,
             step_at: now + pace,
@@ -72,13 +83,16 @@ impl Round {
 
     /// How many should have been asked by now. Each that has `failed` is replaced at once, except in an outage.
     /// Unless all refusals are `busy`, an overload is not what keeps the receipt away.
-    pub fn wanted(&self, failed: usize, is_only_busy: bool) -> usize {
+    pub fn wanted(&self, failed: usize, is_only_busy: bool, is_cold: bool) -> usize {
         let plan: [usize; STEPS + 1] = match self.trouble {
             _ if self.is_late => [1, 1, 1, 1, 2],
+            _ if self.has_had_proof => [1, 1, 2, 2, 3],
             Some(Trouble::Overload) if is_only_busy => [1, 1, 2, 2, 2],
+            _ if is_cold => [1, 2, 2, 3, usize::MAX],
             _ => [1, 2, 3, 5, usize::MAX],
         };
-        let is_paced = self.trouble == Some(Trouble::Outage) && !self.is_late;
+        let is_paced =
+            self.trouble == Some(Trouble::Outage) && !self.is_late && !self.has_had_proof;
         plan[self.steps].saturating_add(if is_paced { 0 } else { failed })
     }
 }
