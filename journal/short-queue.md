@@ -62,7 +62,7 @@ With 400,000 clients on the older machines, validators accepted 0.5 to 1.1 calls
 The callers' kernels repeat those even after the socket is closed.
 
 Ending an unanswered call with a reset stops that. With 8,000 callers who left a real kernel's queue on a slow link, the packets from then on fell from 50,000 and 55,000 to 38,000, and the calls accepted for nothing from 3,000 to 2,300 and 1,600.
-In the model, the epoch after a freeze lost 3.4% and not 4.7%, which is within its noise. We have not kept it.
+In the model, the epoch after a freeze lost 3.4% and not 4.7%, which is within its noise. We kept it, since the field's tunnels stayed full for 8 s after each round's end.
 
 ## The cost of a handshake
 

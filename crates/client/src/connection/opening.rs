@@ -18,6 +18,18 @@ pub struct Opening<S> {
     socket: S,
     stage: Stage,
     gathered: Vec<u8>,
+    /// Has the socket end with a reset.
+    abort: fn(&S),
+}
+
+/// A call that is left unanswered ends with a reset. Otherwise our kernel would go on repeating the hello to a
+/// server that has no room for it, which would in the end accept it for nothing. See journal/short-queue.md.
+impl<S> Drop for Opening<S> {
+    fn drop(&mut self) {
+        if self.stage == Stage::Calling {
+            (self.abort)(&self.socket);
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,9 +42,10 @@ enum Stage {
 }
 
 impl<S: Write + Unpin> Opening<S> {
-    pub fn new(socket: S, is_for_tls: bool) -> Self {
+    pub fn new(socket: S, is_for_tls: bool, abort: fn(&S)) -> Self {
         Self {
             socket,
+            abort,
             stage: if is_for_tls {
                 Stage::Calling
             } else {

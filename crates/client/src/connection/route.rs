@@ -159,7 +159,13 @@ impl Service<Uri> for Route {
     fn call(&mut self, server: Uri) -> Self::Future {
         let is_secure = server.scheme_str() == Some("https");
         let opening = self.clone().open(server);
-        Box::pin(async move { Ok(Opening::new(opening.await?, is_secure)) })
+        let abort = |stream: &Stream| {
+            if let Stream::Http(socket) = stream {
+                // If this fails, the socket is closed in the usual way.
+                _ = socket.inner().set_zero_linger();
+            }
+        };
+        Box::pin(async move { Ok(Opening::new(opening.await?, is_secure, abort)) })
     }
 }
 

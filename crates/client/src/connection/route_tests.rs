@@ -447,7 +447,7 @@ async fn writes_for_a_first_request(
     let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
     let ((reader, writer), writes) = (socket.unwrap().into_split(), Arc::<Mutex<_>>::default());
     let socket = tokio::io::join(reader, Counting(writer, Arc::clone(&writes)));
-    let socket = TokioIo::new(Opening::new(TokioIo::new(socket), true));
+    let socket = TokioIo::new(Opening::new(TokioIo::new(socket), true, |_| {}));
     let tls = TlsConnector::from(trust::trusting(std::slice::from_ref(certificate)).config);
     tokio::spawn(async move {
         let socket = tls.connect("localhost".try_into().unwrap(), socket).await;
@@ -484,5 +484,21 @@ async fn a_handshake_is_a_sign_and_the_validators_own_key_makes_a_connection_dir
     tokio::select! {
         _ = connection.request(&request) => unreachable!(),
         () = watcher.notified() => assert!(connection.is_direct()),
+    }
+}
+
+#[tokio::test]
+async fn a_call_is_reset_if_it_is_left_before_the_server_has_answered() {
+    for is_answered in [false, true] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("https://{}/", listener.local_addr().unwrap());
+        let call = Route::usual().call(url.parse().unwrap()).await.unwrap();
+        let (mut call, (mut server, _)) = (TokioIo::new(call), listener.accept().await.unwrap());
+        if is_answered {
+            server.write_u8(1).await.unwrap();
+            call.read_u8().await.unwrap();
+        }
+        drop(call);
+        assert_eq!(server.read(&mut [0]).await.is_ok(), is_answered);
     }
 }

@@ -85,6 +85,7 @@ async fn a_frozen_server_that_accepts_a_call_gives_no_sign_and_leaving_it_ends_t
         _ = connection.request(&vote) => unreachable!(),
         socket = hello => socket,
     };
-    socket.read_to_end(&mut Vec::new()).await.unwrap();
+    let end = socket.read_to_end(&mut Vec::new()).await.unwrap_err();
+    assert_eq!(end.kind(), std::io::ErrorKind::ConnectionReset);
     assert!(watcher.notified().now_or_never().is_none());
 }
