@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use crate::timers::{LONGEST_HOLD, REST};
+use crate::timers::REST;
 
 /// Why a request ended with no receipt, by the word of f + 1 validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,8 +34,8 @@ pub(crate) struct Order {
     pub trouble: Option<Trouble>,
     /// When it first had proof of the present outage.
     outage_since: Option<Instant>,
-    /// Whether its last receipt was slow.
-    pub was_slow: bool,
+    /// How long its last receipt took.
+    pub last_wait: Duration,
     /// When it last sent a vote that could count.
     pub voted_at: Option<Instant>,
 }
@@ -52,7 +52,7 @@ impl Order {
             lots,
             trouble: None,
             outage_since: None,
-            was_slow: false,
+            last_wait: Duration::ZERO,
             voted_at: None,
         }
     }
@@ -85,7 +85,7 @@ impl Order {
     /// Notes a receipt, which came after this `wait`. Even a late one ends an outage.
     pub fn note_receipt(&mut self, wait: Duration, is_timely: bool) {
         (self.trouble).take_if(|it| is_timely || *it == Trouble::Outage);
-        (self.outage_since, self.was_slow) = (None, wait > LONGEST_HOLD / 2);
+        (self.outage_since, self.last_wait) = (None, wait);
     }
 
     /// Notes the proof of an outage, and says for how long it has known of that.

@@ -198,7 +198,7 @@ impl<'a, E: Errand> Vote<'a, E> {
 
     /// A try that `is_brief` is only for a validator with time to spare.
     fn ask(&mut self, validator: ValidatorId, crowd: ValidatorSet, is_brief: bool, now: Instant) {
-        let is_copy = now >= self.round.ends_at && now < self.held_until();
+        let is_copy = now >= self.round.ends_at && self.round.ends_at <= self.held_until();
         let (reply, sign) = self.errand.watch(Ask {
             validator,
             crowd,
@@ -232,19 +232,25 @@ impl<'a, E: Errand> Vote<'a, E> {
     fn pings_at(&self, it: &Try<E::Reply>) -> Option<Instant> {
         let has_steps =
             self.resumes_at.is_none() && !self.round.is_late && it.asked_at >= self.round.began_at;
-        let is_useful = it.is_awaited() && it.sign.is_none() && it.holds_until < self.round.ends_at;
-        (has_steps && is_useful && self.trusts(it)).then(|| it.holds_until - self.round.pace)
+        let is_useful = it.is_awaited() && it.sign.is_none();
+        (has_steps && is_useful && it.holds_until < self.trusted_until(it))
+            .then(|| it.holds_until - self.round.pace)
     }
 
-    /// A proxy answers pings for a validator that has frozen, so it is believed only if receipts have been slow.
-    fn trusts(&self, it: &Try<E::Reply>) -> bool {
-        self.errand.is_direct(it.validator) || self.order().was_slow
+    /// A proxy answers pings for a validator that has frozen, so it is believed only as far as receipts have been slow.
+    fn trusted_until(&self, it: &Try<E::Reply>) -> Instant {
+        match self.errand.is_direct(it.validator) {
+            true => self.round.ends_at,
+            false => (it.asked_at + 3 * self.order().last_wait).min(self.round.ends_at),
+        }
     }
 
     fn on_sign(&mut self, place: usize, now: Instant) {
-        let hold = self.round.pace * (HOLD - u32::from(!self.trusts(&self.tries[place])));
-        let it = &mut self.tries[place];
-        (it.is_call, it.is_alive, it.holds_until) = (false, true, now + hold);
+        let most = self.trusted_until(&self.tries[place]);
+        let (it, pace) = (&mut self.tries[place], self.round.pace);
+        let least = if it.is_alive { now } else { now + 2 * pace };
+        it.holds_until = (now + HOLD * pace).min(most).max(least);
+        (it.is_call, it.is_alive) = (false, true);
         // It may be a liar, so a call that it closes counts as asked only if that has had its time.
         if self.resumes_at.is_none() {
             (self.tries).retain(|it| it.overdue_at().is_none_or(|at| at <= now));

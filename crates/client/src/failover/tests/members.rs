@@ -127,6 +127,23 @@ async fn a_client_whose_handshakes_are_all_slow_still_leaves_a_validator_that_on
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_proxy_holds_a_vote_for_three_times_the_last_receipts_wait_at_most() {
+    for experience in (0..50).map(member) {
+        let home = experience.lock().current(committee());
+        let mesh = Mesh::new(move |visit| match visit.epoch() {
+            0 => Response::Receipt(ms(1_100)),
+            _ if visit.validator == home => Response::Receipt(100 * EPOCH),
+            _ => Response::Receipt(ms(0)),
+        });
+        let next_at = Instant::now() + EPOCH;
+        let vote = || mesh.request_to(ValidatorSet::EMPTY, HOME, &experience);
+        let first = vote().await.wait.unwrap();
+        sleep_until(next_at).await;
+        assert!(vote().await.wait.unwrap() <= 3 * first + ms(230));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_vote_that_all_must_refuse_does_not_move_its_client() {
     let client = Regular::new(0, |_, _| Response::Rejection).await;
     for epoch in 1..3 {
