@@ -77,8 +77,8 @@ async fn a_frozen_server_that_accepts_a_call_gives_no_sign_and_leaving_it_ends_t
     let ((listener, url), watcher) = (listen("https").await, Watcher::default());
     let (connection, vote) = (Connection::new(), vote(&url, Some(&watcher)));
     let hello = async {
-        let socket = listener.accept().await.unwrap().0;
-        socket.readable().await.unwrap();
+        let mut socket = listener.accept().await.unwrap().0;
+        socket.read_u8().await.unwrap();
         socket
     };
     let mut socket = tokio::select! {
