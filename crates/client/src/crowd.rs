@@ -28,8 +28,6 @@ struct State {
     in_touch_at: Option<Instant>,
     /// When it may next open a connection for an outcome.
     calls_at: Option<Instant>,
-    /// Since when it has had proofs of an outage, and until when it believes the last.
-    outage: Option<(Instant, Instant)>,
     /// When it may next ask the anchor log whether the committee has left.
     asks_log_at: Option<Instant>,
     /// When it may ask the log about the old outcomes that it holds.
@@ -56,16 +54,13 @@ impl Crowd {
     }
 
     pub fn note_served(&self) {
-        let mut state = self.state.lock();
-        (state.in_touch_at, state.outage) = (Some(Instant::now()), None);
+        self.state.lock().in_touch_at = Some(Instant::now());
         self.served.send_replace(());
     }
 
-    /// Notes a proof that most validators have no quorum.
+    /// Notes a proof that most validators have no quorum, which is then most likely what holds up an outcome.
     pub fn note_outage(&self) {
-        let (outage, now) = (&mut self.state.lock().outage, Instant::now());
-        let since = outage.filter(|it| now < it.1).map_or(now, |it| it.0);
-        *outage = Some((since, now + patience()));
+        self.state.lock().calls_at = Some(Instant::now() + patience());
     }
 
     /// Whether it has been out of touch for so long. The caller must then ping, for all the outcomes that it awaits.
@@ -86,14 +81,11 @@ impl Crowd {
     }
 
     /// Waits until it may open a connection for an outcome, however many outcomes it awaits.
-    /// Nobody has the outcome of an epoch whose cutoff fell in an outage that goes on.
-    pub async fn turn_to_call(&self, cutoff_at: Instant) {
+    pub async fn turn_to_call(&self) {
         loop {
             let at = {
-                let (state, now) = (&mut *self.state.lock(), Instant::now());
-                let outage = state.outage.filter(|it| it.0 < cutoff_at).map(|it| it.1);
-                let calls_at = &mut state.calls_at;
-                match outage.max(*calls_at).filter(|at| now < *at) {
+                let (calls_at, now) = (&mut self.state.lock().calls_at, Instant::now());
+                match calls_at.filter(|at| now < *at) {
                     Some(at) => at,
                     None => return *calls_at = Some(now + patience()),
                 }
@@ -116,23 +108,21 @@ impl Crowd {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{sleep, timeout};
+    use tokio::time::timeout;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn an_outage_puts_off_only_the_calls_for_outcomes_that_it_holds_up() {
-        let (crowd, before) = (Crowd::default(), Instant::now());
-        crowd.note_outage();
-        let during = before + CROWD_PATIENCE / 4;
+    async fn calls_for_outcomes_wait_until_the_proofs_of_an_outage_stop() {
+        let crowd = Crowd::default();
         for _ in 0..10 {
-            let turn = timeout(CROWD_PATIENCE / 2, crowd.turn_to_call(during));
-            assert!(turn.await.is_err());
             crowd.note_outage();
+            assert!(
+                timeout(CROWD_PATIENCE / 2, crowd.turn_to_call())
+                    .await
+                    .is_err()
+            );
         }
-        let turn = |cutoff_at| timeout(Duration::ZERO, crowd.turn_to_call(cutoff_at));
-        assert!(turn(before).await.is_ok());
-        sleep(2 * CROWD_PATIENCE).await;
-        assert!(turn(during).await.is_ok());
+        assert!(timeout(CROWD_PATIENCE, crowd.turn_to_call()).await.is_ok());
     }
 }

@@ -251,9 +251,6 @@ impl Client {
         let mut next_at = Instant::now() + until_cutoff() + hedge;
         let calm_ms = cutoff_ms + crowd::patience().as_millis() as u64;
         let calm_at = Instant::now() + Duration::from_millis(calm_ms.saturating_sub(unix_ms()));
-        let since_cutoff = Duration::from_millis(unix_ms().saturating_sub(cutoff_ms));
-        let cutoff_at = Instant::now() + until_cutoff();
-        let cutoff_at = cutoff_at.checked_sub(since_cutoff).unwrap_or(cutoff_at);
         let mut lookout = Box::pin(look_out(crowd, &roster, until_cutoff()).fuse());
         let mut refuser = None::<(Server, Instant)>;
         while !(awaited.is_empty() && others.is_empty()) {
@@ -264,7 +261,7 @@ impl Client {
                     sleep_until(calm_at).await;
                     // Silence and refusals that pass may be due to the crowd itself.
                     if !is_answered || errors.last().is_some_and(Error::passes) {
-                        crowd.turn_to_call(cutoff_at).await;
+                        crowd.turn_to_call().await;
                     }
                 }
             };
