@@ -160,9 +160,6 @@ impl<'a, E: Errand> Vote<'a, E> {
     /// Takes the next step if it is due, and asks those whom the round has reached.
     fn go_on(&mut self, now: Instant) {
         let (order, is_end) = (self.order().all(), now >= self.round.ends_at);
-        if is_end && self.round.ends_at <= self.held_until() {
-            return self.resumes_at = Some(now + ROUND);
-        }
         // Asking again on the open connection costs far less than a call. Another request may have opened it.
         let last = self.tries.iter().find(|it| it.validator == order[0]);
         let may_retry = |it: &Try<_>| it.retry_at().is_some_and(|at| at <= now);
@@ -219,7 +216,7 @@ impl<'a, E: Errand> Vote<'a, E> {
             sign: Some(sign),
             is_call: is_call && crowd.is_empty(),
             is_brief,
-            holds_until: now + self.round.pace * if is_held { HOLD } else { 0 },
+            holds_until: now + self.round.pace * if is_held { 2 } else { 0 },
             is_alive: false,
             heard: None,
         });
