@@ -216,7 +216,7 @@ impl<'a, E: Errand> Vote<'a, E> {
             sign: Some(sign),
             is_call: is_call && crowd.is_empty(),
             is_brief,
-            holds_until: now + self.round.pace * if is_held { HOLD } else { 0 },
+            holds_until: now + self.round.pace * if is_held { 2 } else { 0 },
             is_alive: false,
             heard: None,
         });

@@ -43,12 +43,12 @@ impl Round {
     ) -> Self {
         let is_usual = is_first && trouble.is_none();
         let length = match (is_usual, left >= LONGEST_HOLD) {
-            (true, true) => left - LAST_CALL,
+            (true, true) => ROUND.min(left - LAST_CALL),
             (true, false) => ROUND,
             (false, true) => left - LAST_CALL,
             (false, false) => CROWD_PATIENCE.mul_f32(1.0 + lot / 2.0),
         };
-        let pace = (if is_usual { length.min(ROUND) } else { length } / STEPS as u32).max(PROMPT);
+        let pace = (length / STEPS as u32).max(PROMPT);
         Self {
             trouble,
             is_late: !is_usual && left < LONGEST_HOLD,
