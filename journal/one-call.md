@@ -12,7 +12,7 @@ One cause was behind both: a client took silence or a refusal as a reason to cal
 [The API page](../docs/api.md#failing-over) has the rule, and `crates/client/src/failover/member/` the code. It is only for a lone client in a large crowd.
 
 - **A sign of life holds the vote,** and its absence moves the vote after 1.5 s, where it took 3. The old connection is still heard while the next is called, and a late sign closes that call before the vote is sent again.
-- **Steps grow.** With 8 frozen, 7 of a displaced client's 24 choices are frozen too. One call at a time would leave 2% of the displaced without a validator after three calls. So the steps make 1, 1, 2 and 4 calls.
+- **Steps grow.** With 8 frozen, 7 of a displaced client's 24 choices are frozen too. One call at a time would leave 1.7% of the displaced without a validator after three calls. So the steps make 1, 1, 2 and 4 calls.
 - **A sign wears off.** A validator that freezes at a crest has given signs to all whose votes it holds. If a sign held for the whole round, each of those would make eight calls at its end.
 - **One order** replaces the list of strained validators, the rests and the drift away from slow receipts. A client shuffles it once. A hash of its key would spread the crowd no better, and would tell liars whom it asks.
 - **In a proved outage a client stays,** and asks twice an epoch. A refusal takes a validator over half as long as a vote. With three asks or more the refusals queued, and their silence set off rounds.
@@ -44,18 +44,37 @@ These are four runs with 300,000 clients, no quorum for three epochs, and 40% wh
 | without the proof | 6.1, 4.1 | 28%, 1.9% |
 | late votes have rounds of their own | 1.4, 2.0 | 0.15%, 35% |
 
-On real processes, `tests/known/run outage-makes-a-crowd-call-without-end` counts the calls of 600 clients in three epochs without a quorum. They were 12.8, 15.1 and 10.3 each, and became 1.6.
+On real processes, `tests/known/run outage-makes-a-crowd-call-without-end` counts the calls of 600 clients in three epochs without a quorum. They were 12.8, 15.1 and 10.3 each, and became 1.8, 1.6 and 1.6.
 Of those, 0.3 are the load's own look at the dead validators, and 0.3 sought an outcome that the outage held up, which a client now waits for.
+
+## In the field
+
+These are single runs with 300,000 clients on the older machines, before the last changes that the next section lists. The first column's freeze displaced 119,000 clients, and the last one's 100,000.
+
+| | the rule | the round ends at the last call | no round's end while a validator gives signs |
+|---|---|---|---|
+| 8 frozen: counted | 97.9% | nearly all | nearly all |
+| calls for each displaced client | 6.3 | 2.5 | 1.8 |
+| until 97% had receipts | 9.9 s | 7.9 s | 7.4 s |
+| an outage: calls a client in its later epochs | 2.5, 3.6 | | 1.1, 1.1 |
+| counted in the first full epoch afterwards | 75% | | 99.5% |
+
+The last two columns also give a first handshake 4.5 s. They are "End a member's round only at the last call" and "Let a validator that gives signs keep the vote past the round's end", and both were reverted.
+The first lets liars hold a vote for 11 s. The second lets them choose among a third of the votes, in an epoch that looks calm. **So the model understated what the round's end costs.**
 
 ## What stands in the way
 
 **The round's end.** Liars may hold a vote for only about 7 s, so a client asks f + 1 at 6 s, whatever signs it has had. An honest wave near the processors' limit takes longer than that.
 Those calls are half of all in the epoch of a freeze, and cause nearly all of its loss. No client can tell a slow validator from a liar, since the first eight that it asks may all lie.
-So the calls are only made cheap: they last 900 ms, their votes queue for 2 s at most, and a call that has already had 900 ms is not made again.
+So the calls are only made cheap: all but one last 900 ms, their votes queue for 2 s at most, and a call that has already had 900 ms is not made again. After the runs above, we added these:
+
+- An unanswered call ends with [a reset](short-queue.md), and only one call outlasts a round in vain.
+- A client whose first handshake is pending makes its third call a second later, and its fourth and fifth only at the round's end.
+- A vote that has had the proof of an outage asks three validators in all, since the signers count as asked. **If the quorum returns early in that epoch, eight liars can choose among 2.4% of its votes.** Such an epoch is strained, but not stopped.
 
 ## The price
 
-- **The code grew,** from 901 lines to about 1,260, with one timer fewer. Small networks and fleets keep their rule, less the crowd's cases.
+- **The code grew,** from 901 lines to about 1,290, with one timer fewer. Small networks and fleets keep their rule, less the crowd's cases.
 - A validator that freezes after its sign holds the vote for 4.5 s, where it held it for 3.
 - A client stays with a validator that is slow but serves it within the round. So a liar can make all its clients' receipts take nearly 6 s, where it lost them in about eight epochs.
 - Liars can hold a late vote of a client that is voting for longer than 7 s.
@@ -67,7 +86,8 @@ So the calls are only made cheap: they last 900 ms, their votes queue for 2 s at
 - *Signs would end needless calls.* The queue is in front of the process, so in a wave a sign is nearly as slow as a receipt. Leaving early gains little. What counts is that a sign holds the vote, and that a needless call ends early.
 - *A second ping keeps clients at a slow validator.* It gains nothing in the model, since it only stretches 4.5 s to 6. It stays for slow validators behind proxies, and for those who would otherwise make a copy at 4.5 s.
 - *A first handshake can have 4.5 s.* That saves an eighth of a cold wave's calls. But a newcomer whose home is frozen then reaches the round's end, and makes nine.
-- *In a jam, a second validator can be called in earnest.* Every client then made a handshake in every epoch, and the jam never ended. While the first shows life, that call is brief too.
+- *Every call at a round's end can be brief.* [A far client](bugs/counting/far-member-cannot-leave-a-holder.md) then never got away from a validator that gave signs.
+- *A client knows when its vote is late.* [Not with a fast clock](bugs/clients/fast-member-stays-at-a-frozen-validator.md).
 
 ## One rule for everyone lost
 
