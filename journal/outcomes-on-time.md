@@ -44,7 +44,7 @@ that keeps nothing, so they now hash into the caller's memory. That made no diff
 | Ping after the cutoff | Nothing is taken from votes, but 70,000 packets a validator would then meet the agreement. |
 | **Ping from 3 s to 1 s before the cutoff, and call from the cutoff on** | Chosen. It is three packets a client and epoch. |
 
-- **It should start no storm.** A client that is voting, or has had a receipt in the last 3 s, does not ping, so a late wave leaves few that do. The pong has 1.5 to 3 s. A client makes three calls at most, and its own validator
+- **It should start no storm.** A client that is voting, or has had a receipt in the last 3 s, does not ping, so a late wave leaves few that do. The pong has 1.5 to 3 s. A client makes f calls at most ([it was three](bugs/clients/member-stranded-among-the-frozen.md)), and its own validator
   keeps it by answering before any of those. The winner is where its next vote goes, so that handshake is not made twice.
 - **A liar gains nothing.** If it answers the ping, it holds an outcome for 12 to 18 s, as before.
 

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_types::api::{
     MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, Settlement, StatementRequest,
@@ -70,7 +70,7 @@ impl Client {
     /// Call it as soon as the submissions are sent. It asks `first`, which answers the moment that
     /// the batch is [settled](Self::is_settled), and it asks others if that one fails, lies or stays silent. A late
     /// submission is settled only by a later batch, and an absent one only after the late window.
-    /// A lone client in a large crowd asks another validator only if its own answers no ping before the cutoff,
+    /// A lone client in a large crowd asks another validator only if its own answers no ping before a cutoff,
     /// once another has served its next vote, or after 12 to 18 s.
     /// If the proof is then over 20 s old, it also waits for its turn at the anchor log.
     /// The call fails if no validator gives a valid answer, and may then be repeated. If their
@@ -251,7 +251,7 @@ impl Client {
         let mut next_at = Instant::now() + until_cutoff() + hedge;
         let calm_ms = cutoff_ms + crowd::patience().as_millis() as u64;
         let calm_at = Instant::now() + Duration::from_millis(calm_ms.saturating_sub(unix_ms()));
-        let mut lookout = Box::pin(look_out(crowd, &roster, until_cutoff()).fuse());
+        let mut lookout = Box::pin(look_out(crowd, &roster, cutoff_ms));
         let mut refuser = None::<(Server, Instant)>;
         while !(awaited.is_empty() && others.is_empty()) {
             let is_answered = awaited.is_empty();

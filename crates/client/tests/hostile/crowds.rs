@@ -336,3 +336,51 @@ async fn a_member_makes_three_calls_at_most_and_keeps_a_validator_that_answers_f
     let (brief, long) = tokio::join!(calls(0), calls(6));
     assert!(brief <= 1 && long == 3, "{brief} {long}");
 }
+
+/// A member gets a receipt from validator 0 and never votes again. That one freezes, and so do the first
+/// that the member calls, f in all. It gives the epoch in which the outcome came, if that took under two.
+async fn outcome_among_the_frozen(size: u8, freezes_at_the_cutoff: bool) -> Option<Epoch> {
+    let mesh = mesh(crowded(size, 12_000), |it| {
+        (it.server == 0).then_some(Reply::Hang)
+    });
+    let (submitter, faults) = (mesh.submitter(), usize::from(size - 1) / 3);
+    assert!(submit(&mesh, &submitter).await);
+    let freeze = async {
+        if freezes_at_the_cutoff {
+            until_after_the_cutoff(&mesh, 0).await;
+        }
+        mesh.freeze(&Vec::from_iter(0..size.into()));
+        let mut frozen = BTreeSet::new();
+        while frozen.len() < faults {
+            sleep(Duration::from_millis(20)).await;
+            frozen.clear();
+            for called in mesh.calls() {
+                if frozen.len() < faults {
+                    frozen.insert(called);
+                }
+            }
+        }
+        mesh.freeze(&Vec::from_iter(frozen));
+        std::future::pending().await
+    };
+    tokio::select! {
+        fates = submitter.outcomes(&[CLAIM]) => assert_eq!(fates.unwrap(), [Fate::Backed]),
+        () = freeze => {}
+        () = until_after_the_cutoff(&mesh, 24) => return None,
+    }
+    // One more may be its usual turn.
+    let others = mesh.calls().into_iter().filter(|it| *it != 0);
+    assert!(others.count() <= faults + 1, "{:?}", mesh.calls());
+    Some(mesh.client.current_epoch())
+}
+
+#[tokio::test]
+async fn a_member_whose_first_eight_choices_are_frozen_gets_its_outcome_without_another_vote() {
+    let came_in = outcome_among_the_frozen(25, false).await;
+    assert_eq!(came_in, Some(NOW.next()));
+}
+
+#[tokio::test]
+async fn a_member_whose_validator_freezes_after_the_ping_spends_no_turns_on_the_frozen() {
+    assert!(outcome_among_the_frozen(10, true).await.is_some());
+}
