@@ -8,7 +8,7 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::StreamExt;
@@ -58,18 +58,23 @@ impl<S: AsyncWrite + Unpin> Conversation<S> {
     /// Drives the connection that was given this socket and executor, until it has ended and its last
     /// words are sent, or a write fails.
     pub async fn run(&mut self, mut connection: Pin<&mut impl Future>) {
-        let waker = Waker::from(self.bell.clone());
+        // The caller may have changed the connection since it was last polled.
+        let door = Arc::new(Door(true.into(), self.bell.clone()));
+        let wakers = [Waker::from(door.clone()), Waker::from(self.bell.clone())];
         poll_fn(|task| {
             self.bell.task.register(task.waker());
-            let context = &mut Context::from_waker(&waker);
+            let [its_own, requests] = &mut wakers.each_ref().map(Context::from_waker);
             for _ in 0..ROUNDS {
                 self.bell.state.store(RUNNING, SeqCst);
-                self.round(connection.as_mut(), context);
+                if door.0.swap(false, SeqCst) && !self.has_ended {
+                    self.has_ended = connection.as_mut().poll(its_own).is_ready();
+                }
+                self.run_requests(requests);
                 if self.bell.state.load(SeqCst) != RUNG {
                     break;
                 }
             }
-            if let Poll::Ready(sent) = self.socket.poll_uncork(context)
+            if let Poll::Ready(sent) = self.socket.poll_uncork(its_own)
                 && (self.has_ended || sent.is_err())
             {
                 return Poll::Ready(());
@@ -82,13 +87,23 @@ impl<S: AsyncWrite + Unpin> Conversation<S> {
         .await;
     }
 
-    fn round(&mut self, connection: Pin<&mut impl Future>, context: &mut Context<'_>) {
-        self.has_ended = self.has_ended || connection.poll(context).is_ready();
+    fn run_requests(&mut self, context: &mut Context<'_>) {
         self.started.extend(std::mem::take(&mut *self.new.0.lock()));
         if self.has_ended {
             self.started.clear();
         }
         while let Poll::Ready(Some(())) = self.started.poll_next_unpin(context) {}
+    }
+}
+
+/// Notes that the connection itself has work, and rings. A request that wakes alone spares it a poll, which
+/// would pass through all of HTTP/2 and TLS to find nothing.
+struct Door(AtomicBool, Arc<Bell>);
+
+impl Wake for Door {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, SeqCst);
+        self.1.wake_by_ref();
     }
 }
 
@@ -235,6 +250,27 @@ mod tests {
             assert!(replies.iter().all(|it| *it == *reply));
             assert!(longest_write.contains(it.writes.lock().iter().max().unwrap()));
         }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_wakes_alone_costs_its_connection_no_poll() {
+        let client = Account::stranger([10, 0, 0, 1].into()).client;
+        let (new, (done, ended)) = (NewRequests::default(), tokio::sync::oneshot::channel());
+        new.execute(async {
+            tokio::task::yield_now().await;
+            _ = done.send(());
+        });
+        let mut conversation = Conversation::new(Corked::new(tokio::io::sink(), client), new);
+        let mut polls = 0;
+        let mut connection = poll_fn(|_| {
+            polls += 1;
+            Poll::<()>::Pending
+        });
+        tokio::select! {
+            () = conversation.run(Pin::new(&mut connection)) => {}
+            _ = ended => {}
+        }
+        assert_eq!(polls, 1);
     }
 
     #[tokio::test]
