@@ -9,7 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Uri;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::progress;
@@ -44,7 +44,7 @@ pub(super) async fn call(server: &Uri) -> io::Result<TcpStream> {
 async fn first_to_answer(mut addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     let (mut calls, mut failure) = (FuturesUnordered::new(), None);
     loop {
-        calls.extend(addresses.split_off_first().map(TcpStream::connect));
+        calls.extend(addresses.split_off_first().copied().map(connect));
         tokio::select! {
             biased;
             outcome = calls.next() => match outcome {
@@ -58,9 +58,20 @@ async fn first_to_answer(mut addresses: &[SocketAddr]) -> io::Result<TcpStream> 
     }
 }
 
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    // Our first words then end TCP's handshake, which saves the server a packet. Failing only costs that.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_quickack(false);
+    socket.connect(address).await
+}
+
 #[cfg(test)]
 mod tests {
-    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::net::TcpListener;
     use tokio::time::Instant;
 
     use super::*;
