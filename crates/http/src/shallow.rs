@@ -72,6 +72,11 @@ impl Shallow {
         flags.set(SendFlags::EOR, room == 0);
         let send = |it: &TcpStream| Ok(sendmsg(it, &slices, &mut Default::default(), flags)?);
         let sent = ready!(self.poll_writing(context, send))?;
+        // The client's next packet is then acknowledged by our answer to it, if that is prompt. The kernel forgets
+        // this whenever an answer is not. Failing only costs a packet.
+        if sent < RECORD_BYTES / 4 {
+            _ = self.stream.set_quickack(false);
+        }
         self.room -= sent;
         if self.room == 0 {
             self.room = RECORD_BYTES;
