@@ -18,6 +18,7 @@ mod metrics;
 mod outcomes;
 mod pressure;
 mod reads;
+mod reserve;
 mod screening;
 mod settlement;
 mod statements;
@@ -53,13 +54,16 @@ use self::waits::Waits;
 /// as the validator's own API does, whose work it takes over. See journal/storms.md.
 const NICENESS: i32 = 2;
 
-/// Runs a gateway until `stop` resolves.
-pub fn run(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
+/// Runs a gateway until `stop` resolves. Each of its threads first calls `keep_pages`, which should have them share
+/// one heap that keeps what is freed.
+pub fn run(config: &Config, keep_pages: fn(), stop: impl Future<Output = ()>) -> Result<()> {
+    keep_pages();
     let nice = getpriority_process(None)? + NICENESS;
     let runtime = Builder::new_multi_thread()
         .worker_threads(config.threads.get())
         // On Linux this sets one thread's priority. Lowering it needs no privilege.
         .on_thread_start(move || {
+            keep_pages();
             if let Err(error) = setpriority_process(None, nice) {
                 warn!(%error, "the gateway will compete with its validator for the processor");
             }
@@ -89,10 +93,12 @@ async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<()> {
         follower = Follower::start(validator.clone(), metrics.clone()) => follower?,
         () = stop.clone() => return Ok(()),
     };
+    let following = follower.following();
+    let submitters = following.view().membership.registry().submitter_count();
+    reserve::for_a_crowd(submitters as usize, following.genesis.committee().quorum());
     let ports = Ports::open_shared(config.listen, "listen", config.tls.as_ref())?;
     info!(address = %config.listen, validator = %config.validator, "serving");
 
-    let following = follower.following();
     let strain = Arc::<Strain>::default();
     let secret = Hash(rand::random());
     let signer = key.as_ref().map(|it| (it, &*following.genesis));

@@ -70,7 +70,7 @@ mod wal;
 pub use config::{Config, ObserverConfig};
 pub use copies::anchor_copies;
 pub use handle::Handle;
-pub use memory::keep_all_freed_pages;
+pub use memory::keep_a_gateways_pages;
 pub use moving::Move;
 pub use observer::{observe, recall_network};
 pub use peers::Port as PeerPort;

@@ -12,24 +12,29 @@ use tracing::warn;
 
 /// The arena gives unused pages back gradually, over this time. Nearly all outlast an epoch.
 const DECAY_MS: usize = 60_000;
-
-static ARENA: LazyLock<Result<u32>> = LazyLock::new(|| {
-    let arena: u32 = b"arenas.create\0".name().read()?;
-    let decay = format!("arena.{arena}.dirty_decay_ms\0");
-    decay.name().write(DECAY_MS).and(Ok(arena))
-});
+/// A gateway's also outlast a lull in its crowd, or the wait for one.
+const GATEWAY_DECAY_MS: usize = 3_600_000;
 
 /// Makes the calling thread allocate from that arena.
 pub fn keep_freed_pages() {
-    if let Err(error) = ARENA.and_then(|arena| b"thread.arena\0".name().write(arena)) {
-        warn!(%error, "the allocator will not keep freed pages, which costs processor time");
-    }
+    static ARENA: LazyLock<Result<u32>> = LazyLock::new(|| new_arena(DECAY_MS));
+    enter(*ARENA);
 }
 
-/// Has the threads that start from now on keep their pages as long, each in its own arena. This is for a
-/// gateway, whose whole work is clients that come in waves.
-pub fn keep_all_freed_pages() {
-    if let Err(error) = b"arenas.dirty_decay_ms\0".name().write(DECAY_MS) {
+/// The same for a gateway's thread, whose whole work is clients that come in waves.
+pub fn keep_a_gateways_pages() {
+    static ARENA: LazyLock<Result<u32>> = LazyLock::new(|| new_arena(GATEWAY_DECAY_MS));
+    enter(*ARENA);
+}
+
+fn new_arena(decay_ms: usize) -> Result<u32> {
+    let arena: u32 = b"arenas.create\0".name().read()?;
+    let decay = format!("arena.{arena}.dirty_decay_ms\0");
+    decay.name().write(decay_ms).and(Ok(arena))
+}
+
+fn enter(arena: Result<u32>) {
+    if let Err(error) = arena.and_then(|arena| b"thread.arena\0".name().write(arena)) {
         warn!(%error, "the allocator will not keep freed pages, which costs processor time");
     }
 }

@@ -179,7 +179,7 @@ async fn a_gateway_that_is_pointed_at_the_anchor_log_says_so_and_serves_nobody()
         listen: ([127, 0, 0, 1], 0).into(),
         ..Default::default()
     };
-    let run = move || tidemark_gateway::run(&config, async { sleep(super::PATIENCE).await });
+    let run = move || tidemark_gateway::run(&config, || (), async { sleep(super::PATIENCE).await });
     let error = tokio::task::spawn_blocking(run).await.unwrap().unwrap_err();
     assert!(error.to_string().contains("the anchor log"), "{error}");
     clear_away(mesh);
@@ -209,7 +209,7 @@ async fn a_gateway_that_is_pointed_at_an_observer_says_so() {
         ..Default::default()
     };
     tokio::spawn(tidemark_http::serve(port, routes, limits, drop, pending()));
-    let run = move || tidemark_gateway::run(&config, async { sleep(super::PATIENCE).await });
+    let run = move || tidemark_gateway::run(&config, || (), async { sleep(super::PATIENCE).await });
     let error = tokio::task::spawn_blocking(run).await.unwrap().unwrap_err();
     assert!(error.to_string().contains("an observer"), "{error}");
     clear_away(mesh);
