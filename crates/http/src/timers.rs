@@ -27,9 +27,9 @@ pub const PACE_STEP: Duration = Duration::from_millis(400);
 /// How much of the uplink's time can be saved up, and how much can be owed.
 pub const LONGEST_BURST: Duration = SHORT_QUEUE;
 pub const LONGEST_DEBT: Duration = Duration::from_millis(100);
-/// How often the first replies in the uplink's queue look for room.
+/// How often the replies that wait for the uplink are released.
 pub const PACE_POLL: Duration = Duration::from_millis(1);
-/// For how long after a queue was seen outcomes wait for the uplink too.
+/// For how long after a queue was seen receipts and outcomes wait for the uplink too.
 pub const QUEUE_MEMORY: Duration = Duration::from_mins(5);
 /// The shortest round trip to a peer is remembered for between once and twice this time.
 pub const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(30);
