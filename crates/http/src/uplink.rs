@@ -48,6 +48,7 @@ impl Kind {
 
 /// One process's view of its machine's way out.
 pub struct Uplink {
+    client_bytes: fn() -> u64,
     peer_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     traffic: Mutex<Traffic>,
     /// By how much the round trip of each link to a peer has grown, and when that was seen.
@@ -91,9 +92,16 @@ impl Traffic {
 impl Uplink {
     /// `peer_bytes` says how much the machine's validator has sent to its peers.
     pub fn new(peer_bytes: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
+        Self::counting(egress_bytes, peer_bytes)
+    }
+
+    fn counting(
+        client_bytes: fn() -> u64,
+        peer_bytes: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Arc<Self> {
         let traffic = Traffic {
             servers: 1,
-            counted: [egress_bytes(), peer_bytes()],
+            counted: [client_bytes(), peer_bytes()],
             sent: 0,
             paces: [RATED, LEAST_RATE].map(|least| Pace::new(Instant::now(), least)),
             lines: Default::default(),
@@ -101,6 +109,7 @@ impl Uplink {
         };
         Arc::new(Self {
             traffic: traffic.into(),
+            client_bytes,
             peer_bytes: Box::new(peer_bytes),
             growths: Mutex::default(),
             queue_micros: AtomicU64::new(0),
@@ -217,7 +226,7 @@ impl Uplink {
 
     /// How many bytes the machine may send now.
     fn room(&self, traffic: &mut Traffic, kind: Kind) -> f64 {
-        let now = [egress_bytes(), self.peer_bytes()];
+        let now = [(self.client_bytes)(), self.peer_bytes()];
         let before = std::mem::replace(&mut traffic.counted, now);
         // A gateway sees the peers' count begin again when its validator restarts.
         traffic.sent += traffic.servers * (now[0] - before[0]) + now[1].saturating_sub(before[1]);
@@ -293,7 +302,7 @@ mod tests {
         let (start, sent) = (Instant::now(), Arc::new(AtomicU64::new(0)));
         let count = sent.clone();
         let all = move || count.load(Relaxed) + (start.elapsed().as_secs_f64() * peers_rate) as u64;
-        let (uplink, order) = (Uplink::new(all), Mutex::new(Vec::new()));
+        let (uplink, order) = (Uplink::counting(|| 0, all), Mutex::new(Vec::new()));
         sent.store(1 << 20, Relaxed);
         *uplink.was_full.lock() = Some(start);
         let send = async |host: u8| {
@@ -332,13 +341,13 @@ mod tests {
         assert!(last_answer < Some(130), "{last_answer:?}");
     }
 
-    /// Queues these replies of 2 kB, each from a connection at its host, on a full link. Returns their indexes in
+    /// Queues these replies of 2 kB, on a full link. Returns their indexes in
     /// the order in which they pass, and the time that takes.
     async fn release(gateways: u64, replies: &[(Kind, &Account)]) -> (Vec<usize>, Duration) {
         let sent = Arc::new(AtomicU64::new(0));
         let (count, start) = (sent.clone(), Instant::now());
         let (uplink, order) = (
-            Uplink::new(move || count.load(Relaxed)),
+            Uplink::counting(|| 0, move || count.load(Relaxed)),
             Mutex::new(Vec::new()),
         );
         uplink.share_among(gateways);
