@@ -121,14 +121,15 @@ impl Statements {
     fn answer_now(&self, epoch: Epoch) -> Option<Answer> {
         let history = self.validator.history();
         let next = history.next();
-        if self.validator.is_observer() || (epoch < next && !self.validator.may_show(epoch)) {
+        let is_hidden = epoch < next && !self.validator.may_show(epoch);
+        if self.validator.is_observer() || is_hidden || epoch < next.minus(Statement::KEPT) {
             return Some(Err(no_statement()));
         } else if let Some(outcomes) = history.outcomes.of(epoch) {
             return Some(Ok(outcomes));
         } else if epoch >= next {
             return None;
         }
-        let batch = (history.recent(epoch)).filter(|_| epoch >= next.minus(Statement::KEPT));
+        let batch = history.recent(epoch);
         let will_come = batch.is_some_and(|it| Statement::is_made_for(&history.genesis(), &it));
         (!will_come).then(|| Err(no_statement()))
     }

@@ -31,3 +31,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Five tests could fail by chance](tests-that-failed-by-chance.md) | a review, and runs of the tests themselves |
 | [The test of power cuts could leave its made-up append whole](torn-append-that-was-whole.md) | a run of the tests |
 | [The simulator blamed a validator for recovering from a real loss](watch-misses-a-late-recovery.md) | the simulator |
+| [A statement was served for a moment after it was too old](statement-outlives-its-epochs.md) | CI |
