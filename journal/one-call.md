@@ -70,7 +70,7 @@ So the calls are only made cheap: all but one last 900 ms, their votes queue for
 
 - An unanswered call ends with [a reset](short-queue.md), and only one call outlasts a round in vain.
 - A client whose first handshake is pending makes its third call a second later, and its fourth and fifth only at the round's end.
-- A vote that has had the proof of an outage asks three validators in all, since the signers count as asked. **If the quorum returns early in that epoch, eight liars can choose among 2.4% of its votes.** Such an epoch is strained, but not stopped.
+- After the proof of an outage, the round's end calls those that have not signed it. While they are down, that costs the living nothing. One that has just returned gets nearly all those calls, which we have not seen in the field.
 
 ## The price
 
@@ -87,6 +87,7 @@ So the calls are only made cheap: all but one last 900 ms, their votes queue for
 - *A second ping keeps clients at a slow validator.* It gains nothing in the model, since it only stretches 4.5 s to 6. It stays for slow validators behind proxies, and for those who would otherwise make a copy at 4.5 s.
 - *A first handshake can have 4.5 s.* That saves an eighth of a cold wave's calls. But a newcomer whose home is frozen then reaches the round's end, and makes nine.
 - *Every call at a round's end can be brief.* [A far client](bugs/counting/far-member-cannot-leave-a-holder.md) then never got away from a validator that gave signs.
+- *Those who have signed a refusal can count as asked.* A vote then asked three validators in all. But the quorum may return early in the epoch, and others fail: with 4 of 13 frozen, 10 of their 200 clients lost their votes.
 - *A client knows when its vote is late.* [Not with a fast clock](bugs/clients/fast-member-stays-at-a-frozen-validator.md).
 
 ## One rule for everyone lost
@@ -106,4 +107,4 @@ So one rule would need nearly all of both. The two share only their loop, which 
 
 ## Not built
 
-- **Aiming the round's end at validators that are down.** Any f + 1 will do, and calls to the frozen cost the survivors nothing. But in the epoch of a freeze a client cannot learn who they are. Those that did not sign its last receipt are mostly just far away.
+- **Aiming every round's end at validators that are down.** Any f + 1 will do, and calls to the frozen cost the survivors nothing. But in the epoch of a freeze a client cannot learn who they are. Those that did not sign its last receipt are mostly just far away.

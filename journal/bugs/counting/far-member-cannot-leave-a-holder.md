@@ -12,5 +12,6 @@ The client then believes in an overload, and its next round goes the same way. I
 And a validator that has held a vote for a whole round puts off no step of the next.
 
 **What is left.** A liar can still make such a client's vote late, if that is sent in the epoch's last 8 s or so. It could before too, by first giving a slow receipt.
+With two of seven frozen behind proxies, and votes at up to 9 s, far clients lost 23, 9 and 3 votes in three epochs, where the earlier rule lost 20, 1 and none. We have not found out why.
 
 **Test.** `tests/known/run far-member-cannot-leave-a-holder`, `a_client_whose_handshakes_are_all_slow_still_leaves_a_validator_that_only_gives_signs` and `a_proxy_holds_a_vote_for_three_times_the_last_receipts_wait_at_most`.

@@ -159,7 +159,7 @@ impl<'a, E: Errand> Vote<'a, E> {
 
     /// Takes the next step if it is due, and asks those whom the round has reached.
     fn go_on(&mut self, now: Instant) {
-        let (order, is_end) = (self.order().all(), now >= self.round.ends_at);
+        let (mut order, is_end) = (self.order().all(), now >= self.round.ends_at);
         // Asking again on the open connection costs far less than a call. Another request may have opened it.
         let last = self.tries.iter().find(|it| it.validator == order[0]);
         let may_retry = |it: &Try<_>| it.retry_at().is_some_and(|at| at <= now);
@@ -180,6 +180,8 @@ impl<'a, E: Errand> Vote<'a, E> {
         // nothing has gone wrong before.
         let is_futile =
             self.round.trouble.is_none() && (now..now + LONGEST_HOLD).contains(&self.cutoff_at);
+        // Any f + 1 will do, and a call to one that is still down costs the others nothing.
+        order.sort_by_key(|it| is_end && self.round.refusers.contains(*it));
         for validator in order {
             let is_new = self.tries.iter().all(|it| it.validator != validator);
             if is_new && self.tries.len() < wanted.min(enough) {
@@ -279,7 +281,7 @@ impl<'a, E: Errand> Vote<'a, E> {
     /// may be a liar, so it is asked again, and for the last time while a round can still save the vote.
     fn wait_for_a_quorum(&mut self, refusers: ValidatorSet, now: Instant) {
         let age = self.order().note_outage();
-        self.round.has_had_proof = true;
+        self.round.refusers = refusers;
         self.settle();
         if self.tries.iter().filter(|it| it.proves_an_outage()).count() > 1 {
             return;
@@ -304,9 +306,9 @@ impl<'a, E: Errand> Vote<'a, E> {
     }
 
     fn begin_another_round(&mut self, now: Instant) {
-        let has_had_proof = self.round.has_had_proof;
+        let refusers = self.round.refusers;
         // An honest validator has failed the round, which no f liars can bring about.
-        if !self.round.is_late && !has_had_proof {
+        if !self.round.is_late && refusers.is_empty() {
             let down = self.tries.iter().filter(|it| it.said(|it| !it.busy));
             self.order().trouble = Some(match 2 * down.count() > self.committee.faults() + 1 {
                 true => Trouble::Outage,
@@ -322,7 +324,7 @@ impl<'a, E: Errand> Vote<'a, E> {
         let matters = |it: &Try<_>| it.is_awaited() || it.validator == first && it.is_alive;
         self.tries.retain(|it| matters(it) && !is_outage);
         self.round = Round::new(trouble, now, self.cutoff_at - now, false, self.lot);
-        self.round.has_had_proof = has_had_proof;
+        self.round.refusers = refusers;
         (self.first, self.resumes_at) = (first, None);
     }
 

@@ -6,11 +6,12 @@
 //! | the same, while its first handshake is pending, since a whole crowd's may be | the same | 1, 2, 2, 3, f + 1 |
 //! | after f + 1 were down or had no quorum | until a second before the cutoff | the same |
 //! | after f + 1 were silent or busy, since more calls would prolong that | the same | 1, 1, 2, 2, 2 |
-//! | after a proof that most have no quorum, since those count as asked | the same | 1, 1, 2, 2, 3 |
+//! | after a proof that most have no quorum | the same | 1, 1, 2, 2, f + 1 |
 //! | of a vote that can no longer count | 12 to 18 s | 1, 1, 1, 1, 2 |
 
 use std::time::Duration;
 
+use tidemark_types::ValidatorSet;
 use tokio::time::Instant;
 
 use crate::order::Trouble;
@@ -22,8 +23,8 @@ pub struct Round {
     /// What the client knew when it began.
     pub trouble: Option<Trouble>,
     pub is_late: bool,
-    /// Whether its vote has been refused with the proof of an outage.
-    pub has_had_proof: bool,
+    /// Those who signed the last proof of an outage that its vote has had.
+    pub refusers: ValidatorSet,
     /// The time of its first step.
     pub pace: Duration,
     steps: usize,
@@ -52,7 +53,7 @@ impl Round {
         Self {
             trouble,
             is_late: !is_usual && left < LONGEST_HOLD,
-            has_had_proof: false,
+            refusers: ValidatorSet::EMPTY,
             pace,
             steps: 0,
             step_at: now + pace,
@@ -86,13 +87,13 @@ impl Round {
     pub fn wanted(&self, failed: usize, is_only_busy: bool, is_cold: bool) -> usize {
         let plan: [usize; STEPS + 1] = match self.trouble {
             _ if self.is_late => [1, 1, 1, 1, 2],
-            _ if self.has_had_proof => [1, 1, 2, 2, 3],
+            _ if !self.refusers.is_empty() => [1, 1, 2, 2, usize::MAX],
             Some(Trouble::Overload) if is_only_busy => [1, 1, 2, 2, 2],
             _ if is_cold => [1, 2, 2, 3, usize::MAX],
             _ => [1, 2, 3, 5, usize::MAX],
         };
         let is_paced =
-            self.trouble == Some(Trouble::Outage) && !self.is_late && !self.has_had_proof;
+            self.trouble == Some(Trouble::Outage) && !self.is_late && self.refusers.is_empty();
         plan[self.steps].saturating_add(if is_paced { 0 } else { failed })
     }
 }

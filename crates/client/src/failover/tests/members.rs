@@ -174,13 +174,18 @@ async fn in_a_proved_outage_a_vote_makes_one_call_and_that_to_a_validator_that_i
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_vote_that_has_had_the_proof_calls_only_two_more_if_its_validator_is_then_slow() {
+async fn after_a_proof_the_rounds_end_calls_those_that_were_down() {
     for seed in 0..50 {
-        let client = Regular::new(seed, |home, visit| match visit.at < EPOCH + ms(2_000) {
-            true => Response::Outage(from(home, 16)),
-            false => Response::Receipt(ms(9_000)),
+        let client = Regular::new(seed, |home, visit| {
+            match from(home, 16).contains(visit.validator) {
+                false => Response::Hang,
+                true if visit.at < EPOCH + ms(2_000) => Response::Outage(from(home, 16)),
+                true => Response::Receipt(ms(9_000)),
+            }
         });
-        assert_eq!(client.await.vote(1).await.handshakes, 2);
+        let record = client.await.vote(1).await;
+        let asked: ValidatorSet = record.asked.iter().copied().collect();
+        assert!(asked.len() == 9 && record.handshakes <= 1, "{record:?}");
     }
 }
 
@@ -197,15 +202,14 @@ async fn such_a_call_is_ended_unless_it_is_taken_at_once() {
     assert_eq!(client.await.vote(1).await.served_by, None);
 }
 
-/// The first two that it asks lie. They show the proof for as long as it is fresh, and then only give signs.
+/// The first eight that it asks lie. They show the proof for as long as it is fresh, and then only give signs.
 #[tokio::test(start_paused = true)]
-async fn two_liars_cannot_use_the_proof_of_an_outage_to_make_a_vote_late_after_the_quorum_is_back()
-{
+async fn liars_cannot_use_the_proof_of_an_outage_to_make_a_vote_late_after_the_quorum_is_back() {
     let back_at = 4 * EPOCH - ms(6_600);
     for seed in 0..200 {
         let mut liars = ValidatorSet::EMPTY;
         let client = Regular::new(seed, move |home, visit| {
-            if liars.len() < 2 {
+            if liars.len() < 8 {
                 liars.insert(visit.validator);
             }
             match liars.contains(visit.validator) {
