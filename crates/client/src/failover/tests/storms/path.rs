@@ -114,11 +114,11 @@ impl Path {
             let (world, machine) = (&it.world, it.machine());
             it.up(2.0).await;
             // The queue may have filled since the call was answered. The caller's kernel then repeats
-            // its hello, even if the caller has left.
+            // its hello, until the caller leaves with a reset.
             let mut pause = 2 * it.trip + LEAST_RTO;
             while !machine.picks_up(world) {
                 (pause < LONGEST_RTO).then_some(())?;
-                sleep(pause).await;
+                it.while_open(sleep(pause)).await?;
                 it.up(1.0).await;
                 pause *= 2;
             }
@@ -197,7 +197,7 @@ impl Path {
         if self.link.is_closed.set(()).is_ok() {
             match self.link.is_up.load(Relaxed) {
                 true => self.aside(4.0, 3.0),
-                false => self.aside(1.0, 1.0),
+                false => self.aside(1.0, 0.0),
             }
         }
     }
