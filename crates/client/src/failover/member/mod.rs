@@ -160,12 +160,24 @@ impl<'a, E: Errand> Vote<'a, E> {
     /// Takes the next step if it is due, and asks those whom the round has reached.
     fn go_on(&mut self, now: Instant) {
         let (mut order, is_end) = (self.order().all(), now >= self.round.ends_at);
-        // Asking again on the open connection costs far less than a call. Another request may have opened it.
-        let last = self.tries.iter().find(|it| it.validator == order[0]);
-        let may_retry = |it: &Try<_>| it.retry_at().is_some_and(|at| at <= now);
-        if self.round.step(now) && last.map_or(order[0] != self.first, may_retry) {
-            self.ask(order[0], ValidatorSet::EMPTY, false, now);
-            if let Some(asked) = self.tries.last_mut().filter(|_| !is_end) {
+        if self.round.step(now) {
+            // Asking again on an open connection costs far less than a call. Another request may have opened it.
+            let may_retry = |it: &&Try<_>| {
+                let is_worth_it = it.validator == order[0] || it.said(|it| !it.busy);
+                is_worth_it && it.retry_at().is_some_and(|at| at <= now)
+            };
+            let refused = self.tries.iter().filter(may_retry).map(|it| it.validator);
+            let is_new = |id| id != self.first && self.tries.iter().all(|it| it.validator != id);
+            let mut again = Vec::from_iter(refused.chain(Some(order[0]).filter(|it| is_new(*it))));
+            again.sort_by_key(|it| *it != order[0]);
+            // At the end, an earlier refusal must not stand in for one of the f + 1.
+            again.truncate(if is_end { usize::MAX } else { 1 });
+            (again.iter()).for_each(|it| self.ask(*it, ValidatorSet::EMPTY, false, now));
+            if let Some(asked) = self
+                .tries
+                .last_mut()
+                .filter(|_| !is_end && !again.is_empty())
+            {
                 return asked.holds_until = now + self.round.pace;
             }
         }

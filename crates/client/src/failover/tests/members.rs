@@ -189,6 +189,27 @@ async fn after_a_proof_the_rounds_end_calls_those_that_were_down() {
     }
 }
 
+/// Only the second that it asks ever answers, and its refusal proves nothing, as in the last release.
+#[tokio::test(start_paused = true)]
+async fn those_that_refused_earlier_in_a_round_are_asked_again_by_its_end() {
+    for seed in 0..50 {
+        let mut first_at = std::collections::BTreeMap::new();
+        let client = Regular::new(seed, move |home, visit| {
+            let is_early = *first_at.entry(visit.validator).or_insert(visit.at) < EPOCH + ms(3_000);
+            match (
+                visit.validator != home && is_early,
+                visit.at < EPOCH + ms(3_000),
+            ) {
+                (false, _) => Response::Hang,
+                (true, true) => Response::Refusal(ms(500)),
+                (true, false) => Response::Receipt(ms(0)),
+            }
+        });
+        let record = client.await.vote(1).await;
+        assert!(record.wait.is_some_and(|it| it < ms(6_000)), "{record:?}");
+    }
+}
+
 /// Otherwise it would thaw to find a ninth of the crowd calling.
 #[tokio::test(start_paused = true)]
 async fn such_a_call_is_ended_unless_it_is_taken_at_once() {
