@@ -114,6 +114,10 @@ impl Window {
     /// How many late votes may set out in this beat, when so many of any kind are in flight or queued. Flights
     /// do not show the votes that wait to be read, so a validator that `is_strained` trusts no proof.
     pub fn late_places(&self, wanting: u64, is_strained: bool) -> u64 {
+        if self.goal_ms.is_some_and(|it| self.flight_ms > it) {
+            // The mesh has nothing to spare. These few will show when it has.
+            return (NARROWEST / 4).saturating_sub(wanting);
+        }
         let least = NARROWEST.max(self.goal_ms.unwrap_or(0) * LEAST_PER_SECOND / 1000);
         // With the whole width, or with all of this in one parcel, they would narrow the window themselves.
         let width = if is_strained { 0 } else { self.proved * 7 / 8 };

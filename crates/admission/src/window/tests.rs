@@ -323,6 +323,16 @@ fn late_votes_come_to_fill_an_idle_mesh_and_leave_the_window_open() {
 }
 
 #[test]
+fn late_votes_keep_no_queue_at_a_bottleneck_that_the_narrowest_window_overfills() {
+    let mut model = Model::new(200, 0);
+    let places = [2000, 200].map(|flight_ms| {
+        model.has_no_queue_after(NARROWEST, flight_ms, 0);
+        model.window.late_places(100, false)
+    });
+    assert!(places[0] == 0 && places[1] > 0, "{places:?}");
+}
+
+#[test]
 fn a_delay_that_refusing_does_not_cure_is_soon_taken_as_it_is() {
     for (distance_ms, seconds) in [(500, 10), (2000, 20), (6000, 48)] {
         let mut model = Model::new(200, 100_000);
