@@ -182,11 +182,15 @@ impl<'a, E: Errand> Vote<'a, E> {
             }
         }
         let failed = self.tries.iter().filter(|it| it.has_failed()).count();
-        let is_refused = |it: &Try<_>| it.is_alive && it.said(|it| !it.busy);
+        // An overload explains silence and `busy`. One that gives signs until the round's end may be a liar.
+        let is_odd = |it: &Try<_>| {
+            let holds = is_end && it.is_awaited() && it.asked_at >= self.round.began_at;
+            it.is_alive && (holds || it.said(|it| !it.busy))
+        };
         let enough = self.committee.faults() + 1;
         let is_cold =
             (self.tries.first()).is_some_and(|it| it.is_call && it.validator == self.first);
-        let wanted = (self.round).wanted(failed, !self.tries.iter().any(is_refused), is_cold);
+        let wanted = (self.round).wanted(failed, !self.tries.iter().any(is_odd), is_cold);
         // The calls at a round's end only guard against liars, and a healthy mesh takes them at once. But a client
         // that is far from all needs longer. So one call is in earnest, unless that could not save the vote, and
         // nothing has gone wrong before.

@@ -5,7 +5,7 @@
 //! | usual | 6 s, or until a second before the cutoff | 1, 2, 3, 5, f + 1 |
 //! | the same, while its first handshake is pending, since a whole crowd's may be | the same | 1, 2, 2, 3, f + 1 |
 //! | after f + 1 were down or had no quorum | until a second before the cutoff | the same |
-//! | after f + 1 were silent or busy, since more calls would prolong that | the same | 1, 1, 2, 2, 2 |
+//! | after f + 1 were silent or busy, while those that are asked still are | the same | 1, 1, 2, 2, 2 |
 //! | after a proof that most have no quorum | the same | 1, 1, 2, 2, f + 1 |
 //! | of a vote that can no longer count | 12 to 18 s | 1, 1, 1, 1, 2 |
 
@@ -83,12 +83,13 @@ impl Round {
     }
 
     /// How many should have been asked by now. Each that has `failed` is replaced at once, except in an outage.
-    /// Unless all refusals are `busy`, an overload is not what keeps the receipt away.
-    pub fn wanted(&self, failed: usize, is_only_busy: bool, is_cold: bool) -> usize {
+    /// A known overload limits that only
+    /// while all who are asked are silent or busy.
+    pub fn wanted(&self, failed: usize, is_jammed: bool, is_cold: bool) -> usize {
         let plan: [usize; STEPS + 1] = match self.trouble {
             _ if self.is_late => [1, 1, 1, 1, 2],
             _ if !self.refusers.is_empty() => [1, 1, 2, 2, usize::MAX],
-            Some(Trouble::Overload) if is_only_busy => [1, 1, 2, 2, 2],
+            Some(Trouble::Overload) if is_jammed => [1, 1, 2, 2, 2],
             _ if is_cold => [1, 2, 2, 3, usize::MAX],
             _ => [1, 2, 3, 5, usize::MAX],
         };

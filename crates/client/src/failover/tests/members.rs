@@ -210,6 +210,26 @@ async fn those_that_refused_earlier_in_a_round_are_asked_again_by_its_end() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn after_all_were_silent_eight_that_only_give_signs_make_no_vote_late() {
+    for seed in 0..50 {
+        let mut holders = ValidatorSet::EMPTY;
+        let client = Regular::new(seed, move |_, visit| {
+            if visit.epoch() == 3 && holders.len() < 8 {
+                holders.insert(visit.validator);
+            }
+            match (visit.epoch(), holders.contains(visit.validator)) {
+                (..3, _) => Response::Hang,
+                (_, true) => Response::Receipt(100 * EPOCH),
+                (_, false) => Response::Receipt(ms(0)),
+            }
+        });
+        let client = client.await;
+        client.vote(1).await;
+        assert!(client.vote(3).await.wait.is_some_and(|it| it < ms(11_000)));
+    }
+}
+
 /// Otherwise it would thaw to find a ninth of the crowd calling.
 #[tokio::test(start_paused = true)]
 async fn such_a_call_is_ended_unless_it_is_taken_at_once() {
