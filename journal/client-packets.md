@@ -58,3 +58,36 @@ Each is one run, and the second build has other changes too, none of them to thi
 With 400 clients, `strace -c` counted 11.9 system calls of the API's threads for each client and epoch before, and 9.5 after. Reads fell from 2.45 to 1.44, and the rest of the gain is waking threads. Writes stayed at 2.5. Those include the benchmark's readers.
 
 The API's profile is flat: 38% in the kernel, of which nearly half is switching threads, 10% in `h2` and `hyper`, 6% each in copying, in `tokio` and in allocating, 5% in TLS, 5% in routing and header maps, and 7% in our own code.
+
+## A wave of 400,000
+
+Here is what a validator sent for each client, with 25 validators of which 8 froze in the wave, by a capture of [one validator's share](uplink.md#receipts-wait-too).
+
+| | bytes | packets | the floor |
+|---|---|---|---|
+| to each of 16 live peers | 96 | 1.4 to 1.7 for all peers | 78 for a bundle of three, and 5% of headers |
+| to each of 8 frozen peers, before and after they froze | 23 to 35 | | |
+| the receipt | 1,850 | 2 | 1,600 for its signatures, header and path, and two packets' headers |
+| handshakes, short replies and bare acknowledgements | 450 | 3.3 | |
+
+QUIC's bare acknowledgements were under 0.01 packets. So there is little to take from the formats, and they are unchanged. Two packets could go:
+
+- **The client's hello ends TCP's handshake.** A connecting client's first epoch took 7 packets to the validator, and now takes 6. This is for Linux only.
+- **A pong acknowledges its ping.** After each answer that took over 40 ms, the kernel went back to acknowledging at once. The server now turns that off after each short write.
+  An epoch with two pings took 11 packets and now takes 10, in a replay on bare sockets. A server that needs over 40 ms to answer gains nothing.
+
+## A gateway's time
+
+Without AVX-512, a connected client cost two gateways about 310 µs an epoch. Checking its signature took a quarter, the kernel's sending an eighth, and sleeping and waking a ninth. Nothing else took over 5%.
+The gateways below shared two cores, with 10,000 clients, in development builds side by side. The machine was full, so differences under a tenth mean little.
+
+| µs for each client | first epoch | second | third |
+|---|---|---|---|
+| **as it is now** | 521 | 258 | 199 |
+| each signature is checked alone | 524 | 320 | 237 |
+| a connection is polled whenever one of its requests wakes | 491 | 289 | 237 |
+| one thread for each gateway, in place of two (not kept) | 464 | 238 | 150 |
+
+- **Signatures are checked in batches only of requests that are ready together,** so there is no timer, and an idle gateway gains nothing: 413 µs against 412. In the profile of a full one, the checks fell from about 85 µs to 30.
+- **One thread is cheaper, but served fewer:** its receipts took 760 ms at the median, against 476.
+- *Wrong guess:* that signatures would lead in the field too. With AVX-512 they were under 2% of the machine, and [page faults](page-faults.md#a-gateways-pages) led.

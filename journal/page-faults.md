@@ -67,6 +67,23 @@ and the figures above include that. Our three calls need the same care either wa
 
 A validator also stays at the size of its last crest for a minute. Requests that reach the driver, and strangers' packets at the peer port, are in the keeping arena too.
 
+## A gateway's pages
+
+In a cold wave of 400,000 clients in the field, the top entry of a validator's whole machine was the kernel clearing fresh pages for its gateways. That took 7.6%, or five times the key exchanges.
+We think that the host must supply each page too. A connection touches about 42 kB. Three of its pages are the beginnings of `h2`'s buffers, whose sizes cannot be set.
+
+These are two gateways' faults for each of 10,000 TLS clients, in one run each.
+
+| | first epoch | later epochs | MB |
+|---|---|---|---|
+| pages go back after 50 ms | 9.5 | 0.6 | 442 |
+| they are kept | 9.6 | 0.1 | 460 |
+| and are huge (`thp:always`) | 1.1 | 0.1 | 607 |
+| **they are kept, and touched before the ports open** | **0.65** | **0.0** | 1,020, for a registry of 50,000 and a quorum of 3 |
+
+Huge pages gained nothing in the field: 97% had receipts after 7.7 s, against 7.4. The last row moves the work out of the wave, and does not remove it. On our own machine, where a fault is cheap, it saved 26 of 522 µs for each client.
+Its price is a start that is slower by those faults, and memory that a large registry of fleets never uses, for up to an hour.
+
 ## Wrong guesses
 
 - That a flood's growth was mostly free stretches too large to be reused. With *fit*, 15 s still fails.
