@@ -21,7 +21,7 @@ One cause was behind both: a client took silence or a refusal as a reason to cal
 ## What each part gains by itself
 
 These are means over 16 runs of the model in `failover/tests/storms.rs`, with 350,000 or 400,000 clients on its newer machines, and waves that begin 1.4 to 5 s into the epoch of the freeze.
-We tuned the rule on the same seeds. Losses come from a few runs near the processors' limit, so differences of under 0.3% are noise.
+They are of the rule's first version, and we tuned it on the same seeds. Losses come from a few runs near the processors' limit, so differences of under 0.3% are noise.
 
 | | calls: cold epoch | freeze | lost: freeze | the heavier fifth epoch |
 |---|---|---|---|---|
@@ -44,8 +44,9 @@ These are four runs with 300,000 clients, no quorum for three epochs, and 40% wh
 | without the proof | 6.1, 4.1 | 28%, 1.9% |
 | late votes have rounds of their own | 1.4, 2.0 | 0.15%, 35% |
 
-On real processes, `tests/known/run outage-makes-a-crowd-call-without-end` counts the calls of 600 clients in three epochs without a quorum. They were 12.8, 15.1 and 10.3 each, and became 1.8, 1.6 and 1.6.
-Of those, 0.3 are the load's own look at the dead validators, and 0.3 sought an outcome that the outage held up, which a client now waits for.
+On real processes, `tests/known/run outage-makes-a-crowd-call-without-end` counts the calls of 600 clients in three epochs without a quorum. They were 12.8, 15.1 and 10.3 each, and are 1.8, 1.6 and 1.4.
+Of those, 1.0 goes to a validator that has not signed, and 0.3 are the load's own look at the dead. **The script allows 1.5 in the second epoch, and so still fails.** The excess is probably the clients
+that had their receipts before their validators died, and move only then. Putting off the calls for outcomes while an outage is proved took the third epoch from 1.6 to 1.4.
 
 ## In the field
 
@@ -74,7 +75,7 @@ So the calls are only made cheap: all but one last 900 ms, their votes queue for
 
 ## The price
 
-- **The code grew,** from 901 lines to about 1,290, with one timer fewer. Small networks and fleets keep their rule, less the crowd's cases.
+- **The code grew,** from 901 lines to about 1,300, with one timer fewer. Small networks and fleets keep their rule, less the crowd's cases.
 - A validator that freezes after its sign holds the vote for 4.5 s, where it held it for 3.
 - A client stays with a validator that is slow but serves it within the round. So a liar can make all its clients' receipts take nearly 6 s, where it lost them in about eight epochs.
 - Liars can hold a late vote of a client that is voting for longer than 7 s.
@@ -88,6 +89,9 @@ So the calls are only made cheap: all but one last 900 ms, their votes queue for
 - *A first handshake can have 4.5 s.* That saves an eighth of a cold wave's calls. But a newcomer whose home is frozen then reaches the round's end, and makes nine.
 - *Every call at a round's end can be brief.* [A far client](bugs/counting/far-member-cannot-leave-a-holder.md) then never got away from a validator that gave signs.
 - *Those who have signed a refusal can count as asked.* A vote then asked three validators in all. But the quorum may return early in the epoch, and others fail: with 4 of 13 frozen, 10 of their 200 clients lost their votes.
+- *In a known overload, two validators are enough.* After all seven of a network had been frozen, two stayed so behind proxies, and 29 of 280 votes were lost. One that gives signs until the round's end now brings on the f + 1.
+  So a lasting overload has the last call's calls in every epoch. We have not seen that in the field.
+- *Only a client's own validator need be asked again.* If that was frozen, another's early refusal stood in for one of the f + 1.
 - *A client knows when its vote is late.* [Not with a fast clock](bugs/clients/fast-member-stays-at-a-frozen-validator.md).
 
 ## One rule for everyone lost
