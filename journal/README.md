@@ -64,6 +64,12 @@ won, and our wrong guesses.
 | [spreading.md](spreading.md) | clients that spread, and share what they learn |
 | [one-rule.md](one-rule.md) | one rule of failover in the client, in place of the budget and the survey |
 | [one-handshake.md](one-handshake.md) | a client in a crowd bears with a validator that is probably at work, and ends needless calls |
+| [one-call.md](one-call.md) | the rule that replaced it: stay with a validator that gives signs of life, or that proves an outage |
+| [early-sign.md](early-sign.md) | a ping in the vote's packet shows that a validator runs, and why not the reply's head |
+| [signed-refusals.md](signed-refusals.md) | one reply brings every validator's refusal in an outage, and why no threshold of them is a proof |
+| [storm-model.md](storm-model.md) | a model of storms that agrees with the field, and what it says of each rule |
+| [short-queue.md](short-queue.md) | callers go in order, and the kernel drops the rest |
+| [outcomes-on-time.md](outcomes-on-time.md) | from the cutoff to verified outcomes |
 | [patient-outcomes.md](patient-outcomes.md) | why a crowd's outcomes wait on the connections that it has, and take turns at the anchor log |
 | [storms.md](storms.md) | a server in a storm of calls: the order of handshakes and evictions, and vouchers for gateways |
 | [client-packets.md](client-packets.md) | every packet of a lone client's epoch, and why a receipt does not fit one |
@@ -121,6 +127,7 @@ won, and our wrong guesses.
 | [operators-trial.md](operators-trial.md) | a new operator's trial of every drill, from the guides alone |
 | [time-to-compute.md](time-to-compute.md) | giving snapshotters time between a block and its cutoff |
 | [holding-votes.md](holding-votes.md) | by whose clock a held vote leaves, and when it is looked up and signed |
+| [first-hash.md](first-hash.md) | a validator keeps the first hash of a worker that has lost its record |
 | [starting.md](starting.md) | how clients start in a large network, on a slow link or behind a proxy |
 | [light-start.md](light-start.md) | starting from a summary of the genesis |
 | [fleet.md](fleet.md) | voting with thousands of keys, and resuming after a crash |
@@ -179,6 +186,7 @@ No lost receipt or second batch is known.
 | [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md) | partial | none |
 | [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/unpublished-gateways-are-not-missed.md) | the rest is fixed | `tests/known/run restart-forgets-dead-gateways` |
 | [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `tests/known/run lost-record-cancels-a-vote` |
+| [A far member of a crowd cannot leave a validator that holds its vote](bugs/counting/far-member-cannot-leave-a-holder.md) | partial | `tests/known/run far-members-later-vote-is-lost` |
 | [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 
@@ -265,7 +273,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [If a header is lost everywhere, an emptied log never anchors again](bugs/history/emptied-log-never-resumes.md) | partial | none |
 | [So it is if an amendment's signature is lost everywhere](bugs/registry/unsigned-amendment-strands-the-log.md) | partial | none |
 | [On a starved machine, most rescues miss the two epochs for resuming](bugs/tests/rescue-check-measures-its-neighbours.md) | not tried | none |
-| [In a large crowd, a liar or one passing refusal holds an outcome for 18 s, and the log's turn takes minutes](patient-outcomes.md) | not tried | none |
+| [In a large crowd, a liar or a validator that is frozen behind a gateway holds an outcome for 18 s, and the log's turn takes minutes](outcomes-on-time.md) | partial | none |
 | [`verify --wait` never ends without the log, nor `submit --wait` while the log is cut off from the validators](bugs/clients/verify-wait-skips-the-log.md) | not tried | none |
 | Validators that restart in an outage without the log call no old batch settled | not tried | none |
 | [A reader who knows one URL can be denied all service](bugs/rescues/named-log-tells-of-a-called-off-rescue.md) | partial | none |

@@ -4,31 +4,7 @@ Their round trips take 600 ms. Their validator, one of four, freezes behind a pr
 Five clients of another validator vote for a second hash. With --control the round trips take 100 ms.
 """
 
-import signal
+from rigs.far_members import play
+from rigs.small_mesh import judge
 
-from rigs.members import EPOCH_MS, Mesh, far_link, proxy
-from rigs.small_mesh import CONTROL, PORT, judge
-
-MAJORITY, MINORITY = 20, 5
-
-
-def main():
-    sides = [(0, 3)] * MAJORITY + [(1, 0)] * MINORITY
-    votes = [
-        (epoch * EPOCH_MS + 1500 + 20 * key, key, 0, epoch, *side)
-        for epoch in range(2)
-        for key, side in enumerate(sides)
-    ]
-    with Mesh(4, votes) as mesh:
-        mesh.start()
-        doors = [*map(mesh.tls_port, range(3)), proxy(PORT + 30, mesh, 3)]
-        round_trip_s = 0.1 if CONTROL else 0.6
-        mesh.load([far_link(PORT + 20 + i, it, round_trip_s) for i, it in enumerate(doors)])
-        mesh.signal_at(11, signal.SIGSTOP, [3])
-        counted, without_hash = mesh.result(1)
-        is_wrong = 0 < counted < 2 * MINORITY and not without_hash
-        line = f"{len(sides) - counted} of {len(sides)} timely votes did not count"
-        return counted < len(sides), line + ", and the minority's hash was published" * is_wrong
-
-
-judge(main)
+judge(lambda: play(sent_ms=1500))

@@ -157,3 +157,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [With a fast clock, TypeScript loses the vote of a key that an amendment added](fast-clock-fails-an-added-key-in-typescript.md) | an independent test of gateways, voting clients and orders |
 | [One validator's fast clock fails a new key's vote in TypeScript](one-validators-date-fails-a-new-keys-vote.md) | an independent test of gateways, voting clients and orders |
 | [The hash that was meant to cancel a held vote was counted in its place](withdrawn-held-vote-counts.md) | an independent test of the clients |
+| [A crowd's member with a fast clock leaves its vote at a frozen validator](fast-member-stays-at-a-frozen-validator.md) | an independent test of the crowd's rules |
+| [An old proof of an outage keeps a crowd's member from the quorum](old-proof-keeps-a-member-from-the-quorum.md) | an independent test of the crowd's rules |
+| [After the whole mesh had frozen, a crowd's member asked only two validators](member-asks-only-two-after-a-freeze.md) | an independent test of the crowd's rules |
+| [A crowd's member that met several frozen validators waited minutes for its outcome](member-stranded-among-the-frozen.md) | runs in the field |
+| [One passing refusal delayed a crowd's outcomes by over an epoch](passing-refusal-delays-an-outcome.md) | a review |

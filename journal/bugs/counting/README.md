@@ -25,3 +25,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator forgot dead gateways in a restart, and missed retired ones for ever](restart-forgets-dead-gateways.md) | an independent test of troubled epochs |
 | [Soon after faults or a handover, an epoch that seemed healthy withheld results](withheld-after-a-storm.md) | the simulator |
 | [With 8 frozen, a moment without a quorum withheld all of an epoch's results](a-flicker-stops-an-epoch.md) | a run in the field |
+| [An outage strained the healthy epoch after it](outage-strains-the-next-epoch.md) | an independent test of the crowd's rules |
