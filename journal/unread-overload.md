@@ -118,3 +118,20 @@ The two at three times ran side by side. **Only the last row is the adopted code
 - **With AVX-512 the same multiple is more requests.** There a heavy overload **still spoils the next epoch,** as the last table shows.
 - Clients that do not merge, those of `81a23fb` included, get no gain from **g**. We did not measure them, nor what nice 2 and **g** do to a wave in the field.
 - A backlog's age is that of its connection, so fresh requests behind it are refused too.
+
+## Ten times the capacity
+
+These are later trials, with seven validators on one core and a capacity taken as 50,000. The four meshes ran side by side on a busy machine, once each, and their loads ran late from the second overloaded epoch.
+
+| | during | the three epochs after |
+|---|---|---|
+| as it is | 93, 68, 45 | 24, 25, 44 |
+| under strain, late votes get one bundle a beat, and the rest are refused unchecked | 92, 72, 46 | 22, 24, 40 |
+| a connection whose backlog outlasts a cutoff by 500 ms is closed, and a strained client then gives up its late votes | 92, 74, 39 | 17, 32, 96 |
+| both, and under strain a lane packs at every fourth beat | 73, 72, 49 | 25, 23, 70 |
+
+No epoch gave a wrong result. **None of these meets the aims, and we kept none.** The third is the commit "Close a connection whose backlog outlasts a cutoff", which the next reverts.
+
+**What stands in the way.** In one run the API had 28% of the core, and answered about 430,000 submissions in the 18 s of the overload. Clients sent 1.66 million, and asked 2.4 times for each. So refusing them all would take
+over two cores. Up to 76 MB lay unread in the servers' sockets and 107 MB unsent in the clients', and that took about 18 s to clear. Clients must send less, or a whole backlog must be refused at once in a way that they take for `busy`.
+*Wrong guess:* that small parcels waste the core. Each lane already packed only about seven a second.

@@ -129,3 +129,24 @@ In the field, with 8 frozen, a draft of the window counted only 98.3%, where ear
 - Keys that fill a line keep others out of that line, and a flood that states no wait slows new connections too.
 - An admitted request is served even if its client hangs up. Its vote still counts.
 - The core lost only 91 lines and four timers.
+
+## A crowd's wave, parcel by parcel
+
+With 400,000 lone clients and 8 validators frozen, validators refused 105,000 submissions in an epoch, and each refusal cost a handshake elsewhere. We logged every parcel's flight in the field.
+
+**The forecast overshot at the crest.** A wave's first parcels are small, and are slowed by all that follows them. One with 2,613 in flight took 1.2 s, so the window narrowed to 3,262 and foretold 10 s of queue, with 6 s left.
+Within 0.6 s larger parcels had landed, and it foretold 3.6 s. All five validators whose logs we read foretold over 5 s then, and four refused for it. A slow parcel now counts for half way between what was in flight when it left and when it landed.
+With those figures the forecast is under 6 s. That is arithmetic and a unit test: the field has not run it by itself. *Wrong guess:* that prompt parcels could count so too. Late votes then set out in mid-wave.
+
+**Does the window hold a wave back?** With a bare quorum, a flight took about 0.9 s and 1 ms more for every 28 in flight, while the goal was 0.7 to 1.3 s. A validator that had narrowed to 9,000 still had 17,000 without receipts at the cutoff. One that had let 29,000 fly was done by 9.4 s.
+So we tried a window that never narrows, in one run of 300,000, beside three with the usual one.
+
+| | usual | never narrowing |
+|---|---|---|
+| all up: until 97% had receipts | 4.0 to 4.1 s | 3.7 s |
+| all up: refused as `busy` | 4,000 to 15,000 | none |
+| all up: peers' packets lost | 11 to 13% | 3.5% |
+| 8 frozen: until 97% had receipts | 7.4 to 7.9 s | 8.2 s |
+
+With 8 frozen the mesh as a whole gained nothing, so we kept the goal. A goal of two round trips for a bare quorum changed nothing in the simulator, which loses no packets, and was not run in the field.
+**Open:** a narrow window lets its whole width go at one beat, and the lost packets suggest that such bursts overrun the uplink. Spreading them over beats is untried.
