@@ -143,10 +143,6 @@ impl Submitting {
         };
         let queues = self.validator.queues();
         if let Err(busy) = queues.admit(patience, RETRY_MS) {
-            // The receipts that were on their way at the cutoff have had time to leave.
-            if (500..unread_ms).contains(&patience.since_cutoff_ms) {
-                account.close();
-            }
             if queues.lack_room_for(patience) {
                 account.strain().note(Sign::Full);
             }

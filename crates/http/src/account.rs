@@ -62,11 +62,6 @@ impl Account {
         self.client.earned();
     }
 
-    /// Closes the connection, with all that is unread.
-    pub fn close(&self) {
-        self.client.give(crate::clients::Order::Evict);
-    }
-
     /// Notes whose votes it has been given receipts for.
     pub fn note_receipts<'a>(&self, receipts: impl Iterator<Item = &'a Receipt>) {
         let mut submitters = receipts.map(|it| it.claim().submitter).peekable();
