@@ -11,7 +11,7 @@ We put 17 live validators on one core, with 4,200 lone TLS clients, and read the
 
 | from the thaw | the old clients | the new clients, before the cures below |
 |---|---|---|
-| until the thawed validator had all its links | 9.8 s | 6.5 to 12 s |
+| until the thawed validator had all its links | 9.8 s | 6.5 s or more |
 | until the old batch was anchored | 11.9 s | 9.2 to 22.6 s |
 
 So it was not the agreement. A frozen process's socket keeps every call that its peers make, twice a second each. In one run the thawed validator answered 1,400 of them with handshakes, long after their callers had given up. Its listener

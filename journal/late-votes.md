@@ -32,7 +32,7 @@ These are single runs, from before the limit of 64 below.
 | 4.0 s | 5,610; **3,602** | 99.91; **99.59%** | 33,000; 45,000 |
 | 6.3 s | 3,073; 2,872 | all; all | 13,100; 13,800 |
 
-We did not find why the second row lost more votes. In the last, the old rule already refuses nearly all.
+With the limit of 64, the first row has a p99 of 3,429 ms and 58,400 old votes, but counts **99.75%**. [We did not find why](bugs/load/wave-behind-old-votes-loses-a-few.md) it and the second lose more votes. In the last, the old rule already refuses nearly all.
 
 In [the model of storms](storm-model.md), 300,000 clients lost 12% in the second epoch after an outage without the late queue, and none with it. At 400,000 they still lost 23%, since late votes fill the gateways' processors, which no flight shows.
 With the new clients in the field, the first full epoch counted 99.5%. Gateways there checked and forwarded 2.2 million submissions that validators then refused, so **a gateway now refuses late votes unchecked during a wave.** We have not measured that rule by itself.

@@ -133,5 +133,20 @@ These are later trials, with seven validators on one core and a capacity taken a
 No epoch gave a wrong result. **None of these meets the aims, and we kept none.** The third is the commit "Close a connection whose backlog outlasts a cutoff", which the next reverts.
 
 **What stands in the way.** In one run the API had 28% of the core, and answered about 430,000 submissions in the 18 s of the overload. Clients sent 1.66 million, and asked 2.4 times for each. So refusing them all would take
-over two cores. Up to 76 MB lay unread in the servers' sockets and 107 MB unsent in the clients', and that took about 18 s to clear. Clients must send less, or a whole backlog must be refused at once in a way that they take for `busy`.
+over two cores. Up to 76 MB lay unread in the servers' sockets and 107 MB unsent in the clients', and that took about 14 s to clear. Clients must send less, or a whole backlog must be refused at once in a way that they take for `busy`.
 *Wrong guess:* that small parcels waste the core. Each lane already packed only about seven a second.
+
+## Three times, with the crowd's new rule
+
+We took the capacity as 55,000, so the registry has 55,000 keys, and the load's lone clients follow the rule of a crowd's members although they share connections. These are dev builds, side by side on a busy machine.
+*Old* is `5e23c51c`. No epoch gave a wrong result.
+
+| validators | load | during, as a percentage of the capacity | the three epochs after | receipt p99 during, s |
+|---|---|---|---|---|
+| old | old | 72, 67, 72; and 66, 78, 79 | 96, 99, 99; and 99, 99, 99 | 4.9 to 5.5 |
+| new | old | 76, 81, 76 | 99, 99, 99 | 5.1 to 8.8 |
+| old | new | 75, 75, 76 | 93, 99, 99 | 5.3 to 7.2 |
+| **new** | **new** | 81, 70, 44; and 64, 71, 65 | **26, 65, 99; and 45, 94, 99** | **12.3 to 14.9** |
+
+**So together the two are worse than before, and we did not find why.** At ten times, validators had up to 16,000 connections where they usually have 80. We guess that a member which leaves a validator closes a connection
+that others share, and that the validators' shorter queue of callers then drops the new calls. At ten times the new pair counted 74, 40 and 20, and then 13, 21 and 42%.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.  **Found by:** a crowd in the field, and then the logs of a small mesh.
 
-**How it showed.** After a freeze of 36 s, a validator that was short of processor time took 6 to 12 s to get its links back. If the quorum needed it, that epoch counted nothing.
+**How it showed.** After a freeze of 36 s, a validator that was short of processor time took 6 s or more to get its links back. If the quorum needed it, that epoch counted nothing.
 
 **Cause.** Its socket held every call that had been made meanwhile, and each got a handshake.
 
