@@ -47,7 +47,9 @@ def play() -> tuple[bool, str]:
     most_begun = max(begun[0] - DISPLACED * 25 / 16, *begun[1:])
     most_accepted = max(accepted[0] - DISPLACED, *accepted[1:])
     shows = most_begun > MOST_CALLS or most_accepted > MOST_ACCEPTED
-    return shows, f"for each client, by epoch: {begun} calls, {accepted} accepted"
+    excess = "a few" if most_begun < 2 and most_accepted <= MOST_ACCEPTED else "far"
+    line = f"for each client, by epoch: {begun} calls, {accepted} accepted"
+    return shows, line + f", which is {excess} too many" * shows
 
 
 crowd = Crowd()

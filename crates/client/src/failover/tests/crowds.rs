@@ -157,9 +157,10 @@ async fn whatever_eight_liars_do_a_client_in_a_crowd_asks_a_ninth_a_second_befor
         Response::Refusal(EPOCH),
         Response::Failure(ms(1_900)),
     ];
-    for (lie, left) in lies
+    for (lie, left, is_direct) in lies
         .into_iter()
         .flat_map(|it| [2_400, 5_000, 11_900].map(|ms| (it, ms)))
+        .flat_map(|(lie, left)| [false, true].map(|it| (lie, left, it)))
     {
         let mut liars = ValidatorSet::EMPTY;
         let mesh = Mesh::new(move |visit| {
@@ -171,6 +172,7 @@ async fn whatever_eight_liars_do_a_client_in_a_crowd_asks_a_ninth_a_second_befor
                 false => Response::Receipt(ms(0)),
             }
         });
+        let mesh = if is_direct { mesh.direct() } else { mesh };
         let experience = newcomer(left);
         experience.lock().enter(0, LARGE);
         sleep(EPOCH - ms(left)).await;

@@ -54,6 +54,19 @@ fn a_crowd_that_is_somewhat_too_large_loses_a_few_votes_and_does_not_collapse() 
     assert!(waves.iter().all(|it| it.receipted > 0.9));
 }
 
+// Open bug: journal/one-call.md
+#[test]
+#[should_panic(expected = "the crowd collapsed")]
+fn nor_does_one_that_is_an_eighth_larger() {
+    let waves = Scene {
+        crowd: 450_000,
+        ..FREEZE
+    }
+    .play();
+    let holds = waves.iter().all(|it| it.receipted > 0.9);
+    assert!(holds, "the crowd collapsed");
+}
+
 #[test]
 fn a_crowd_makes_few_calls_in_an_outage_and_is_counted_as_soon_as_that_is_over() {
     let waves = Scene {
