@@ -3,7 +3,7 @@
 //! A validator holds only so many, so a lone client must keep one, and not one for each validator that it
 //! has ever asked. Once none of its requests is under way, a client keeps those to the validator that served
 //! it last, and to others that have lately served it or a read, and not lost a request since. That leaves a fleet its own.
-//! A member of a crowd closes a connection as soon as it leaves that validator.
+//! A member of a crowd closes a connection as soon as it leaves that validator, unless other members share it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +28,8 @@ struct State {
     at: Option<ValidatorId>,
     /// What holds the order of a member of a crowd.
     member: Option<(SharedExperience, Committee)>,
+    /// Whether several members, each with an order of its own, vote on these connections.
+    is_shared: bool,
     wanted_at: BTreeMap<ValidatorId, Instant>,
 }
 
@@ -58,7 +60,10 @@ impl Keeper {
     /// Notes that the client votes as a member of a crowd, with this experience.
     /// It keeps its connections to those that the caller has `named` together.
     pub fn follow(&self, experience: &SharedExperience, committee: Committee, named: ValidatorSet) {
-        self.state.lock().member = Some((experience.clone(), committee));
+        let before = (self.state.lock().member).replace((experience.clone(), committee));
+        if before.is_some_and(|it| !Arc::ptr_eq(&it.0, experience)) {
+            self.state.lock().is_shared = true;
+        }
         self.note(ValidatorSet::EMPTY, named, None);
     }
 
@@ -86,6 +91,9 @@ impl Keeper {
 
     /// Notes where a member of a crowd is, and closes the connections that it has left.
     pub fn stay(&self, at: ValidatorId, mut left: ValidatorSet) {
+        if self.state.lock().is_shared {
+            return self.note(left, ValidatorSet::EMPTY, Some(at));
+        }
         let before = self.state.lock().at.replace(at).filter(|&it| it != at);
         left = left | before.into_iter().collect();
         (self.state.lock().wanted_at.keys()).for_each(|it| left.remove(*it));

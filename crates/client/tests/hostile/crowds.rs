@@ -99,6 +99,20 @@ fn recovering() -> Reply {
 }
 
 #[tokio::test]
+async fn members_that_share_a_client_do_not_close_each_others_connections() {
+    let mesh = mesh(crowded(4, 12_000), |_| None);
+    let (submitter, members) = (mesh.submitter(), [0, 1].map(|it| (it, Suspects::default())));
+    let signed = [submitter.sign(CLAIM.project, NOW, CLAIM.hash).unwrap()];
+    for (validator, suspects) in members.iter().cycle().take(10) {
+        let first = First::One(ValidatorId(*validator));
+        let ended = mesh.client.submit_to(None, &signed, first, suspects).await;
+        assert!(ended.answers[0].is_ok());
+    }
+    let calls = mesh.calls();
+    assert!(calls.len() <= 3, "{calls:?}");
+}
+
+#[tokio::test]
 async fn an_outcome_that_is_slow_or_refused_follows_the_next_vote_and_opens_no_connection() {
     let play = async |trouble: fn() -> Reply| {
         let mesh = mesh(crowded(7, 12_000), move |it| (it.server == 0).then(trouble));
