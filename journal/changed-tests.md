@@ -311,3 +311,57 @@ The reviewer read the old and the new form of every test, checker rule and scene
 | D105 | It covers every outage and overload. An epoch with a quorum for under a quarter of its length may now give a hash that most of all the keys back. | Stronger, but for that case, in which no missing vote could change the hash. |
 | D106 | A quorum must have taken votes *without strain*. | **Weaker:** an overload, or receipts that are 1.5 s overdue in the last call, now costs close results. That is the price of D105. |
 | D73 | `verify` says `REPLACED` only once a batch proves the rescue, and until then that it cannot tell. | Later than before, so that it is never false. |
+
+## With the crowd's new rules
+
+These are the changes since `5e23c51c`. Someone who wrote none of them checked them by reading, and ran none. Changes that only add a field or follow a new signature are left out.
+
+### A crowd's members
+
+| test | change | verdict |
+|---|---|---|
+| `when_eight_freeze_at_a_crest…` | It plays 300,000 clients for five epochs in [a new model](storm-model.md). It played 400,000, and 250,000 on slow processors, for seven. The 8 busiest freeze, in a wave that begins at 2.6 s and not 3, and nobody votes at the last moment. | The same four limits in a harder model, so the sizes do not compare. But it is **weaker** in reach: it lets through a storm on slow machines, one that begins three or four epochs after the freeze, and calls that last-moment votes cause in a crowd. At 400,000, a new test bounds no calls after the first epoch and ignores the fifth. Its limits were set after its figures were seen. |
+| The same, on the way | For a while it bounded the handshakes of one epoch, and not of three. The model's machines went from 2.3 cores to 2.5, in the commit that shortened the queue of callers. | The bound is restored. The cores are a fit to the field, and make every test of storms easier. |
+| `a_crowd_that_is_somewhat_too_large…` | It plays 400,000 with a wave at 4.7 s, where the old model played 500,000. | The same two limits, but **weaker, and its workload was changed after it had failed.** With 350,000 it came to lose nothing, which failed its premise. With 450,000 and a wave at 2.6 s it failed its limit: 77% had receipts in one epoch, where it demands 90%. It lets that collapse through. Since this check, `nor_does_one_that_is_an_eighth_larger` shows it as an expected failure, with the same workload and limit. |
+| The same, later | It failed again, at 90.0%. The model then learnt that an unanswered call ends with a reset, and it passes at 90.8%. | **The model was made easier after a failure,** but rightly: the client had begun to send that reset. No limit or seed changed. So thin a margin on one seed says little about a collapse. |
+| `the_fields_runs` | It is new, and ignored. | It only prints. No test that runs has the older machines. |
+| The tests of liars, in `liars.rs`, `calls.rs`, `crests.rs` and `crowds.rs` | Their mesh now gives early signs. `whatever_eight_liars_do_a_client_in_a_crowd…` also runs on direct connections, whose signs are trusted longest. | The same bounds, and that one is stricter. The others run only as if behind proxies. So on direct connections, nothing holds eight liars that give signs and keep the vote to the bound of 6 s: they are only shown not to make it late. |
+| `liars_cannot_use_the_proof_of_an_outage…` | It is new. For a while it had two liars, and not eight, to suit a cheaper rule. | That was **weaker,** and hid [a bug](bugs/clients/old-proof-keeps-a-member-from-the-quorum.md). Restored. |
+| `overdue_receipts_move_few_clients_in_an_epoch_and_most_in_the_end` | Now `receipts_that_are_merely_slow_move_nobody`. | Stricter about early moves, but its second half is reversed, by design. So it is **weaker:** a validator whose every receipt takes 2.1 s, even a liar, now keeps its clients for good. |
+| `a_client_that_was_served_late_in_a_jam…` | It no longer asserts that the client thinks the mesh strained. | As strict about what the client does. A member no longer goes by that list. |
+| `two_silent_validators_make_no_vote_late_although_many_have_been_slow` | None. | It fills that same list, so its premise no longer bears on the rule. It now tests two silent validators and no more. |
+| `a_vote_brings_the_request_for_its_outcome_only_if_the_last_outcome_was_awaited` | Deleted with the habit that it tested. `only_a_members_first_vote_of_an_epoch…` and `a_passing_refusal_is_asked_again…` replace it. | As exact about the new rule, but **weaker** in reach: it counted requests over three epochs, and they count them in one. They would pass if only a client's very first vote brought the request. |
+| `outage-makes-a-crowd-call-without-end.py` | It is new. It passed at first, and is now expected to fail, with 1.6 calls a client. | Its limit of 1.5 was rightly kept. At first any excess passed for the expected failure, even the old 15 calls. Now only fewer than 2 do. It leaves out validators' own calls, and allows more in the first epoch. |
+| `far-member-cannot-leave-a-holder.py` | It is new, and its body moved to a rig. | The same scene. With votes 6 s before the cutoff it is an expected failure. |
+| `a_frozen_server_that_accepts_a_call…` | It is new. It came to expect a reset, and to wait for the hello's first byte. | As exact. Its first wait was a race. |
+
+### Servers
+
+| test | change | verdict |
+|---|---|---|
+| `a_full_uplink_holds_back_readers_and_outcomes_but_no_receipt` | Now `…_every_kind_of_reply`. Its two cases of receipts are reversed, since [receipts are paced](uplink.md). | As exact, and a unit test checks their precedence. **Weaker** for a connection that many submitters share: its receipts still must not wait, and no test shows that. |
+| The five tests in `http/src/pace.rs` | They play the readers' pace. Outcomes shared that, and now have another. | The same limits, but **weaker** in reach. The pace of receipts and outcomes never falls below 190 Mbit/s, so it can overfill the link of 100 that these tests play. `…does_not_slow_the_outcomes_after_it` no longer plays the outcomes' pace. |
+| `answers_wait_only_on_a_link_that_has_lately_been_full` | It checks all three kinds of reply each time. | Stricter. |
+| `answers_go_ahead_of_reads…`, `neither_starves…` | They mark the link as lately full, and leave out other tests' bytes. | The same limits. Without the mark, answers would not wait at all. |
+| `one_of_two_gateways_takes_half_of_the_link` | It is new. After it had failed once, it stopped counting other tests' bytes. | The test was wrong. The same limits. |
+| `a_gateway_takes_on_its_validators_backlog_and_the_queue_at_its_uplink` | The backlog's half went with its header. | As strict about the queue. **Weaker** by design: a validator's backlog no longer slows its gateways' handshakes. It does not check the two new headers, of peers' bytes and of gateways. |
+| `callers_go_in_order_unless_the_oldest_has_waited_long…` | Now `…_and_none_is_accepted_while_the_queue_is_full`. | As exact, about [the new order](short-queue.md), and it also checks the queue's bound. |
+| The window's tests, in `admission` | Their model tells the window what follows each parcel. One reads `is_narrowed`. | The same loads and limits. |
+| `old_votes_are_listed_in_the_time_that_a_wave_leaves…` | It is new, and counted 99.75% where it demands 99.9%. That is now an expected failure, and it must still count 99%. | The same limit, workload and seed, for [an open bug](bugs/load/wave-behind-old-votes-loses-a-few.md). It lets through a loss of up to 1%, where the code before lost none. |
+| The scene in `protocol/src/epoch/tests.rs` | It uses its first open epoch, which need not be epoch 0. | The same for every older test. |
+| Two matches on `Failure`, in `hostile/bundles.rs` and `scenarios/registry.rs` | They cover the new `SecondHash`. | As strict: they still panic on all but a refusal. |
+| The fuzz target `reply` | It also parses signed refusals, and no forged one may verify. | Stricter. |
+| The planted bug "a validator takes votes without a quorum's acks" | It names less of the same line. | The same mutation. |
+| The lab's load, and its record | Clients stay connected after their last outcome. Entries come from the validator that answered first. `SecondHash` is recorded as unanswered. | No rule of the audit changed with these. The last epoch's outcomes are quicker than in earlier runs for the first reason alone. |
+
+### Judged by another reviewer
+
+That reviewer wrote none of the changes either.
+
+| test | change | verdict |
+|---|---|---|
+| Four rows for crowds, in TypeScript's `submitting.test.ts` | They have the new schedule. | As exact, with the same deadline for f + 1. They accept the second call up to 1 s later. |
+| `tests/known/bugs.toml`, `clients-vote-alike.py`, `skew.c`, `hasty()` | Six expected failures must pass. There are more cases, a clock that can step, and a network that tests share. | As strict, or stricter. |
+| `revoke-then-replace-passes-both-guards.py` | Deleted, for `no_mixture_of_orders_that_may_be_old_takes_a_later_key_away`. | Broader, but **weaker** in that it does not run the real command. |
+| *withheld_without_cause*, in the simulator | The exception for every run with a fault is gone, with its bound of 24 and its expected failure. | Stricter than that exception. But with f faulty, an honest validator's clock correction or return to serving excuses that epoch. |
+| The same, in the audit | A mesh has resumed only once a quorum of validators have given first receipts. One receipt was enough. | **Weaker** on real runs: withholding within two epochs of an outage goes unjudged unless first receipts came from a quorum. It followed [the failure of nine seeds](bugs/counting/withheld-after-a-storm.md). |
