@@ -70,6 +70,8 @@ won, and our wrong guesses.
 | [storm-model.md](storm-model.md) | a model of storms that agrees with the field, and what it says of each rule |
 | [short-queue.md](short-queue.md) | callers go in order, and the kernel drops the rest |
 | [outcomes-on-time.md](outcomes-on-time.md) | from the cutoff to verified outcomes |
+| [late-votes.md](late-votes.md) | late votes wait for the room that parcels have proved |
+| [epoch-of-the-return.md](epoch-of-the-return.md) | what delays the first epoch after an outage |
 | [patient-outcomes.md](patient-outcomes.md) | why a crowd's outcomes wait on the connections that it has, and take turns at the anchor log |
 | [storms.md](storms.md) | a server in a storm of calls: the order of handshakes and evictions, and vouchers for gateways |
 | [client-packets.md](client-packets.md) | every packet of a lone client's epoch, and why a receipt does not fit one |
@@ -286,8 +288,10 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [When 8 fail under a crowd that is too large, handshakes fill the processors](where-the-time-goes.md) | partial | none, since it takes many machines |
-| [In an outage a crowd calls without end, and three more epochs are spoilt](one-handshake.md) | not tried | none, since it takes many machines |
+| [When 8 fail under a crowd that is too large, the calls at a round's end fill the machines](one-call.md) | partial | `nor_does_one_that_is_an_eighth_larger` |
+| [After an outage, a crowd's first epochs count only some of their votes](epoch-of-the-return.md) | partial | `tests/known/run outage-makes-a-crowd-call-without-end` |
+| [A wave in mid-epoch that follows many old votes loses a few](bugs/load/wave-behind-old-votes-loses-a-few.md) | tried | `old_votes_are_listed_in_the_time_that_a_wave_leaves_and_cost_it_nothing` |
+| [A validator that is always slow and never idle packs no late votes](late-votes.md) | not tried | none |
 | [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
 | [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
 | [A fast clock that has heard only liars believes that its held vote is late](holding-votes.md) | partial | an expected failure in `crates/client/tests/hostile/holding.rs` |

@@ -365,3 +365,5 @@ That reviewer wrote none of the changes either.
 | `revoke-then-replace-passes-both-guards.py` | Deleted, for `no_mixture_of_orders_that_may_be_old_takes_a_later_key_away`. | Broader, but **weaker** in that it does not run the real command. |
 | *withheld_without_cause*, in the simulator | The exception for every run with a fault is gone, with its bound of 24 and its expected failure. | Stricter than that exception. But with f faulty, an honest validator's clock correction or return to serving excuses that epoch. |
 | The same, in the audit | A mesh has resumed only once a quorum of validators have given first receipts. One receipt was enough. | **Weaker** on real runs: withholding within two epochs of an outage goes unjudged unless first receipts came from a quorum. It followed [the failure of nine seeds](bugs/counting/withheld-after-a-storm.md). |
+
+After that check, `whatever_eight_liars_do_a_client_in_a_crowd…` also got liars that give signs and hold the vote, with proxies and without. It passes with the same limit.

@@ -112,3 +112,7 @@ So one rule would need nearly all of both. The two share only their loop, which 
 ## Not built
 
 - **Aiming every round's end at validators that are down.** Any f + 1 will do, and calls to the frozen cost the survivors nothing. But in the epoch of a freeze a client cannot learn who they are. Those that did not sign its last receipt are mostly just far away.
+
+## What still collapses
+
+In the model, 450,000 clients with 8 frozen still collapse: their worst epoch has receipts for about 77%. `nor_does_one_that_is_an_eighth_larger` is expected to fail.

@@ -162,3 +162,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After the whole mesh had frozen, a crowd's member asked only two validators](member-asks-only-two-after-a-freeze.md) | an independent test of the crowd's rules |
 | [A crowd's member that met several frozen validators waited minutes for its outcome](member-stranded-among-the-frozen.md) | runs in the field |
 | [One passing refusal delayed a crowd's outcomes by over an epoch](passing-refusal-delays-an-outcome.md) | a review |
+| [Members of a crowd that shared a client closed each other's connections](members-close-shared-connections.md) | a run of an overload |

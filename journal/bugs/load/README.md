@@ -39,3 +39,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A client that asked nine validators without naming them had its first submissions sent round many times](unnamed-crowd-multiplies-copies.md) | the simulator |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](vote-does-not-come-back.md) | a review |
 | [A request could queue 400 ms past its wait](wait-is-overrun.md) | a review of the documents |
+| [A submitter's late votes put its timely one last, and hid its loss](late-votes-set-a-timely-one-aside.md) | reading the code |
+| [A thawed validator answered its peers' old calls before their live ones](stale-calls-delay-a-return.md) | a crowd in the field |

@@ -152,6 +152,7 @@ async fn when_eight_fail_the_rest_share_their_clients_evenly_and_give_them_back_
 async fn whatever_eight_liars_do_a_client_in_a_crowd_asks_a_ninth_a_second_before_the_cutoff() {
     let lies = [
         Response::Hang,
+        Response::Receipt(100 * EPOCH),
         Response::Queue(EPOCH),
         Response::Queue(ms(0)),
         Response::Refusal(EPOCH),
