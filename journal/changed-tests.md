@@ -367,3 +367,4 @@ That reviewer wrote none of the changes either.
 | The same, in the audit | A mesh has resumed only once a quorum of validators have given first receipts. One receipt was enough. | **Weaker** on real runs: withholding within two epochs of an outage goes unjudged unless first receipts came from a quorum. It followed [the failure of nine seeds](bugs/counting/withheld-after-a-storm.md). |
 
 After that check, `whatever_eight_liars_do_a_client_in_a_crowd…` also got liars that give signs and hold the vote, with proxies and without. It passes with the same limit.
+TypeScript's new "after f + 1 were hung, a vote calls only two" demanded [a bug](bugs/clients/member-asks-only-two-after-a-freeze.md), and now demands that the vote counts. Its case for `busy` is unchanged. Nobody else has checked that.

@@ -181,7 +181,13 @@ export class Failover {
       askFreely(1);
       const unlessBack = (count: number) => (number !== rounds ? 0 : waiting[0] === mesh.served ? 1 : count);
       for (const [ms, count] of steps) copyAfter(ms, () => unlessBack(count));
-      copyAfter(lengthMs, () => (number === rounds ? tries : 0));
+      const canCount = untilCutoff() >= LONG_MS;
+      copyAfter(lengthMs, () => {
+        if (number !== rounds) return 0;
+        // Silence does not show that an overload goes on, since f validators may be frozen.
+        if (canCount && tries < enough && count((it) => it === "busy") === 0) free = Math.max(enough - underWay, 0);
+        return enough;
+      });
       unlessServedWithin(lengthMs + LAST_CALL_MS, () => afterSteps(number));
     };
 
@@ -261,7 +267,8 @@ export class Failover {
     };
 
     if (couldCount) this.#timelyAtMs = Date.now();
-    if (isCrowded) inSteps(couldCount || !isRecent(this.#timelyAtMs, FOLLOW_MS));
+    const mayCount = mesh.dates.earliestMs < mesh.network.cutoffMs(submission.claim.epoch);
+    if (isCrowded) inSteps(mayCount || !isRecent(this.#timelyAtMs, FOLLOW_MS));
     else round(trouble === "outage" ? Math.max(enough, TRIES_IN_AN_OUTAGE) : enough);
     unlessServedWithin(LONG_MS, hearNews);
     losePatience(0);

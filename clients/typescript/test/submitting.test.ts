@@ -169,7 +169,7 @@ test("votes at the same moment read the registry once, and one that gives up tak
 });
 
 /** Twenty-five validators on a clock that only the test moves. Each treats a vote as `fateAt` says at that time. */
-function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "hung" | "busy", keys = 1) {
+function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "hung" | "busy", keys = 1, fastMs = 0) {
   vi.useFakeTimers({ toFake: ["Date", "setTimeout", "clearTimeout"] });
   let lot = 1;
   vi.spyOn(Math, "random").mockImplementation(() => {
@@ -186,7 +186,7 @@ function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "h
     if (fate === "down") throw new TypeError("fetch failed");
     if (fate === "busy") return Response.json({ code: "busy", message: "No.", retry_after_ms: 1 }, { status: 503 });
     receipt ??= JSON.stringify(new History(genesis).receipt(JSON.parse(String(body))));
-    return new Response(receipt);
+    return new Response(receipt, { headers: fastMs ? { date: new Date(Date.now() - fastMs).toUTCString() } : {} });
   });
   onTestFinished(() => void vi.useRealTimers().restoreAllMocks());
   const client = new Client({ genesis, validators: genesis.validators.map((_, at) => `http://127.0.0.1:${at + 1}`) });
@@ -288,12 +288,16 @@ test.each([
 });
 
 /** A member of a crowd, and the validators that it has asked, in order. `fateAt` is told each one's place in that order. */
-function member(fateAt: (place: number, ms: number) => "up" | "down" | "hung" | "busy") {
+function member(fateAt: (place: number, ms: number) => "up" | "down" | "hung" | "busy", fastMs = 0) {
   const asked = new Map<number, number>();
-  const mesh = modelMesh((validator, ms) => {
-    if (!asked.has(validator)) asked.set(validator, asked.size);
-    return fateAt(asked.get(validator), ms);
-  }, 50_000);
+  const mesh = modelMesh(
+    (validator, ms) => {
+      if (!asked.has(validator)) asked.set(validator, asked.size);
+      return fateAt(asked.get(validator), ms);
+    },
+    50_000,
+    fastMs,
+  );
   return { ...mesh, asked, submitter: mesh.client.submitter(SEED) };
 }
 
@@ -312,8 +316,18 @@ test.each(["busy", "hung", "down"] as const)("in a crowd, the first f being %s m
   expect(await vote).toBe("timely");
 });
 
-test.each(["busy", "hung"] as const)("in a crowd, after f + 1 were %s, a vote calls only two", async (way) => {
-  const { cast, submitter, asked, postedAt } = member(() => way);
+test("in a crowd, after the whole mesh has hung, f that still do make no vote late", async () => {
+  const { cast, submitter, asked } = member((place, ms) => (ms < 36_000 || place < 8 ? "hung" : "up"));
+  cast(submitter);
+  await vi.advanceTimersByTimeAsync(36_000);
+  asked.clear();
+  const vote = cast(submitter);
+  await vi.advanceTimersByTimeAsync(36_000);
+  expect(await vote).toBe("timely");
+});
+
+test("in a crowd, after f + 1 were busy, a vote calls only two", async () => {
+  const { cast, submitter, asked, postedAt } = member(() => "busy");
   cast(submitter);
   await vi.advanceTimersByTimeAsync(36_000);
   asked.clear();
@@ -333,6 +347,16 @@ test("in a crowd, a late vote follows the timely ones, and calls nobody else for
   expect(asked.size).toBe(1);
   await vi.advanceTimersByTimeAsync(6100);
   expect(asked.size).toBe(2);
+});
+
+test("in a crowd, a vote that is late only by a fast clock still leaves a silent validator", async () => {
+  const { cast, submitter, asked } = member((_, ms) => (ms < 12_000 ? "up" : "hung"), 10_000);
+  const time = new Date();
+  cast(submitter);
+  await vi.advanceTimersByTimeAsync(13_000);
+  submitter.submit({ ...vote, time }).catch(String);
+  await vi.advanceTimersByTimeAsync(6100);
+  expect(asked.size).toBe(9);
 });
 
 test("no vote of a burst waits to be sent while the others' receipts are verified", async () => {

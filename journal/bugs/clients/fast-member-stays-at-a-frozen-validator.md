@@ -9,3 +9,5 @@
 **Fix.** A vote follows only if the validators' replies, too, give a time that is past its cutoff. A client that has had none for ten minutes still goes by its own clock.
 
 **Test.** `tests/known/run fast-member-stays-at-a-frozen-validator`.
+
+The TypeScript client had the same bug, which we found by reading. Its test is "in a crowd, a vote that is late only by a fast clock still leaves a silent validator".

@@ -10,3 +10,5 @@ Behind gateways of `428e5a6f`, an outage of three was enough to lose 5%. Before 
 **Fix.** A validator that only gives signs until the round's end may be a liar, so the client then asks f + 1.
 
 **Test.** `tests/known/run member-asks-only-two-after-a-freeze`, and `after_all_were_silent_eight_that_only_give_signs_make_no_vote_late`.
+
+The TypeScript client had the same bug, which we found by reading. Its test is "in a crowd, after the whole mesh has hung, f that still do make no vote late".
