@@ -228,7 +228,7 @@ What is the largest crowd that holds on new seeds, does memory stay level, and d
 
 ### The figures
 
-[The table](#each-run-behind-the-published-figures) is below. No audit of the ten runs found a broken promise. **300,000 held on four seeds, and 350,000 on two of three.** We tried no size between them, or between 350,000 and 400,000.
+[The table](#each-run-of-the-fourth-trial) is below. No audit of the ten runs found a broken promise. **300,000 held on four seeds, and 350,000 on two of three.** We tried no size between them, or between 350,000 and 400,000.
 
 | 8 frozen, 2 gateways | seed | third crest, s into its epoch | counted in that epoch | calls a client in epochs 1 to 5 |
 |---|---|---|---|---|
@@ -258,9 +258,7 @@ We ran two crowds on one 32-core machine, with the third trial's program, while 
 | `--rtt data/world-rtt.csv` | 14.8 s | 21.8 | 34% |
 | `--validators 7 --scale 2.8 --gateways 2 --uplink-mbit 200` | 17.5 s | 10.2 | 49% |
 
-## Each run behind the published figures
-
-[The results](../docs/performance.md#a-crowd-of-lone-clients) give ranges over these runs of `3da8b220`.
+### Each run of the fourth trial
 
 | clients | seed | counted | receipt p99 | outcome p99 | worst lag | kB sent for a client and epoch | MB, with gateways |
 |---|---|---|---|---|---|---|---|
@@ -278,7 +276,8 @@ We ran two crowds on one 32-core machine, with the third trial's program, while 
 
 In two runs the load was up to 134 ms late at the p99, in the first epoch only: 350,000 with seed 93, and 400,000 with none down.
 Over the 25 epochs, a validator's two gateways together grew from 960 to 1,250 MB. [gateway-limits.md](gateway-limits.md) has the cause.
-The results' other tables are of `28c2648f`, and the runs on older processors are of `428e5a6f`.
+
+On processors of family 25, `428e5a6f` later served 300,000 clients of other traffic. With 8 frozen at a crest it counted 96.95%. After three epochs without a quorum, the next counted nothing, 27%, 63% and 98.5%.
 
 ## A fifth trial: one call at a time
 
@@ -294,3 +293,91 @@ Before that, four validators and two clients' machines try out the measurements.
 
 The code before the change gets two short runs at the full size. Its last table was made before epochs could be troubled, and had no profile of a gateway.
 Where does a survivor's time go now, how long is the queue on its uplink, and how is the epoch of the freeze judged?
+
+### The set-up
+
+We borrowed the machines three times, and always got the older processors (AMD EPYC family 25, model 17, with AVX-512). Validators lost a fifth of their time to other tenants on the first two sets, and a seventh on the third.
+So only runs in one table compare. Every run had two gateways a validator, and was audited. Only those of `428e5a6f` broke a promise.
+
+An *outage* kills the 8 busiest at the second crest and freezes the ninth. That one thaws at the fifth crest, and the others start at the seventh.
+Meanwhile 40% of the clients send each vote again every 15 s. A *displaced* client is one that was connected to a validator that failed, and its calls are the whole crowd's in that epoch.
+
+### Before the change
+
+One run of `5e23c51c` had 400,000 clients and seed 101. Its four epochs counted 68%, 94%, 73% (the freeze) and 84%. All were judged strained. We gave up a second run, since a collapse compares nothing.
+
+- **The first epoch was the hardest, and was short of processors before it stormed.** With one call a client, the machines were 3% idle and served 52,000 clients a second. The storm began 3 s into the wave.
+- The largest entry in a survivor's profile was the kernel's clearing of new pages for the gateways, at four times the key exchange. [A gateway now touches its memory first](page-faults.md), and the entry is gone from the last runs' profiles.
+
+### What the switches gain
+
+These are single runs of "Record the model of storms, and the short queue of callers", with switches added. They had 300,000 clients and seed 101, and the 8 busiest froze in the third epoch.
+
+| | counted | 97% had receipts, s: cold, calm, frozen | calls for each displaced client | peers' packets lost, calm |
+|---|---|---|---|---|
+| as it was: a round ends with f + 1 calls at 6 s | 97.9% | 6.4, 4.3, 9.9 | 6.3 | 14% |
+| it ends only at the last call | 99.994% | 6.5, 4.0, 7.9 | 2.5 | 12% |
+| it does not end while a validator gives signs | 99.996% | 6.3, 4.1, 7.4 | 1.8 | 13% |
+| that, with huge pages | 99.9996% | 6.6, 4.1, 7.7 | 1.8 | 11% |
+| that, with a window that never narrows | all | 6.5, 3.7, 8.2 | 1.7 | 3.5% |
+
+All but the first also gave a first handshake 4.5 s. The first displaced 119,000 clients, and the others about 102,000.
+After an outage (seed 104), the first row's rule counted 75% in the first full epoch, which was judged stopped. The third's counted 99.5%. [Neither gain was kept](one-call.md#in-the-field), because both help liars.
+
+- With 400,000, the first row's rule counted 69%, 99.98%, 78% and 93%. [The last of those was judged stopped](bugs/counting/a-flicker-stops-an-epoch.md), which is fixed.
+- **Peers lose packets to the validators' own bursts.** In a calm wave 4.6% of all packets vanished between the interfaces, though the uplinks averaged 65%. Most of that ended with the open window, in one run.
+- *A mistake in the load:* each client closed its connection after its last outcome. That tripled the packets while the last epoch's other outcomes were leaving, in these runs and all earlier ones. Clients now stay until the load ends.
+- We did not run the switches for outcomes, paced receipts or the queue of callers. Their own pages have what they gain on one machine.
+
+### The last runs, at `177a8b6c`
+
+The seeds were new, and `428e5a6f` ran last on the same machines, with its own load and the new audit. The 8 busiest froze in the third epoch. Times are in seconds, and the last three columns are of that epoch.
+
+| clients | seed | counted in each epoch, % | 97% had receipts | 99% had outcomes | calls for each displaced client |
+|---|---|---|---|---|---|
+| 250,000 | 211 | all, all, 99.996, all, all | 7.3 | 2.6 | 3.4 |
+| | 212 | all, all, 99.977, 99.993, 99.999 | 7.1 | 2.8 | 3.4 |
+| | 213 | all | 6.5 | 2.5 | 2.1 |
+| `428e5a6f` | 211 | all, all, **97.4**, 99.96, 99.998 | 8.9 | 10.9 | 6.0 |
+| 300,000 | 211 | all, all, **99.83**, 99.93, 99.991 | 8.3 | 2.8 | 3.9 |
+| | 212 | all, all, 99.97, 99.985, 99.999 | 7.5 | 2.8 | 3.1 |
+| | 213 | all, all, **99.86**, 99.95, 99.996 | 8.1 | 3.5 | 3.8 |
+| `428e5a6f` | 211 | all, all, **97.6**, **99.7**, **99.8** | 10.2 | 8.3 | 6.7 |
+| 400,000 | 211 | **99.0**, all, **95.4**, **99.1**, **99.8** | never | 5.2 | 6.8 |
+| | 212 | **98.2**, all, **98.3**, **99.3**, **91.3** | never | 3.3 | 5.3 |
+| | 213 | **99.7**, all, **85.2**, **95.1**, **98.2** | never | 12.8 | 9.6 |
+| `428e5a6f` | 211 | **79.8**, 99.94, **74.4**, **80.3**, **74.9** | never | 18.2 | 5.3 for each lost connection |
+| no round's end while a validator gives signs | 211 | **99.6**, all, **94.5**, **99.5**, 99.93 | 11.7 | 7.6 | 4.4 |
+| none down | 211 | **99.3**, then all | 5.2 | 2.0 | |
+
+The row without a round's end has the switches' client and the last runs' servers. These had 300,000 clients:
+
+| | seed | counted in each epoch, % | calls a client in each epoch |
+|---|---|---|---|
+| 8 killed in the third, and started in the fifth. The 8 busiest frozen behind live gateways in the eighth | 212 | all, but **99.89** in the eighth | 1.1, 0.0, 2.5, 0.0, 0.2, 0.0, 0.1, 2.6, 0.2 |
+| an outage | 214 | all, 36, 0, 0, 70, **96.5**, **84.8**, 99.996 | 1.2, 2.7, 1.1, 1.1, 5.7, 6.3, 6.0, 0.6 |
+| the same with `428e5a6f` | 214 | all, 37, 0, 0, 0.9, **0.6**, **26**, **68** | 1.7, 8.8, 16.9, 11.7, 10.2, 11.7, 7.8, 2.4 |
+
+- **Two results were wrong,** one each in the worst epochs of seeds 212 and 213 at 400,000. Both were exact ties of the full turnout, in strained epochs, which the audit counts and allows.
+  `428e5a6f` has no troubled epochs, and gave 31, 55 and 758 wrong results at the three sizes, and 722 around the outage. The audit reports those as `minority_result`.
+- Only the outage's epochs were judged stopped, from that of the fault to that of the return.
+- Clients gave up on 39,837 outcomes in the outage, and on 9 to 35 in each run of 400,000 with 8 frozen. We did not trace them.
+- Behind live gateways, 1,095 submissions ended as `recovering`, which is about as many as did not count. We did not trace those either.
+- The load was over 100 ms late at the p99 in the first epoch of the run with kills, in the outage's fourth and fifth epochs, and in the first epoch without a round's end. It was at most 240 ms late.
+- The program lacks the later "Keep the connections that several members of a crowd share". These clients share none.
+
+### Who else pays
+
+We timed `428e5a6f` and `572f756d` in turn on one idle 32-core machine without AVX-512, three times each. Each run had three epochs of seed 733, with world round trips. All counted every timely vote, and none is left out.
+
+| | | receipt p99, ms | worst lag, ms | the validators' cores | the load's |
+|---|---|---|---|---|---|
+| `quarry` | `428e5a6f` | 313, 314, 313 | 525, 537, 525 | 5.64, 6.00, 5.76 | 1.56, 1.64, 1.58 |
+| | `572f756d` | 314, 320, 315 | 527, 614, 531 | **6.34, 6.72, 6.19** | 1.77, 1.89, 1.73 |
+| with 8 crashed | `428e5a6f` | 850, 848, 861 | 752, 758, 830 | 5.26, 4.98, 5.56 | 1.91, 1.82, 2.08 |
+| | `572f756d` | 848, 846, 863 | 764, 752, 806 | 4.77, 5.08, 5.55 | 1.79, 1.90, 2.10 |
+| `wave --fleets 0.75 --spread` | `428e5a6f` | 507, 509, 520 | 508, 507, 502 | 3.63, 3.85, 3.65 | 0.97, 1.04, 0.97 |
+| | `572f756d` | 511, 503, 515 | 499, 500, 501 | 3.86, 4.10, 3.80 | 1.07, 1.16, 1.03 |
+
+Receipts, asks and memory are the same. **Under `quarry` the validators took a tenth more cores,** and so did the load. These runs do not say why.
+The machine waited 71 s for its host in the newer commit's second turn, and 8 to 22 s in the others.

@@ -140,3 +140,73 @@ The last machine is at most 0.5 s behind the 90%, except among readers, where th
 - **At 300,000 it is the fault, and the wait to detect it.** A frozen validator's clients waited 4.3 s on average, and the others 1.5 s. A client gives its own validator 3 s, during which the survivors are partly idle. A shorter wait is what started the storm.
 - **At 400,000 the machines are busy with handshakes again.** The 161,000 clients that lost their validator needed one each, and the crowd made 1.1 million calls. A survivor accepted 4,100 a second, where 900 would have done over that time.
   Of those clients 18% had no receipt by the cutoff, and of the rest 1%. So the next thing to cut is the calls that a client makes while its first new one is still queued.
+
+## With one call at a time, at `177a8b6c`
+
+These machines were the older kind again (EPYC family 25, model 17), so the table before does not compare. The last column is the control, which ran on the same machines with the same traffic.
+[The trial's page](crowd-benchmark.md#the-last-runs-at-177a8b6c) has every run. All were audited. Only the control broke a promise, with wrong results. The seed is 212 in the first column, and 211 in the rest.
+The columns with 8 frozen are the epoch of the freeze.
+
+| | 250,000, 8 frozen | 400,000, all connecting | 400,000, all up and connected | 400,000, 8 frozen | the same with `428e5a6f` |
+|---|---|---|---|---|---|
+| counted | 99.98% | 99.26% | all | 95.45% | 74.41% |
+| the wave began, into its epoch | 4.9 | 4.5 | 3.9 | 3.9 | 3.9 |
+| **From the wave's first vote** | | | | | |
+| the limit | 3.2 | 3.6 | 3.2 | 4.5 | 4.5 |
+| connecting: 95% of the epoch's calls were made | 6.4, 6.4, 6.4 | 6.8, 7.0, 7.3 | hardly any were | 7.4, 7.4, 7.4 | 7.4, 7.4, 7.4 |
+| receipts: 97% of a machine's requests had one | 7.0, 7.1, 7.4 | 7.8, 8.2, 8.8 | 5.2, 5.3, 5.3 | never | never |
+| **From the cutoff** | | | | | |
+| the limit for outcomes | 1.4 | 1.1 | 1.1 | 1.7 | 1.7 |
+| the batch was final | 1.7, 1.8, 2.0 | 1.5, 1.7, 2.3 | 0.7, 0.9, 0.9 | 1.8, 2.0, 2.1 | 2.2, 2.4, 2.6 |
+| its statement was signed | 2.1, 2.1, 2.1 | 1.9, 2.2, 2.9 | 0.8, 1.0, 1.0 | 2.2, 2.2, 2.3 | not measured |
+| the log anchored it | 1.7 | 1.6 | 0.8 | 1.9 | 3.0 |
+| a reader had it | 2.3, 2.6, 2.8 | 3.1, 3.8, 4.5 | 1.8, 2.1, 2.4 | 3.1, 3.3, 3.4 | 4.5, 4.7, 5.0 |
+| outcomes: 99% of a machine's were verified | 2.8, 2.8, 2.9 | 6.1, 6.3, 6.5 | 1.9, 2.0, 2.1 | 5.2, 5.6, 6.2 | 18.3, 19.0, 19.1 |
+| **One request: typical, and slowest 1%** | | | | | |
+| receipt | 2.0, 7.0 | 2.8, 7.3 | 2.0, 3.9 | 3.8, none came | 3.9, none came |
+| of that, inside the validator (mean) | 1.1 | 0.6 | 1.3 | 1.9 | 1.2 |
+| outcome | 2.5, 2.8 | 4.2, 6.1 | 1.4, 2.0 | 3.0, 5.2 | 4.6, 18.2 |
+| calls that a client began | 1.1 | 2.5 | 0.0 | 2.6 | 3.5 |
+| **A validator's four cores, until 90% had receipts or the cutoff came** | | | | | |
+| computing: gateways | 21% | 26% | 17% | 24% | 25% |
+| computing: driver | 5% | 4% | 5% | 5% | 5% |
+| computing: workers | 6% | 9% | 13% | 8% | 7% |
+| computing: API, links and other threads | 5% | 6% | 7% | 6% | 6% |
+| sending and receiving: the tunnel | 17% | 18% | 17% | 18% | 19% |
+| the rest of the kernel | 12% | 12% | 11% | 14% | 14% |
+| waiting: stolen by other tenants | 9% | 16% | 13% | 16% | 15% |
+| waiting: idle, for the disk | 1% | 1% | 1% | 0% | 1% |
+| waiting: idle, for packets or peers | 24% | 7% | 16% | 9% | 9% |
+| **Meanwhile** | | | | | |
+| share of the uplink in use | 45% | 49% | 68% | 51% | 45% |
+| packets a second, in and out | 31,000 | 50,000 | 39,000 | 51,000 | 57,000 |
+| share of the time in which a sync was under way | 19% | 51% | 29% | 30% | 38% |
+
+With all up, a connected crowd's wave takes 1.6 times its limit, and its outcomes 1.8 times theirs. With 8 frozen, 250,000 take 2.2 and 2.0 times.
+
+### Against the aims
+
+| | the aim | `428e5a6f` | now |
+|---|---|---|---|
+| the largest crowd whose worst epoch counts 99.9%, with 8 frozen | 400,000 | under 250,000, of which it counted 97.4% | **250,000** on three seeds. 300,000 held on one of three |
+| at 400,000, until 97% have receipts | 9 s | never. At 300,000, 10.2 s | **never.** At 300,000, 7.5 to 8.3 s |
+| until 99% have outcomes, with 8 frozen | 3.4 s | 18.2 s. At 300,000, 8.3 | 3.3, **5.2** and **12.8** s. At 300,000, 2.8 to 3.5 |
+| the same with none down, once connected | 2.2 s | 3.7 s | 1.8 to 2.0 s, and **2.7** in one epoch of four |
+| calls for each displaced client | 1.5 | 6.0 and 6.7, at 250,000 and 300,000 | **2.1 to 3.9** up to 300,000, and **5.3 to 9.6** at 400,000 |
+| calls for each client and epoch without a quorum | 1 | 16.9 and 11.7, after 8.8 | 1.05 and 1.08, after **2.7** in the epoch of the loss |
+| counted in the first full epoch after a bare quorum returns | 99% | 0.6%, and 26% in the next | **96.5%,** and **84.8%** in the next |
+
+### Why the last were last, and what stands in the way
+
+- **At 400,000 it is the processors.** While the displaced connect, the 17 survivors serve 45,000 to 60,000 clients a second, and are 9% idle. So the wave needs over 8 s, and one that begins 3.9 s into its epoch has 8.1.
+  The validator and its gateways get 43% of a machine. The tunnel, the rest of the kernel and other tenants take 48%. The limit counts four whole cores, and by that count the uplink should fill first. It is half full.
+  No rule for calls cures this: without the round's end, the same epoch counted 94.5%. It takes faster machines, or fewer packets and handshakes for each client. The profile is flat, and in a cold wave its largest entry is the key exchange, at 2.9%.
+- **The displaced are last.** They learn of the freeze after 1.5 s or more, and seven of their 24 choices are frozen too. At 250,000 their typical wait was 4.1 s, and the others' 1.0 to 2.7.
+  They were 94% of those with no receipt at the cutoff, and 96% at 400,000.
+- **From 300,000 down it is the round's end,** when whoever has waited 6 s calls f + 1 validators, and the last call, a second before the cutoff. At 250,000 the crowd made under 55,000 calls a second, and then 290,000 at the last call.
+  That is also what keeps the calls above their aim. [Without it](crowd-benchmark.md#what-the-switches-gain), 300,000 counted 99.996% or more in three runs of one seed, with 1.7 to 1.8 calls. It stays because it is what bounds a liar's hold.
+- **After an outage, it is the refusals and then the last call.** In the first full epoch, gateways refused 3.5 million submissions as `busy`, and were still delivering old outcomes. Its wave got under 10,000 receipts a second for 3 s.
+  So many were waiting at the last call that it brought 2.1 million calls a second. The tunnels then stayed at 80,000 to 90,000 packets a second through the next epoch, in which the other 8 also began to catch up. We did not measure those two apart.
+- **Outcomes are late when the next wave overtakes them.** A statement is signed about 2 s after the cutoff with 8 frozen, and its outcomes leave within 1.5 s. We take that to be why one run took 12.8 s: it had lost 15% of that epoch's votes, and its next wave began 1.1 s after the cutoff.
+- **With all up, it is the slower machines in a cold wave, and then uneven shares.** Three that lost 29 to 43% of their time to other tenants gave about 30,000 receipts, where the typical one gave 49,000.
+  Clients that had left them stayed away, so validators then had from 10,300 to 21,900 clients. At a connected crest the uplinks ran at 80%, and their bursts lost 15% of the peers' packets.
