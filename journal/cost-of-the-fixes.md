@@ -174,3 +174,54 @@ We ran `20459948` and `81dae645` in turn, three times each, on one 32-core machi
 
 The median of the cores rose by a tenth. But the host was busy, and the load, which hardly changed, rose and fell with the validators: they took 4.00 to 4.03 times its cores before, and 4.15 to 4.16 times after.
 So we take the cost to be about 3%.
+
+## Signs of strain and the crowd's new rules, by thread
+
+A comparison of `428e5a6f` with `572f756d` under `quarry` had shown a tenth more cores: 5.64, 6.00 and 5.76 before, and 6.34, 6.72 and 6.19 after.
+To see where they went, we ran `428e5a6f` and the later `69e21a6d` in turn, three times each, on one 32-core machine. It waited about a second or less for its host in each run.
+
+```sh
+cargo build --release --locked -p tidemark
+target/release/tidemark bench --epochs 6 --rtt data/world-rtt.csv --json --workload quarry
+```
+
+Every run exited with 0, with no violation or failure. None set `load_too_late`, and none was left out.
+
+| | `428e5a6f` | `69e21a6d` | change of the median |
+|---|---|---|---|
+| the validators' cores | 5.55, 5.39, 5.38 | 5.47, 5.69, 5.72 | +6% |
+| the load's cores | 1.54, 1.49, 1.49 | 1.55, 1.60, 1.62 | +7% |
+| receipt p99, ms | 313, 313, 313 | 313, 313, 314 | none |
+| slowest receipt, ms | 503, 420, 535 | 523, 514, 453 | +11 ms |
+| worst lag, ms | 527, 519, 519 | 522, 523, 526 | +4 ms |
+| the whole command, s | 93, 81, 81 | 81, 93, 93 | |
+
+We also read each thread's counters in `/proc`, 24 s apart in the middle of each run. Times are in thousandths of a core, as user + system, and validators' threads are summed over all 25.
+
+| threads | `428e5a6f` | `69e21a6d` | change of the median sum |
+|---|---|---|---|
+| all of the validators' | 4,292 + 1,002, 4,268 + 1,030, 4,274 + 1,016 | 4,346 + 1,008, 4,423 + 1,064, 4,448 + 1,063 | +193, or 4% |
+| `driver` | 2,712 + 375, 2,721 + 380, 2,753 + 369 | 2,778 + 351, 2,800 + 385, 2,827 + 375 | +84, or 3% |
+| `api` | 387 + 165, 362 + 179, 355 + 182 | 403 + 178, 409 + 198, 394 + 200 | +53, or 10% |
+| the main thread | 1,019 + 432, 992 + 447, 967 + 455 | 984 + 442, 1,018 + 457, 1,031 + 467 | +36, or 3% |
+| `worker` | 55 + 0, 54 + 1, 49 + 0 | 49 + 0, 49 + 1, 51 + 1 | -5 |
+| the load's `sender` | 522 + 216, 557 + 179, 544 + 188 | 582 + 202, 615 + 194, 578 + 229 | +71, or 10% |
+
+| voluntary context switches a second | `428e5a6f` | `69e21a6d` |
+|---|---|---|
+| `driver` | 8,916, 8,949, 8,899 | 8,743, 8,632, 8,974 |
+| `api` | 4,671, 4,666, 4,681 | 5,929, 5,972, 5,926 |
+| the main thread | 10,989, 11,044, 11,039 | 10,610, 10,504, 11,115 |
+| the load's `sender` | 4,512, 4,454, 4,467 | 4,428, 4,436, 4,477 |
+
+### What the threads show
+
+The validators cost 4 to 6% more by the medians, and no one kind of thread explains it. The reports' ranges overlap, but those of the 24 s do not.
+The runs that lasted 93 s took more cores in both commits, and the newer commit had two of them. Between runs of the same length, it took 1 to 3% more. We did not look into why the lengths differ.
+
+- **`api` goes to sleep 27% more often,** in every run. The likely cause is `Strain::watch_threads`, which is new, and passes through a blocking thread every 100 ms.
+  That is 250 polls a second in the mesh, so five switches for each would explain it. We did not try it without. All that `api` gained is 1% of a validator's time, and the poll is how starved threads are noticed, so it stays.
+- **`driver` has the largest part,** all in user time, and wakes no more often. We did not find which work that is.
+- **The load's `sender` takes a tenth more,** and wakes no more often. It runs the real client, so clients may pay this too. We did not find the cause.
+
+We have no profile by function, because `perf record` ran out of file descriptors when it attached to all the processes. These runs say nothing of faults, waves or crowds.
