@@ -67,7 +67,7 @@ which any one server can pass on. These cases are left.
 | Retired keys forge their own era, for a reader who has heard of no handover. | That committee is still in office. | It has retired, and whoever knows that is delayed. |
 
 A log that shows a rescue which was called off looks like one that has just taken it, before any validator has heard. So a reader may not accept those batches. It says "cannot tell", and calls them
-`REPLACED` only once [a batch proves the rescue](bugs/rescues/log-hides-a-rescue.md).
+`REPLACED` only once [a batch proves the rescue](bugs/rescues/log-hides-a-rescue.md). That holds only for a reader who hears at most f of the rescue's signers. If more of them have gone on without it, the two runs differ.
 
 Retired keys can also pause a validator while the log is down. It sees what it would if a real rescue had undone its handover, and then [its receipts would be void](bugs/rescues/replaced-committee-ignores-the-old-one.md).
 
@@ -92,7 +92,7 @@ These are expected to fail.
 |---|---|
 | `crates/protocol/tests/eras/holding.rs` | a last batch that no signer held; a revocation with no copy |
 | `crates/protocol/tests/eras/unknowable.rs` | restored machines; a second rescue; a forged batch |
-| `crates/client/tests/hostile/unknowable.rs` | a liar; a log that hides a rescue, or shows one; a reader with one URL |
+| `crates/client/tests/hostile/unknowable.rs` | a liar who passes off a settled batch |
 | `contracts/test/posting.test.js` | a batch that was given up; retired shares |
 | `nor_does_it_together_with_an_old_data_folder` | a revived era |
 | `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` | an emptied log |

@@ -108,6 +108,11 @@ export class Eras {
     return next && next.firstEpoch <= header.epoch ? next.firstEpoch : undefined;
   }
 
+  /** These eras, less the one with this number and any later ones. */
+  before(number: number): Eras {
+    return new Eras(this.all.filter((era) => era.number < number));
+  }
+
   /** These eras, and those of as many of the untrusted handovers as may be believed. */
   told(handovers: readonly unknown[], teller: Teller): Eras {
     let eras: Eras = this;

@@ -4,7 +4,7 @@ import { Crowd, FRESH_MS, isRecent, patienceMs, type Rest } from "./crowd.js";
 import { Dates } from "./dates.js";
 import { type Era, type Eras, faults, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensure, ensureInput, explained, type Reason } from "./errors.js";
-import { field } from "./formats.js";
+import { field, parse, signedHeader } from "./formats.js";
 import { Exchange, getJson, Problem, SMALL_BYTES } from "./http.js";
 import { baseUrl, parseUrl } from "./input.js";
 import type { Network } from "./network.js";
@@ -96,6 +96,9 @@ export class Mesh {
   /** A new client knows only the founders, who may have retired long ago and lost their keys since. */
   #firstNews?: Promise<void>;
   #news?: { askedMs: number; heard: Promise<void> };
+  #questioning?: Promise<void>;
+  /** The era of a rescue that the log told of, and that was called off. The log must then prove it, as any server must. */
+  #calledOff = 0;
   #calls = 0;
   #turn = Promise.resolve();
 
@@ -217,7 +220,8 @@ export class Mesh {
     options: Read,
   ): Promise<V> {
     const [{ eras }, holdsBack] = [this.network, this.crowd.isMember && options.wait !== false];
-    const believe = async <W>(verify: () => W) => (holdsBack ? verify() : this.unlessReplaced(verify, () => epoch));
+    const believe = async <W>(verify: () => W) =>
+      holdsBack ? this.byEras(verify) : this.unlessReplaced(verify, () => epoch);
     const answer = await this.read(what, (url, signal) => ask(url, signal, believe), { ...options, isOutcome: true });
     if (!holdsBack) return answer;
     await this.#firstNews;
@@ -350,10 +354,58 @@ export class Mesh {
 
   /** A liar may keep quiet about a handover, or a rescue of last resort. So unless the value is fresh, this asks others. */
   async unlessReplaced<V>(verify: () => V, epochOf: (value: V) => number): Promise<V> {
-    const [eras, value] = [this.network.eras, verify()];
+    const [eras, value] = await this.byEras(() => [this.network.eras, verify()] as const);
     await this.#firstNews;
     if (this.#isOld(epochOf(value))) await this.hearNews();
-    return this.network.eras === eras ? value : verify();
+    return this.network.eras === eras ? value : this.byEras(verify);
+  }
+
+  /** Runs a check against the known eras. If it fails, and the last rescue is then refuted, it runs again. */
+  async byEras<V>(verify: () => V): Promise<V> {
+    const { eras } = this.network;
+    try {
+      return verify();
+    } catch (error) {
+      this.#questioning ??= this.#questionTheRescue().finally(() => {
+        this.#questioning = undefined;
+      });
+      await this.#questioning;
+      if (this.network.eras === eras) throw error;
+      return verify();
+    }
+  }
+
+  /**
+   * A lying log can show a rescue that was called off. A later batch proves a rescue. Its own signers refute it, if over f of
+   * them go on from a batch that it would replace, since an honest one signs no rescue that replaces a batch which it holds.
+   */
+  async #questionTheRescue(): Promise<void> {
+    const [{ eras }, era] = [this.network, this.era];
+    const last = this.network.handovers.at(-1);
+    if (!last || !("rescue" in last)) return;
+    const first = (last.rescue.last?.epoch ?? -1) + 1;
+    if (this.hasSeenFinal(first)) return;
+    const showsReplaced = async (url: string) => {
+      const reply = await getJson(url, LATEST_HEADER, AbortSignal.timeout(QUICK_LOOK_MS));
+      const latest = parse(signedHeader, field(reply, "batch"), "header");
+      if (eras.replacedFrom(latest.header) !== undefined) return true;
+      eras.checkFinal(latest);
+      if (this.network.eras === eras) this.noteFinal(latest.header.epoch);
+      return false;
+    };
+    const validators = era.council.validators.filter(({ key }) => last.signatures.some((it) => it.key === key));
+    const idle = this.validators({ ...era, council: { ...era.council, validators } });
+    // One honest signer usually has the proof, so ever more are asked at once.
+    let refuters = 0;
+    for (let width = 1; refuters <= faults(era); width *= 2) {
+      if (idle.length === 0 || this.hasSeenFinal(first)) return;
+      const answers = await Promise.all(idle.splice(0, width).map((url) => showsReplaced(url).catch(() => false)));
+      refuters += answers.filter(Boolean).length;
+    }
+    if (this.#anchor) await showsReplaced(this.#anchor).catch(() => false);
+    if (this.network.eras !== eras || this.hasSeenFinal(first)) return;
+    this.#calledOff = last.rescue.era;
+    this.network.callOff(last.rescue.era);
   }
 
   /** Asks the anchor log for handovers, or everyone if it does not answer, unless that was done lately. */
@@ -387,7 +439,8 @@ export class Mesh {
     try {
       for (let isNews = true; isNews;) {
         const handovers = await getJson(url, `handovers?after=${this.network.eras.newest.number}`, signal);
-        isNews = this.network.learn(handovers, url === this.#anchor ? "log" : {});
+        const isTrusted = url === this.#anchor && this.#calledOff <= this.network.eras.newest.number;
+        isNews = this.network.learn(handovers, isTrusted ? "log" : {});
         if (!isNews && field(field(handovers, "0"), "rescue")) {
           isNews = this.network.learn(handovers, { latest: field(await getJson(url, LATEST_HEADER, signal), "batch") });
         }

@@ -84,6 +84,11 @@ export class Network {
     return this.#eras !== before;
   }
 
+  /** Forgets the rescue that would have begun this era, since it was called off. */
+  callOff(era: number): void {
+    this.#eras = this.#eras.before(era);
+  }
+
   /** The epoch that is in progress at a time. Before the network's start, that is 0. */
   epochAt(time: Date = new Date()): number {
     return Math.max(0, Math.floor((+time - this.genesis.start_ms) / this.genesis.epoch_ms));

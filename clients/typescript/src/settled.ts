@@ -114,8 +114,10 @@ async function seek(mesh: Mesh, batch: SignedHeader, waitMs: number, options: Re
     mesh.areEnough(new Set(reasons.filter((it) => it.code === "pending").map((it) => it.url)));
   if (!isKnown()) await mesh.read(`that no rescue can replace epoch ${header.epoch}`, ask, { ...options, isHopeless });
   if (eras === mesh.network.eras && !isReplaced()) return;
-  mesh.network.verifyHeader(batch);
+  await mesh.byEras(() => mesh.network.verifyHeader(batch));
   await checkReal(mesh, header, options.signal);
+  // The rescue that seemed to replace it may have been called off.
+  if (!isKnown() || isReplaced()) await seek(mesh, batch, waitMs, options);
 }
 
 function remember({ proved }: Mesh, ...facts: string[]): void {

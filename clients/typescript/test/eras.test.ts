@@ -27,6 +27,27 @@ test("a rescue that was signed and never happened is not believed", async () => 
   expect(client.network.handovers).toEqual([]);
 });
 
+test("nor from the anchor log, once over f of its signers go on without it", async () => {
+  const abandoned = new History(genesis).agree(HASH).rescue();
+  const lie: Handler = (request, response) =>
+    telling(request.path.startsWith("handovers") ? abandoned : replaced)(request, response);
+  const misled = async (second: Handler) => {
+    const [log, ...servers] = await serveAll(lie, telling(replaced), second, down, down);
+    return { log, client: new Client({ genesis, validators: urls(servers), anchor: log.url }) };
+  };
+  await expect((await misled(down)).client.result(1, 1, { wait: false })).rejects.toThrow("replaced");
+  const voter = (await misled(telling(replaced))).client;
+  voter.network.learn(abandoned.network.handovers, "log");
+  await voter.submitter(SEED).submit(vote);
+
+  const { log, client } = await misled(telling(replaced));
+  expect(await client.result(1, 1)).toMatchObject({ hash: OTHER });
+  expect(client.network.handovers).toEqual([]);
+  log.handle = telling(rescued);
+  skipAhead(21_000);
+  expect(await client.result(1, 1)).toMatchObject({ hash: HASH });
+});
+
 test("a follower is told from which epoch a rescue replaced what it has read", async () => {
   const server = await serve((request, response) => {
     telling(replaced)(request, response);

@@ -9,18 +9,18 @@
 //! before it believes anything that is not [fresh](FRESH).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
-use tidemark_types::{Epoch, Genesis, Handover, Teller};
+use tidemark_types::{Epoch, Genesis, Handover, Rescue, Teller};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::crowd::Crowd;
 use crate::timers::{FRESH, QUICK_LOOK};
-use crate::{Server, room, unix_ms};
+use crate::{Error, Server, room, unix_ms};
 
 /// The genesis, with the eras that have been learned so far.
 pub(crate) struct KnownEras {
@@ -32,6 +32,10 @@ pub(crate) struct KnownEras {
     pub is_log_silent: AtomicBool,
     /// The same, until the validators have been asked in its place.
     pub is_unanswered: Mutex<bool>,
+    /// The era of a rescue that the log told of, and that was [called off](crate::called_off), or 0.
+    called_off: AtomicU64,
+    /// When a rescue's signers were last asked about it. It is locked during the asking.
+    pub questioned_at: Mutex<Option<Instant>>,
     /// The era that a header last showed to be in office, and the epoch for which it did.
     pub in_office: RwLock<Option<(u64, Epoch)>>,
     /// Whether no request for receipts has ended yet, so that the committee may be long gone.
@@ -56,6 +60,8 @@ impl KnownEras {
             asked_at: Arc::default(),
             is_log_silent: AtomicBool::new(false),
             is_unanswered: Mutex::default(),
+            called_off: AtomicU64::new(0),
+            questioned_at: Mutex::default(),
             in_office: RwLock::default(),
             is_untried: AtomicBool::new(true),
             final_before: watch::Sender::default(),
@@ -97,11 +103,34 @@ impl KnownEras {
         }
     }
 
+    /// Forgets a rescue that has not happened. The log must then prove it, as any other server must.
+    pub fn call_off(&self, rescue: &Rescue) {
+        self.called_off.store(rescue.era, Relaxed);
+        let mut known = self.genesis.write();
+        *known = Arc::new(known.before_era(rescue.era));
+        drop(known);
+        self.final_before.send_replace(Default::default());
+    }
+
+    /// Whether the log has told of a rescue that was called off, and none has taken its place.
+    pub fn has_log_lied(&self) -> bool {
+        self.called_off.load(Relaxed) > self.newest()
+    }
+
+    /// Follows the log's next handovers, and returns whether any was new.
+    async fn hear_log(&self) -> Result<bool, Error> {
+        if !self.has_log_lied() {
+            return Ok(self.believe(&self.log.handovers(self.newest()).await?, Teller::Log));
+        }
+        let (handovers, latest) = self.log.news_after(self.newest()).await?;
+        Ok(self.believe(&handovers, Teller::Other(latest.as_ref())))
+    }
+
     /// Learns all that the anchor log knows, and returns whether it answered in time.
     pub fn ask_log(&self) -> BoxFuture<'_, bool> {
         let learn = async {
-            while let Ok(handovers) = self.log.handovers(self.newest()).await {
-                if !self.believe(&handovers, Teller::Log) {
+            while let Ok(is_news) = self.hear_log().await {
+                if !is_news {
                     return true;
                 }
             }

@@ -95,11 +95,12 @@ impl Follower {
             let outcome = self.settled_delivery().await;
             let replaced = |last| self.client.eras().replaced_from(last);
             if let Some(first) = self.previous.as_ref().and_then(replaced) {
-                if self.client.is_rescued_by_hearsay().await {
+                if !self.client.is_rescued_by_hearsay().await {
+                    (self.next, self.previous) = (first.max(self.from), None);
+                    return Err(Error::Replaced(self.next));
+                } else if self.previous.as_ref().and_then(replaced).is_some() {
                     return Err(Error::MaybeReplaced);
                 }
-                (self.next, self.previous) = (first.max(self.from), None);
-                return Err(Error::Replaced(self.next));
             }
             if let Some(delivery) = outcome.map_err(|it| self.client.doubting_hearsay(it))? {
                 break delivery;

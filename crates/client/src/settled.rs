@@ -202,7 +202,12 @@ impl Client {
             asking.extend(idle.next().map(ask));
         }
         drop(asking);
-        self.verify_real(batch).await
+        self.verify_real(batch).await?;
+        match self.knows_settled(header) {
+            true => Ok(()),
+            // The rescue that seemed to replace it was called off.
+            false => Box::pin(self.until_settled(batch, source, hedge)).await,
+        }
     }
 
     /// The anchor log comes last, since it has its attestations from the validators.

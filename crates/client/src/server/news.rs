@@ -42,7 +42,10 @@ impl Server {
 
     /// This server's handovers after an era, with its latest header if that must prove the last.
     /// A reply that does not parse tells of nothing.
-    async fn news_after(&self, era: u64) -> Result<(Vec<Handover>, Option<SignedHeader>), Error> {
+    pub(crate) async fn news_after(
+        &self,
+        era: u64,
+    ) -> Result<(Vec<Handover>, Option<SignedHeader>), Error> {
         let route = format!("handovers?after={era}");
         let reply = self.send(self.get_request(&route)?).await?;
         if !reply.status().is_success() {

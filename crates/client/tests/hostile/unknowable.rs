@@ -6,10 +6,10 @@
 use std::sync::{Arc, OnceLock};
 
 use tidemark_client::Client;
-use tidemark_types::{Fate, ValidatorId};
+use tidemark_types::{Fate, Hash, ProjectId, SubmitterId, ValidatorId};
 
 use crate::eras::{Rescued, network, only_itself};
-use crate::mesh::{ANCHOR, Mesh, Reply};
+use crate::mesh::{ANCHOR, Mesh, NOW, Reply, submitter_key};
 use crate::reading::{CLAIM, ON_TIME, honest};
 use crate::settled::{LAST, stopped_at};
 
@@ -38,7 +38,6 @@ async fn the_log_cannot_hide_a_rescue() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a good batch was refused: MaybeReplaced")]
 async fn the_log_cannot_show_a_rescue_that_was_called_off() {
     let mesh = Mesh::start(network(), &[], |real, asked| {
         match asked.server == ANCHOR && asked.route.starts_with("handovers") {
@@ -50,6 +49,52 @@ async fn the_log_cannot_show_a_rescue_that_was_called_off() {
         .fate(&CLAIM)
         .await
         .expect("a good batch was refused");
+}
+
+/// The log tells of a rescue that was called off, until the flag says that it has happened.
+fn mesh_with_a_lying_log(dead: &[usize], has_happened: Arc<OnceLock<()>>) -> Mesh {
+    Mesh::start(network(), dead, move |real, asked| {
+        let is_news = asked.server == ANCHOR && asked.route.starts_with("handovers");
+        match asked.route.as_str() {
+            _ if is_news || has_happened.get().is_some() => Rescued::new(real).says(asked),
+            "submissions" => {
+                let receipts = real.receipts(&asked.submit.submissions, NOW);
+                Reply::answers(receipts.into_iter().map(Ok))
+            }
+            _ => honest(real, ON_TIME, asked),
+        }
+    })
+}
+
+#[tokio::test]
+async fn nor_keep_a_client_from_its_batches_and_receipts_until_a_rescue_does_happen() {
+    let has_happened = Arc::new(OnceLock::new());
+    let mesh = mesh_with_a_lying_log(&[3], has_happened.clone());
+    let misled = async || {
+        let client = mesh.client.independent().unwrap();
+        client.find_committee().await;
+        assert!(client.eras().last_restart().is_some());
+        client
+    };
+    misled().await.batch(CLAIM.epoch).await.unwrap().unwrap();
+    misled().await.follow(CLAIM.epoch).next().await.unwrap();
+
+    let client = misled().await;
+    let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO).unwrap()];
+    submitter.submit(&submissions).await.remove(0).unwrap();
+    client.find_committee().await;
+    assert!(client.eras().last_restart().is_none());
+
+    has_happened.set(()).unwrap();
+    assert_eq!(client.fate(&CLAIM).await.unwrap().fate, Fate::Late);
+}
+
+#[tokio::test]
+async fn but_the_word_of_f_signers_refutes_no_rescue() {
+    let mesh = mesh_with_a_lying_log(&[1, 2, 3], Arc::default());
+    assert_does_not_believe(&mesh.client, Fate::Backed).await;
+    assert!(mesh.client.eras().last_restart().is_some());
 }
 
 /// Every other server would tell of the rescue, but the reader never learns their URLs.
