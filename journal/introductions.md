@@ -21,6 +21,8 @@ signed by the committee before it.
 
 ## What a stranger can cost
 
+This was the first design. Since then [peers have sockets of their own](inlets.md), and [strangers' news waits in no line](bugs/bounds/newcomers-wait-behind-strangers.md).
+
 - **Memory.** An introduction stays in one of the 512 slots that unfinished handshakes already had, and holds 128 KiB of news
   at most: 64 MiB in all.
 - **Work.** Forty are checked in a second at most. A check ends at the first signature that fails.

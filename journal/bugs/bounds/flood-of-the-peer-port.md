@@ -1,11 +1,14 @@
-# A flood of the peer port drops peers' packets
+# A flood of the peer port dropped peers' packets
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
-**How it shows.** Packets that come faster than a validator reads them fill its socket's queue. The kernel then drops peers' packets too, and new links come up slowly or not at all.
+**How it showed.** Packets that came faster than a validator read them filled its socket's queue. The kernel then dropped peers' packets too, and new links came up slowly or not at all.
+On real processes, one stranger's script made a link lose 49% of its packets.
 
-**Cause.** Peers and strangers share one socket.
+**Cause.** Peers and strangers shared one socket.
 
-**What was tried.** Nothing in code. A connected socket for each link would protect those that are up, though not from forged addresses or a full uplink.
+**Fix.** [Each peer has a socket of its own](../../inlets.md) on the same port, which only its key can reach. The same flood now costs the link no packet.
 
-**Test.** `strangers_packets_leave_room_for_a_peers`, in `crates/node/src/peers/tests.rs`, is expected to fail.
+**Cost.** Four bytes in each packet, and a socket for each peer.
+
+**Tests.** `strangers_packets_leave_room_for_a_peers`, in `crates/node/src/peers/tests.rs`, those in `floods.rs` beside it, and `tests/known/flood-cuts-the-links.py`.

@@ -13,14 +13,14 @@ async function liarsLink() {
   const key = F.secretKey(fs.readFileSync(`${c.folder(0)}/validator.key`, "utf8").match(/[0-9a-f]{64}/)[0]);
   const memory = () => fs.readFileSync(`/proc/${c.running.get(1).pid}/status`, "utf8").match(/VmRSS:\s+(\d+)/)[1] >> 10;
   const [before, port] = [memory(), c.port(1) - 1];
-  const isRead = new RegExp(`: 0100007F:${port.toString(16)} \\S+ \\S+ \\w+:00000000`, "i");
+  const isUnread = new RegExp(`: 0100007F:${port.toString(16)} \\S+ \\S+ \\w+:(?!00000000)`, "i");
   const send = await call(port, key, `${format}/${c.net.eras[0].hash}`);
   let most = before;
   return {
     send,
     async untilRead() {
       do await sleep(1);
-      while (!isRead.test(fs.readFileSync("/proc/net/udp", "utf8")));
+      while (isUnread.test(fs.readFileSync("/proc/net/udp", "utf8")));
     },
     measure() {
       most = Math.max(most, memory());

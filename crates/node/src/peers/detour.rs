@@ -7,14 +7,14 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
-use quinn::Endpoint;
+use quinn::{Endpoint, Incoming};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use super::dial::Dialer;
 use super::leash::Leashed;
-use super::listen::listen_for;
+use super::listen::{FEW_SLOTS, listen};
 use super::quic::{self, Session};
 use super::remedy::pause_before_new_port;
 use super::trouble::Trouble;
@@ -90,15 +90,17 @@ impl Dialer {
         let _knock = timeout(KNOCKING, self.port.call_from(&endpoint, to, self.peer)).await??;
         let ((sessions, mut admitted), port, peer) =
             (mpsc::channel(1), self.port.clone(), self.peer);
-        let admit = move |call: Leashed, _| async move {
+        let admit = move |call: Leashed| async move {
             if port.other_side(&call) == Some(peer) {
                 let _only_the_first = sessions.try_send(Session::accept(call).await?);
             }
             Ok(())
         };
+        let is_peers =
+            |call: &Incoming| call.remote_address().ip().to_canonical() == to.ip().to_canonical();
         tokio::select! {
             Some(session) = admitted.recv() => Ok(session),
-            _ = timeout(HEAD_START + KNOCKING, listen_for(Some(to), endpoint, admit)) => {
+            _ = timeout(HEAD_START + KNOCKING, listen(endpoint, FEW_SLOTS, is_peers, admit)) => {
                 Err(io::Error::other("it did not call back"))
             }
         }

@@ -70,8 +70,7 @@ impl Runtime for HalfSpeed {
     }
 
     fn wrap_udp_socket(&self, socket: UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        let socket = TokioRuntime.wrap_udp_socket(socket)?;
-        Ok(Arc::new(SinglePackets::new(socket)))
+        SinglePackets::wrap(socket, None)
     }
 }
 

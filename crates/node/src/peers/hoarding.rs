@@ -11,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
 use super::half_speed::HalfSpeed;
-use super::listen::listen;
+use super::listen::{SLOTS, listen};
 use super::tests::{genesis, seatless, socket, stranger, until};
 use super::tls::{self, Tls};
 use super::{MOST_NEWS, quic};
@@ -87,10 +87,15 @@ async fn a_handshake_that_takes_too_many_packets_is_ended_and_not_admitted() {
     quic::answer_for(&endpoint, &tls, vec![protocol.clone()]);
     let was_admitted = Arc::new(AtomicBool::new(false));
     let note = was_admitted.clone();
-    tokio::spawn(listen(endpoint.clone(), move |_, _| async move {
-        note.store(true, Relaxed);
-        Ok(())
-    }));
+    tokio::spawn(listen(
+        endpoint.clone(),
+        SLOTS,
+        |_| true,
+        move |_| async move {
+            note.store(true, Relaxed);
+            Ok(())
+        },
+    ));
 
     // Only a call's first packet gets through, again and again.
     let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
@@ -127,7 +132,7 @@ async fn an_introduction_in_too_many_pieces_is_ended_but_the_longest_is_heard() 
     assert!(closed.is_ok(), "it was kept");
 
     let ((peer, ..), to) = (seatless(&stranger(), 1), address.to_string());
-    let sent = peer.introductions.send(&to, |_| vec![1; MOST_NEWS]).await;
+    let sent = peer.introduce(&to, |_| vec![1; MOST_NEWS]).await;
     sent.unwrap();
     assert_eq!(listener.hears(&vec![1; MOST_NEWS]).await, 0);
 }

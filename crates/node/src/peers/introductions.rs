@@ -4,10 +4,10 @@
 //! may know none of its committee. So its peers call it outside any era. It tells the caller the
 //! newest era that it knows, and the caller sends the news from there on.
 //!
-//! Anyone may call, since the news proves itself. So each introduction is small, and waits in one of
-//! the [`SLOTS`] for its turn to be checked. The callers' addresses take turns, so a flood from one
-//! address delays the others by only one turn. Callers whose keys we know take turns among themselves,
-//! so they do not wait behind strangers, however many addresses those have.
+//! Anyone may call, since the news proves itself. A caller whose key we do not know is heard only if
+//! its news proves an era that is new to us. That check costs little more than its handshake did, so
+//! strangers are never kept waiting, and cannot form a queue before a newcomer. Those who are heard
+//! take turns.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -15,20 +15,19 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quinn::{ClientConfig, Connection, Endpoint};
-use tidemark_types::{Genesis, PublicKey};
+use tidemark_types::{Genesis, News, PublicKey, Teller, decode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
+use super::inlets::Inlet;
 use super::leash::Leashed;
-use super::listen::{Line, SLOTS};
 use super::tls::Tls;
 use super::{quic, tls};
 use crate::timers::{HANDSHAKE, INTRODUCTION_GAP, RINGING};
 
 /// The most bytes of news in one introduction. Two of the largest handovers fit.
 pub const MOST_NEWS: usize = 128 << 10;
-// Even if every slot has a caller from another address, the last has its turn before it times out.
-const _: () = assert!(INTRODUCTION_GAP.as_millis() * (SLOTS as u128) < HANDSHAKE.as_millis());
 
 /// The process to which others introduce themselves. No method may block.
 pub trait Host: Send + Sync + 'static {
@@ -38,30 +37,42 @@ pub trait Host: Send + Sync + 'static {
     fn eras(&self) -> Arc<Genesis>;
     /// Takes in news from anyone, not yet decoded.
     fn hear(&self, news: &[u8]);
+
+    /// Whether some news has a handover that is new, and properly signed. That does not yet make a
+    /// rescue believed.
+    fn is_proved(&self, news: &[u8]) -> bool {
+        proves_an_era(&self.eras(), news)
+    }
 }
+
+pub(super) fn proves_an_era(known: &Genesis, news: &[u8]) -> bool {
+    let believe = |news: News| known.clone().believe(&news.handovers, Teller::Log);
+    decode(news).is_ok_and(|news| !believe(news).is_empty())
+}
+
+/// Introductions wait for this in the order in which they came.
+type Line = tokio::sync::Mutex<()>;
 
 pub struct Introductions {
     pub(super) protocol: Vec<u8>,
-    endpoint: Endpoint,
-    client: ClientConfig,
+    pub(super) client: ClientConfig,
     host: Box<dyn Host>,
     /// The addresses that we are calling.
     calling: Mutex<HashSet<String>>,
-    /// The line of addresses, which holds one introduction from each.
+    /// The line for the check of strangers' news.
     pub(super) line: Line,
-    /// A line for each caller that is a validator in some era that we know.
-    known: Mutex<HashMap<PublicKey, Arc<Line>>>,
-    /// The line of those validators, which holds one introduction from each.
+    /// A line for each caller that is a validator in some era that we know, and one for the rest.
+    known: Mutex<HashMap<Option<PublicKey>, Arc<Line>>>,
+    /// The line that holds one introduction from each of those.
     known_line: Line,
 }
 
 impl Introductions {
-    pub(super) fn new(endpoint: Endpoint, genesis: &Genesis, tls: &Tls, host: impl Host) -> Self {
+    pub(super) fn new(genesis: &Genesis, tls: &Tls, host: impl Host) -> Self {
         let protocol = tls::introductions_in(genesis);
         Self {
             client: quic::client(tls, protocol.clone()),
             protocol,
-            endpoint,
             host: Box::new(host),
             calling: Mutex::default(),
             line: Line::default(),
@@ -70,21 +81,43 @@ impl Introductions {
         }
     }
 
-    /// Calls the process at a `host:port` once, unless such a call is under way, and sends it the
+    /// Calls an inlet's peer at a `host:port` once, unless such a call is under way, and sends it the
     /// news after its newest era. The news is public, so it does not matter whose key answers.
-    pub async fn send(&self, to: &str, news_after: impl FnOnce(u64) -> Vec<u8>) -> io::Result<()> {
+    pub async fn send_by(
+        &self,
+        inlet: &Inlet,
+        to: &str,
+        news_after: impl FnOnce(u64) -> Vec<u8>,
+    ) -> io::Result<()> {
+        self.send_with(
+            (&inlet.endpoint, &inlet.badged(&self.client)),
+            to,
+            news_after,
+        )
+        .await
+    }
+
+    pub(super) async fn send_with(
+        &self,
+        from: (&Endpoint, &ClientConfig),
+        to: &str,
+        news_after: impl FnOnce(u64) -> Vec<u8>,
+    ) -> io::Result<()> {
         if !self.calling.lock().insert(to.to_owned()) {
             return Ok(());
         }
-        let outcome = self.call(to, news_after).await;
+        let outcome = Self::call(from, to, news_after).await;
         self.calling.lock().remove(to);
         outcome
     }
 
-    async fn call(&self, to: &str, news_after: impl FnOnce(u64) -> Vec<u8>) -> io::Result<()> {
-        let address = quic::find(&self.endpoint, to, rand::random::<u8>().into()).await?;
-        let connection =
-            timeout(RINGING, quic::call(&self.endpoint, &self.client, address)).await??;
+    async fn call(
+        (endpoint, client): (&Endpoint, &ClientConfig),
+        to: &str,
+        news_after: impl FnOnce(u64) -> Vec<u8>,
+    ) -> io::Result<()> {
+        let address = quic::find(endpoint, to, rand::random::<u8>().into()).await?;
+        let connection = timeout(RINGING, quic::call(endpoint, client, address)).await??;
         let introduction = async {
             let (mut writer, mut reader) = connection.open_bi().await?;
             // QUIC announces a stream only with its first byte.
@@ -103,33 +136,36 @@ impl Introductions {
         quic::protocol_of(call).as_ref() == Some(&self.protocol)
     }
 
-    /// Reads a caller's news, and passes it on in its turn. `line` is that of the caller's address.
-    pub(super) async fn receive(&self, connection: Leashed, line: &Line) -> io::Result<()> {
+    /// Reads a caller's news, and passes it on in its turn.
+    pub(super) async fn receive(&self, connection: Leashed) -> io::Result<()> {
         let (mut writer, mut reader) = connection.accept_bi().await?;
         reader.read_u8().await?;
         writer.write_u64_le(self.host.newest_era()).await?;
         let mut news = Vec::new();
         reader.take(MOST_NEWS as u64).read_to_end(&mut news).await?;
-        let known = tls::key_of(&connection).and_then(|key| self.line_of(key));
+        let known = tls::key_of(&connection).filter(|key| self.knows(key));
         connection.close(0u8.into(), b"");
         drop((writer, connection));
 
-        let (own, shared) = match &known {
-            Some(own) => (&**own, &self.known_line),
-            None => (line, &self.line),
-        };
-        let _turn = (own.lock().await, shared.lock().await);
+        if known.is_none() {
+            // One check at a time, so that the links have the thread between any two.
+            let _turn = self.line.lock().await;
+            yield_now().await;
+            if !self.host.is_proved(&news) {
+                return Err(io::Error::other("its news proves no era"));
+            }
+        }
+        let own = self.known.lock().entry(known).or_default().clone();
+        let _turn = (own.lock().await, self.known_line.lock().await);
         // The pause comes first, so that a caller cannot skip it by being evicted.
         sleep(INTRODUCTION_GAP).await;
         self.host.hear(&news);
         Ok(())
     }
 
-    /// The line of a validator's key. A stranger's has none.
-    fn line_of(&self, key: PublicKey) -> Option<Arc<Line>> {
+    fn knows(&self, key: &PublicKey) -> bool {
         let genesis = self.host.eras();
         let mut eras = genesis.eras().iter();
-        eras.any(|era| era.membership.validator_with(&key).is_some())
-            .then(|| self.known.lock().entry(key).or_default().clone())
+        eras.any(|era| era.membership.validator_with(key).is_some())
     }
 }

@@ -51,7 +51,7 @@ impl PeerLinks {
         genesis: &Genesis,
         me: ValidatorId,
         addresses: &BTreeMap<ValidatorId, Vec<String>>,
-        port: &Arc<Port>,
+        ports: &BTreeMap<ValidatorId, Arc<Port>>,
         crew: &Crew,
         deliver: &Deliver,
         metrics: &Metrics,
@@ -70,7 +70,7 @@ impl PeerLinks {
             let peer_name = &genesis.council().validators[peer.index()].name;
             let report = Arc::new(Report::new(metrics, peer_name));
             let dialer = Dialer {
-                port: port.clone(),
+                port: ports[&peer].clone(),
                 addresses: addresses.iter().map(Into::into).collect(),
                 answered_at: 0.into(),
                 peer,

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Cursor, IoSliceMut};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,15 +18,17 @@ use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use quinn::udp::{BATCH_SIZE, RecvMeta, Transmit};
-use quinn::{AsyncUdpSocket, UdpPoller};
+use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
 use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, ProtectedHeader};
+
+use super::inlets::Badge;
 
 /// The largest packet that is tried on a path. Most paths take only 1,452 bytes, but those within a
 /// cloud or between data centres often take jumbo frames. The library hands the kernel ten packets at
 /// once, and loses them all if together they pass 64 KiB. See journal/packets.md.
 pub(super) const LARGEST_PACKET: u16 = 6500;
 const _: () = assert!(10 * LARGEST_PACKET as u32 <= 65_507);
-/// The length of our connection IDs.
+/// The length of our connection IDs, unless they have a badge.
 pub(super) const ID_BYTES: usize = 8;
 /// The most that the kernel gives in one read.
 const READ_BYTES: usize = 64 << 10;
@@ -35,7 +37,7 @@ const PACKETS_A_DATAGRAM: usize = 4;
 /// The library does not count a header's token either. Those that it issues are under 100 bytes.
 const LONGEST_TOKEN: usize = 128;
 /// A packet whose first byte lacks this bit has no length, and takes the rest of its datagram.
-const LONG_HEADER: u8 = 0x80;
+pub(super) const LONG_HEADER: u8 = 0x80;
 
 /// One connection's use of *runs* of packets, which the kernel or the network card cuts apart. The
 /// library's own switch is fixed when a call is answered, before we know who has made it.
@@ -56,6 +58,8 @@ tokio::task_local! {
 pub struct SinglePackets {
     socket: Arc<dyn AsyncUdpSocket>,
     received: Mutex<Received>,
+    /// That of its peer, if it is an inlet.
+    badge: Option<Badge>,
 }
 
 #[derive(Debug)]
@@ -66,12 +70,17 @@ struct Received {
 }
 
 impl SinglePackets {
-    pub fn new(socket: Arc<dyn AsyncUdpSocket>) -> Self {
+    pub fn wrap(socket: UdpSocket, badge: Option<Badge>) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        let socket = TokioRuntime.wrap_udp_socket(socket)?;
         let received = Mutex::new(Received {
             bytes: vec![0; BATCH_SIZE * READ_BYTES],
             packets: VecDeque::new(),
         });
-        Self { socket, received }
+        Ok(Arc::new(Self {
+            socket,
+            received,
+            badge,
+        }))
     }
 }
 
@@ -161,8 +170,16 @@ impl AsyncUdpSocket for SinglePackets {
             let count = transmit.contents.len().div_ceil(size) as u64;
             _ = RUNS.try_with(|runs| runs.packets.fetch_add(count, Relaxed));
         }
+        // The only short packet that no connection sends is a stateless reset. It has random bytes in
+        // place of a connection ID, and needs the badge to reach the peer's inlet.
+        let is_reset = transmit.contents[0] & LONG_HEADER == 0 && RUNS.try_with(|_| ()).is_err();
+        let reset = self.badge.filter(|_| is_reset).and_then(|Badge(badge)| {
+            let (first, rest) = transmit.contents.split_at(1);
+            Some([first, &badge, rest.get(badge.len()..)?].concat())
+        });
         self.socket.try_send(&Transmit {
             ecn: None,
+            contents: reset.as_deref().unwrap_or(transmit.contents),
             ..*transmit
         })
     }

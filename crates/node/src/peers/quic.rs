@@ -22,8 +22,10 @@ use tokio_util::io::InspectReader;
 use super::congestion;
 use super::crew::Crew;
 use super::half_speed::{HalfSpeed, to_quic};
+use super::inlets::{Badge, Inlet};
 use super::leash::{Leashed, leashed};
-use super::packets::{ID_BYTES, LARGEST_PACKET};
+use super::listen::{FEW_SLOTS, SLOTS};
+use super::packets::{ID_BYTES, LARGEST_PACKET, SinglePackets};
 use super::screen::{Particulars, Screening};
 use super::tls::{self, Tls};
 use crate::timers::{ACK_AFTER, CONNECTION_IDLE, FIRST_ROUND_TRIP};
@@ -36,21 +38,21 @@ const FIRST_WINDOW: u32 = 32 << 10;
 /// The size that we request for the socket's buffers. Many kernels grant only a twentieth of it,
 /// which also works.
 const SOCKET_BUFFER: usize = 4 << 20;
-/// How many incoming calls may wait for [`listen`](super::listen) to look at them. `WAITING_BYTES`
-/// is how much each may buffer.
-const WAITING_CALLS: usize = 1024;
+/// How much a call may buffer until [`listen`](super::listen) looks at it.
 const WAITING_BYTES: u64 = 16 << 10;
 /// A QUIC acknowledgement waits for an outgoing packet to carry it, until this many packets have
 /// come or `ACK_AFTER` has passed. An acknowledgement that is sent alone wakes both machines.
 const ACK_AFTER_PACKETS: u32 = 16;
 
 /// A validator's UDP port, with the settings for its calls in one era.
+#[derive(Clone)]
 pub struct Port {
     pub(super) endpoint: Endpoint,
     genesis: Genesis,
     tls: Tls,
     client: ClientConfig,
     pub(super) format_asker: ClientConfig,
+    pub(super) place_asker: ClientConfig,
 }
 
 /// A connection on which both sides have proved their keys, and which the caller has chosen to use.
@@ -67,47 +69,69 @@ type Stream = (SendStream, Box<dyn AsyncRead + Send + Sync + Unpin>);
 /// Starts to serve `socket` on the current runtime. It answers no call until [`answer_for`] is
 /// called.
 pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
-    endpoint_with(socket, None, EndpointConfig::default())
+    endpoint_with(socket, None, EndpointConfig::default(), None)
 }
 
 /// The same for a validator, with a crew that helps with its connections.
-///
-/// QUIC answers a packet of an unknown connection with a *stateless reset*, which counts only if it is made
-/// with the same secret as that connection was. Ours outlasts a restart, so peers need not wait for silence.
 pub(super) fn endpoint_of(key: &SecretKey, socket: UdpSocket, crew: Crew) -> io::Result<Endpoint> {
-    let secret = Hash::tagged("tidemark/stateless-reset", &key.seed());
-    let resets = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
-    endpoint_with(socket, Some(crew), EndpointConfig::new(Arc::new(resets)))
+    endpoint_with(socket, Some(crew), with_lasting_resets(key), None)
+}
+
+/// The same for one of its [inlets](super::inlets).
+pub(super) fn inlet(
+    key: &SecretKey,
+    socket: UdpSocket,
+    crew: Crew,
+    badge: Badge,
+) -> io::Result<Endpoint> {
+    endpoint_with(socket, Some(crew), with_lasting_resets(key), Some(badge))
 }
 
 /// The same for a [detour](super::detour).
 pub(super) fn spare_endpoint(socket: UdpSocket, crew: Crew) -> io::Result<Endpoint> {
-    endpoint_with(socket, Some(crew), EndpointConfig::default())
+    endpoint_with(socket, Some(crew), EndpointConfig::default(), None)
+}
+
+/// QUIC answers a packet of an unknown connection with a *stateless reset*, which counts only if it is made
+/// with the same secret as that connection was. Ours outlasts a restart, so peers need not wait for silence.
+fn with_lasting_resets(key: &SecretKey) -> EndpointConfig {
+    let secret = Hash::tagged("tidemark/stateless-reset", &key.seed());
+    EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret.0)))
 }
 
 fn endpoint_with(
     socket: UdpSocket,
     crew: Option<Crew>,
     mut config: EndpointConfig,
+    badge: Option<Badge>,
 ) -> io::Result<Endpoint> {
     let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
     let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
     // The library's default connection IDs have only 24 random bits. Among a flood of callers, a
     // new call could be given the ID of an open connection, and would then never be heard.
-    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(ID_BYTES)));
+    config.cid_generator(move || match badge {
+        Some(badge) => Box::new(badge),
+        None => Box::new(RandomConnectionIdGenerator::new(ID_BYTES)),
+    });
     config
         .max_udp_payload_size(LARGEST_PACKET)
         .expect("QUIC allows it");
-    Endpoint::new(config, None, socket, Arc::new(HalfSpeed::new(crew)))
+    let socket = SinglePackets::wrap(socket, badge)?;
+    Endpoint::new_with_abstract_socket(config, None, socket, Arc::new(HalfSpeed::new(crew)))
 }
 
 /// Has an endpoint answer the calls for these protocols, and no others.
 pub(super) fn answer_for(endpoint: &Endpoint, tls: &Tls, protocols: Vec<Vec<u8>>) {
+    answer_up_to(SLOTS, endpoint, tls, protocols);
+}
+
+/// The same, for a listener that has only this many slots.
+pub(super) fn answer_up_to(slots: usize, endpoint: &Endpoint, tls: &Tls, protocols: Vec<Vec<u8>>) {
     let crypto = QuicServerConfig::try_from(tls.server(protocols)).expect("it is TLS 1.3");
     let mut server = ServerConfig::with_crypto(Arc::new(Screening(Arc::new(crypto))));
     server.transport_config(transport(2)).migration(false);
     server
-        .max_incoming(WAITING_CALLS)
+        .max_incoming(2 * slots)
         .incoming_buffer_size(WAITING_BYTES);
     endpoint.set_server_config(Some(server));
 }
@@ -203,6 +227,18 @@ impl Port {
             tls: tls.clone(),
             client: client(tls, tls::links_in(genesis)),
             format_asker: client(tls, tls::WHICH_FORMAT.into()),
+            place_asker: client(tls, tls::whereabouts_in(genesis)),
+        }
+    }
+
+    /// The same port, for calls to the peer whose inlet this is.
+    pub(super) fn through(&self, inlet: &Inlet) -> Self {
+        Self {
+            endpoint: inlet.endpoint.clone(),
+            client: inlet.badged(&self.client),
+            format_asker: inlet.badged(&self.format_asker),
+            place_asker: inlet.badged(&self.place_asker),
+            ..self.clone()
         }
     }
 
@@ -214,7 +250,7 @@ impl Port {
 
     /// Has another endpoint answer the calls for this era's links.
     pub(super) fn answer_at(&self, endpoint: &Endpoint) {
-        answer_for(endpoint, &self.tls, vec![self.protocol()]);
+        answer_up_to(FEW_SLOTS, endpoint, &self.tls, vec![self.protocol()]);
     }
 
     pub(super) async fn call_from(

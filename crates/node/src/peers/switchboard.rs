@@ -7,26 +7,29 @@ use std::io;
 use std::net::UdpSocket;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
-use quinn::{Connection, Endpoint};
+use parking_lot::{Mutex, RwLock};
+use quinn::{Connection, Endpoint, Incoming};
 use tidemark_types::{Genesis, PublicKey, SecretKey, ValidatorId};
 use tokio::task::JoinSet;
 
 use super::arrival::Deliver;
 use super::crew::Crew;
+use super::inlets::{Inlet, Inlets};
 use super::introductions::{Host, Introductions};
 use super::leash::Leashed;
 use super::link::{Caller, Callers};
 use super::links::PeerLinks;
-use super::listen::{Line, listen};
+use super::listen::{FEW_SLOTS, SLOTS, listen};
 use super::quic::{Port, Session};
 use super::tls::{Tls, WHICH_FORMAT};
-use super::{formats, quic, whereabouts};
+use super::{formats, quic, tls, whereabouts};
 use crate::metrics::Metrics;
 
 pub struct Switchboard {
     pub introductions: Introductions,
+    /// That of the socket which all callers without a badge share.
     pub(super) endpoint: Endpoint,
+    pub(super) inlets: Mutex<Inlets>,
     pub crew: Crew,
     key: PublicKey,
     tls: Tls,
@@ -37,7 +40,8 @@ pub struct Switchboard {
 
 /// One era's links. Dropping this ends them.
 struct EraLinks {
-    port: Arc<Port>,
+    port: Port,
+    whereabouts: Vec<u8>,
     callers: Callers,
     peers: Arc<PeerLinks>,
     _tasks: JoinSet<()>,
@@ -52,10 +56,11 @@ impl Switchboard {
         host: impl Host,
     ) -> io::Result<Arc<Self>> {
         let (crew, tls) = (Crew::start()?, Tls::new(key));
-        let endpoint = quic::endpoint_of(key, socket, crew.clone())?;
+        let inlets = Inlets::new(key, socket, crew.clone())?;
         let switchboard = Arc::new(Self {
-            introductions: Introductions::new(endpoint.clone(), genesis, &tls, host),
-            endpoint,
+            introductions: Introductions::new(genesis, &tls, host),
+            endpoint: inlets.shared.clone(),
+            inlets: inlets.into(),
             crew,
             key: key.public(),
             tls,
@@ -64,14 +69,36 @@ impl Switchboard {
         });
         switchboard.keep_only(&[]);
         let this = switchboard.clone();
-        let take = |call, line: Arc<Line>| async move { admit(call, &line, &this).await };
-        tokio::spawn(listen(switchboard.endpoint.clone(), take));
+        // A call that came just before its inlet was opened would keep its link on the shared socket.
+        let has_no_inlet = move |call: &Incoming| !this.inlets.lock().takes(&call.orig_dst_cid());
+        let this = switchboard.clone();
+        let take = |call| admit(call, this);
+        tokio::spawn(listen(
+            switchboard.endpoint.clone(),
+            SLOTS,
+            has_no_inlet,
+            take,
+        ));
         Ok(switchboard)
+    }
+
+    /// The inlet of the validator with this key.
+    pub fn inlet(self: &Arc<Self>, peer: &PublicKey) -> Inlet {
+        let (eras, this) = (self.eras.read(), self.clone());
+        self.inlets.lock().of(peer, |endpoint| {
+            quic::answer_up_to(FEW_SLOTS, endpoint, &self.tls, self.protocols(&eras));
+            tokio::spawn(listen(
+                endpoint.clone(),
+                FEW_SLOTS,
+                |_| true,
+                |call| admit(call, this),
+            ));
+        })
     }
 
     /// Starts the links to the committee of the era that `genesis` dereferences to.
     pub fn connect(
-        &self,
+        self: &Arc<Self>,
         genesis: &Genesis,
         addresses: &BTreeMap<ValidatorId, Vec<String>>,
         deliver: &Deliver,
@@ -80,9 +107,13 @@ impl Switchboard {
         let me = genesis
             .validator_with(&self.key)
             .expect("we have a seat in this era");
-        let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.tls));
+        let port = Port::on(self.endpoint.clone(), genesis, &self.tls);
+        let ports = BTreeMap::from_iter(addresses.keys().map(|peer| {
+            let inlet = self.inlet(&genesis.council().validators[peer.index()].key);
+            (*peer, Arc::new(port.through(&inlet)))
+        }));
         let (peers, callers, mut tasks) =
-            PeerLinks::start(genesis, me, addresses, &port, &self.crew, deliver, metrics);
+            PeerLinks::start(genesis, me, addresses, &ports, &self.crew, deliver, metrics);
         let peers = Arc::new(peers);
         let sought = BTreeMap::from_iter(callers.iter().filter_map(|(peer, caller)| {
             let name = &genesis.council().validators[peer.index()].name;
@@ -94,16 +125,11 @@ impl Switchboard {
             }
         }));
         if !sought.is_empty() {
-            let asker = quic::client(&self.tls, whereabouts::protocol(&port));
-            tasks.spawn(whereabouts::seek(
-                port.clone(),
-                asker,
-                peers.clone(),
-                sought,
-            ));
+            tasks.spawn(whereabouts::seek(ports, peers.clone(), sought));
         }
         let lines = EraLinks {
             port,
+            whereabouts: tls::whereabouts_in(genesis),
             callers,
             peers: peers.clone(),
             _tasks: tasks,
@@ -126,7 +152,7 @@ impl Switchboard {
     fn tells_whereabouts(&self, call: &Connection) -> bool {
         let (eras, protocol) = (self.eras.read(), quic::protocol_of(call));
         let is_asked = |it: &&EraLinks| {
-            protocol == Some(whereabouts::protocol(&it.port)) && it.port.other_side(call).is_some()
+            protocol.as_ref() == Some(&it.whereabouts) && it.port.other_side(call).is_some()
         };
         eras.values()
             .find(is_asked)
@@ -144,20 +170,25 @@ impl Switchboard {
     fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, EraLinks>)) {
         let mut eras = self.eras.write();
         change(&mut eras);
-        let links = eras
-            .values()
-            .flat_map(|it| [it.port.protocol(), whereabouts::protocol(&it.port)]);
-        let protocols = links.chain([self.introductions.protocol.clone(), WHICH_FORMAT.into()]);
-        quic::answer_for(&self.endpoint, &self.tls, protocols.collect());
+        let protocols = self.protocols(&eras);
+        for inlet in &self.inlets.lock().opened {
+            quic::answer_up_to(FEW_SLOTS, &inlet.endpoint, &self.tls, protocols.clone());
+        }
+        quic::answer_for(&self.endpoint, &self.tls, protocols);
+    }
+
+    fn protocols(&self, eras: &BTreeMap<u64, EraLinks>) -> Vec<Vec<u8>> {
+        let links = (eras.values()).flat_map(|it| [it.port.protocol(), it.whereabouts.clone()]);
+        Vec::from_iter(links.chain([self.introductions.protocol.clone(), WHICH_FORMAT.into()]))
     }
 }
 
-async fn admit(connection: Leashed, line: &Line, switchboard: &Switchboard) -> io::Result<()> {
+async fn admit(connection: Leashed, switchboard: Arc<Switchboard>) -> io::Result<()> {
     if formats::answer(&connection) || switchboard.tells_whereabouts(&connection) {
         return Ok(());
     }
     if switchboard.introductions.is_meant_by(&connection) {
-        return switchboard.introductions.receive(connection, line).await;
+        return switchboard.introductions.receive(connection).await;
     }
     let link = switchboard.link_for(&connection);
     let link = match link.ok_or(io::Error::other("no link waits for a call from its key"))? {

@@ -29,6 +29,11 @@ pub fn links_in(genesis: &Genesis) -> Vec<u8> {
     format!("{PEER_FORMAT}/{}", genesis.editions().committee.hash).into()
 }
 
+/// The protocol in which the validators of that era ask each other where the rest are.
+pub fn whereabouts_in(genesis: &Genesis) -> Vec<u8> {
+    [&links_in(genesis)[..], b"/where"].concat()
+}
+
 /// The protocol of a network's introductions.
 pub fn introductions_in(genesis: &Genesis) -> Vec<u8> {
     format!("{PEER_FORMAT}/news/{}", genesis.hash()).into()

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use quinn::{ClientConfig, Connection, ConnectionError};
+use quinn::{Connection, ConnectionError};
 use rand::seq::SliceRandom;
 use tidemark_types::ValidatorId;
 use tokio::time::{sleep, timeout};
@@ -21,11 +21,6 @@ use crate::timers::{HANDSHAKE, HEAD_START, KNOCKING};
 /// This many tips fit in a packet.
 const MOST_TIPS: usize = 16;
 
-/// The protocol of the question, in a port's era.
-pub fn protocol(port: &Port) -> Vec<u8> {
-    [&port.protocol()[..], b"/where"].concat()
-}
-
 /// Tells a validator where our links lead.
 pub fn answer(call: &Connection, peers: &PeerLinks) {
     let mut tips = Vec::from_iter(peers.places());
@@ -36,8 +31,7 @@ pub fn answer(call: &Connection, peers: &PeerLinks) {
 
 /// Asks each linked peer in turn, ever more rarely, for as long as any of the `sought` has no link.
 pub async fn seek(
-    port: Arc<Port>,
-    asker: ClientConfig,
+    ports: BTreeMap<ValidatorId, Arc<Port>>,
     peers: Arc<PeerLinks>,
     sought: BTreeMap<ValidatorId, Knocks>,
 ) {
@@ -46,12 +40,12 @@ pub async fn seek(
         sleep(pause).await;
         let places = peers.places();
         let is_missing = |peer: &ValidatorId| !places.contains_key(peer);
-        let witness = places.values().nth(turn % places.len().max(1));
-        let Some(&witness) = witness.filter(|_| sought.keys().any(is_missing)) else {
+        let witness = places.iter().nth(turn % places.len().max(1));
+        let Some((asked, &witness)) = witness.filter(|_| sought.keys().any(is_missing)) else {
             pause = HEAD_START;
             continue;
         };
-        let tips = timeout(KNOCKING, ask(&port, &asker, witness)).await;
+        let tips = timeout(KNOCKING, ask(&ports[asked], witness)).await;
         for (peer, place) in tips.into_iter().flatten().flatten() {
             let is_harmless = is_private(witness.ip()) || !is_private(place.ip());
             if let Some(knocks) = sought
@@ -65,12 +59,10 @@ pub async fn seek(
     }
 }
 
-async fn ask(
-    port: &Port,
-    asker: &ClientConfig,
-    witness: SocketAddr,
-) -> Option<Vec<(ValidatorId, SocketAddr)>> {
-    let call = quic::call(&port.endpoint, asker, witness).await.ok()?;
+async fn ask(port: &Port, witness: SocketAddr) -> Option<Vec<(ValidatorId, SocketAddr)>> {
+    let call = quic::call(&port.endpoint, &port.place_asker, witness)
+        .await
+        .ok()?;
     let ConnectionError::ApplicationClosed(answer) = call.closed().await else {
         return None;
     };
