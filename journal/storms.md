@@ -100,7 +100,7 @@ The three changes were not measured apart. These callers do not wait for outcome
 
 A submitter's connection now counts as unused after 30 s without a new vote, where it was 60. So squatting takes twice as many genuine votes.
 
-The anchor log has the same rules, so a crowd's calls and idle connections go before a reader's open stream. We did not send it a storm. Its validators have no standing of their own there, and on the port for TLS they queue like anyone else.
+The anchor log has the same rules, so a crowd's calls and idle connections go before a reader's open stream. Its validators [later got passes](bugs/bounds/storm-shuts-the-anchor-log.md).
 
 ## The packets of a handshake
 

@@ -6,18 +6,21 @@
 //!
 //! A newcomer is worth less than a submitter, or a storm of calls would evict the submitters, who would
 //! join the storm. But a few places are kept for newcomers, or submitters could lock them out.
+//!
+//! A validator that has shown its pass counts as an address of its own, and goes last unless it uses far too much.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
-use std::net::IpAddr;
 
+use crate::clients::Owner;
 use crate::slots::Worth;
 
 /// An address that uses less than this fraction of what is shared out may be one honest machine with
 /// a few connections.
 const MODEST: usize = 128;
 /// An address may have this many times more places for voters, since many honest ones may share it.
-const VOTERS_ALLOWANCE: usize = 8;
+/// A validator may have this many times more places and bytes.
+const ALLOWANCE: usize = 8;
 /// The fractions of a server's places that are kept for the newest of each kind of newcomer.
 const KEPT_PLACES: [(Worth, usize); 2] = [(Worth::Calling, 64), (Worth::Unproved, 16)];
 const FEWEST_KEPT_PLACES: usize = 64;
@@ -32,7 +35,7 @@ pub(crate) enum Shortage {
 pub(crate) struct Candidate {
     /// A newer connection has a greater one.
     pub id: u64,
-    pub address: IpAddr,
+    pub owner: Owner,
     pub is_dismissed: bool,
     pub worth: Worth,
     /// Whether it is a voter's, or has one of the places that are kept for newcomers.
@@ -52,9 +55,14 @@ pub(crate) fn choose(
     mut wanted: usize,
     shortage: Shortage,
     places: usize,
-) -> (Vec<u64>, HashSet<IpAddr>, bool) {
+) -> (Vec<u64>, HashSet<Owner>, bool) {
     // Closing one that uses none would free nothing. Thousands may be queued for a handshake.
     candidates.retain(|it| it.frees > 0);
+    for it in &mut candidates {
+        if let Owner::Validator(_) = it.owner {
+            (it.worth, it.is_favoured) = (Worth::Validator, true);
+        }
+    }
     for (worth, fraction) in KEPT_PLACES {
         let mut newcomers = Vec::from_iter(candidates.iter_mut().filter(|it| it.worth == worth));
         newcomers.sort_unstable_by_key(|it| Reverse(it.id));
@@ -72,21 +80,27 @@ pub(crate) fn choose(
     // A connection's level is what its address would use if only it and its betters were left. Modest
     // levels rank equally. Otherwise an attacker with many addresses could keep each just below an honest
     // client's, and so have every honest client evicted first.
-    let (all, usual_weight) = match shortage {
-        Shortage::Places => (places, VOTERS_ALLOWANCE),
-        Shortage::Bytes(budget) => (budget, 1),
+    let all = match shortage {
+        Shortage::Places => places,
+        Shortage::Bytes(budget) => budget,
     };
-    let (modest, mut levels) = (all / MODEST * usual_weight, HashMap::<IpAddr, usize>::new());
+    let (modest, mut levels) = (all / MODEST * ALLOWANCE, HashMap::<Owner, usize>::new());
     let rank = |(place, it): (usize, &Candidate)| {
-        let level = levels.entry(it.address).or_default();
-        *level += it.frees * if it.is_favoured { 1 } else { usual_weight };
+        let level = levels.entry(it.owner).or_default();
+        let has_allowance = match shortage {
+            Shortage::Places => it.is_favoured,
+            Shortage::Bytes(_) => it.worth == Worth::Validator,
+        };
+        *level += it.frees * if has_allowance { 1 } else { ALLOWANCE };
         (it.is_dismissed, modest.max(*level), place)
     };
     let mut ranks = Vec::from_iter(candidates.iter().enumerate().map(rank));
     ranks.sort_unstable();
 
-    let large = levels.iter().filter(|(_, level)| **level >= wanted);
-    let mut crowding: HashSet<_> = large.map(|(&address, _)| address).collect();
+    let large = levels
+        .iter()
+        .filter(|(_, level)| **level >= wanted * ALLOWANCE);
+    let mut crowding: HashSet<_> = large.map(|(&owner, _)| owner).collect();
     let (mut victims, mut harms_the_modest) = (Vec::new(), false);
     while wanted > 0
         && let Some((is_dismissed, level, place)) = ranks.pop()
@@ -95,7 +109,7 @@ pub(crate) fn choose(
         let is_needed = !is_dismissed && !matches!(victim.worth, Worth::Unused | Worth::Idle);
         harms_the_modest |= is_needed && level == modest;
         wanted = wanted.saturating_sub(victim.frees);
-        crowding.insert(victim.address);
+        crowding.insert(victim.owner);
         victims.push(victim.id);
     }
     (victims, crowding, harms_the_modest)

@@ -7,10 +7,12 @@
 //! Addresses that have several requests waiting also pass through a shared queue before the last
 //! one. So a reader that asks for one thing at a time waits for one turn of all those addresses
 //! together, and not for one turn of each.
+//!
+//! Strangers all pass through one more. So a validator that has shown its pass waits for one turn of theirs,
+//! however many addresses they have.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use futures_util::future::select_ok;
@@ -19,7 +21,7 @@ use tidemark_types::BusyReason;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::clients::OpenConnection;
+use crate::clients::{OpenConnection, Owner};
 use crate::timers::LINE_PATIENCE;
 use crate::{Account, RETRY_MS, Result};
 
@@ -27,16 +29,18 @@ use crate::{Account, RETRY_MS, Result};
 pub struct Line {
     width: u32,
     connections: Arc<Queues<u64>>,
-    addresses: Arc<Queues<IpAddr>>,
+    addresses: Arc<Queues<Owner>>,
     busy_addresses: Arc<Semaphore>,
+    strangers: Arc<Semaphore>,
     everyone: Arc<Semaphore>,
 }
 
 /// A permit to do some work. Dropping it lets the next request in the queue go ahead.
 pub struct Turn {
     _everyone: OwnedSemaphorePermit,
+    _strangers: Option<OwnedSemaphorePermit>,
     _busy_addresses: Option<OwnedSemaphorePermit>,
-    address: QueuePlace<IpAddr>,
+    address: QueuePlace<Owner>,
     connection: QueuePlace<u64>,
 }
 
@@ -50,13 +54,15 @@ impl Turn {
 impl Line {
     /// A queue that lets `width` units of work run at once.
     pub fn new(width: u32) -> Self {
-        let [busy_addresses, everyone] = [(); 2].map(|()| Arc::new(Semaphore::new(width as usize)));
+        let [busy_addresses, strangers, everyone] =
+            [(); 3].map(|()| Arc::new(Semaphore::new(width as usize)));
         let (connections, addresses) = Default::default();
         Self {
             width,
             connections,
             addresses,
             busy_addresses,
+            strangers,
             everyone,
         }
     }
@@ -82,15 +88,19 @@ impl Line {
     pub(crate) async fn turn(&self, client: &OpenConnection, work: u32) -> Turn {
         let work = work.clamp(1, self.width);
         let connection = self.connections.wait(client.id, self.width, work).await;
-        let address = self.addresses.wait(client.address, self.width, work).await;
-        let _busy_addresses = if connection.company == 1 && address.company == 1 {
-            None
-        } else {
-            Some(acquire(&self.busy_addresses, work).await)
-        };
+        let owner = client.owner();
+        let address = self.addresses.wait(owner, self.width, work).await;
+        let (mut _busy_addresses, mut _strangers) = (None, None);
+        if let Owner::Address(_) = owner {
+            if connection.company > 1 || address.company > 1 {
+                _busy_addresses = Some(acquire(&self.busy_addresses, work).await);
+            }
+            _strangers = Some(acquire(&self.strangers, work).await);
+        }
         let _everyone = acquire(&self.everyone, work).await;
         Turn {
             _everyone,
+            _strangers,
             _busy_addresses,
             address,
             connection,
@@ -211,6 +221,23 @@ mod tests {
         // The first request of each address found its queue empty, so the address did not count as
         // busy yet.
         assert!(turns_behind_after(20, one_of_ten).await <= 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_number_of_addresses_cost_a_validator_one_turn() {
+        let (line, mut flood) = (Arc::new(Line::new(1)), JoinSet::new());
+        for host in 0..1000_u32 {
+            let (line, account) = (line.clone(), Account::stranger(host.to_be_bytes().into()));
+            flood.spawn(async move {
+                let _turn = line.wait(&account, 1).await;
+                sleep(WORK).await;
+            });
+        }
+        sleep(WORK).await;
+        let (validator, start) = (Account::stranger([0, 0, 0, 9].into()), Instant::now());
+        let key = tidemark_types::SecretKey::from_seed([0; 32]).public();
+        validator.client.validator.set(Some(key)).unwrap();
+        assert!(line.wait(&validator, 1).await.is_ok() && start.elapsed() <= WORK);
     }
 
     fn unique() -> u16 {

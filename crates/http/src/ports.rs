@@ -1,5 +1,6 @@
 //! The ports on which a server accepts connections: one for plain HTTP, and perhaps one for TLS.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::task::{Context, Poll, ready};
@@ -16,7 +17,10 @@ use tracing::{error, info, warn};
 
 use crate::{Certificate, TlsSettings};
 
-/// Listens with a backlog that is deep enough for every client to connect at once, as they do after
+/// How many calls the kernel holds for a plain port, which is all that Linux allows by default.
+const PLAIN_CALLERS: u32 = 4096;
+
+/// Listens with a backlog that is deep enough for many clients to connect at once, as they do after
 /// a restart. A port for TLS shortens it.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     listen_on(address, false)
@@ -37,7 +41,7 @@ fn listen_on(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
     socket.set_reuseport(is_shared)?;
     take_both_families(&SockRef::from(&socket), address);
     socket.bind(address)?;
-    socket.listen(16_384)
+    socket.listen(PLAIN_CALLERS)
 }
 
 /// Opens a UDP port.
@@ -98,6 +102,9 @@ struct Port {
     /// The time since which there has always been a connection waiting to be accepted, and how many
     /// have been accepted since.
     queued_since: Option<(Instant, u32)>,
+    /// When the latest of those were accepted. It goes back only as far as the kernel's queue is long, so
+    /// whoever is next has called since the earliest of these times.
+    accepted_at: VecDeque<Instant>,
 }
 
 /// A connection that has just been accepted.
@@ -108,6 +115,8 @@ pub(crate) struct Newcomer {
     /// How early it may have arrived. In an overload, connections wait for seconds to be accepted,
     /// and their requests with them.
     pub queued_at: Instant,
+    /// Since when callers have been waiting, with no pause. One whose call was dropped may have waited so long.
+    pub crowded_since: Instant,
     /// Whether the kernel's short queue for TLS may have been full since then, and so have dropped calls.
     pub has_displaced: bool,
 }
@@ -196,18 +205,26 @@ impl Port {
             listener,
             tls,
             queued_since: None,
+            accepted_at: VecDeque::new(),
         }
     }
 
     fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Newcomer>> {
-        let (queued_at, ahead) = (self.queued_since.take()).unwrap_or_else(|| (Instant::now(), 0));
+        let now = Instant::now();
+        let (crowded_since, ahead) = self.queued_since.take().unwrap_or((now, 0));
         let accepted = ready!(self.listener.poll_accept(context));
-        self.queued_since = Some((queued_at, ahead.saturating_add(1)));
+        self.queued_since = Some((crowded_since, ahead.saturating_add(1)));
+        // Linux holds one more than it is asked to.
+        let held = 1 + (self.tls.as_ref()).map_or(PLAIN_CALLERS, |_| KERNEL_CALLERS);
+        self.accepted_at.push_front(now);
+        self.accepted_at.truncate(1 + ahead.min(held) as usize);
+        let queued_at = *self.accepted_at.back().expect("one was just added");
         Poll::Ready(accepted.map(|(socket, from)| Newcomer {
             socket,
             from,
             tls: self.tls.as_ref().map(|newest| newest.borrow().clone()),
             queued_at,
+            crowded_since,
             has_displaced: self.tls.is_some() && ahead >= KERNEL_CALLERS,
         }))
     }
@@ -284,6 +301,26 @@ mod tests {
         for ahead in 0..=KERNEL_CALLERS {
             let newcomer = ports.accept(|_| true).await.unwrap();
             assert_eq!(newcomer.has_displaced, ahead == KERNEL_CALLERS);
+        }
+    }
+
+    #[tokio::test]
+    async fn in_a_lasting_storm_a_caller_is_dated_by_the_queues_length_and_not_by_the_storms() {
+        let mut ports = Ports::from(listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let address = ports.addresses().unwrap()[0];
+        let call = || std::net::TcpStream::connect(address).unwrap();
+        let (mut _waiting, mut halfway) = (call(), None);
+        for number in 0..=2 * PLAIN_CALLERS + 1 {
+            _waiting = call();
+            if number == PLAIN_CALLERS {
+                halfway = Some(Instant::now());
+            }
+            let newcomer = ports.accept(|_| true).await.unwrap();
+            SockRef::from(&newcomer.socket)
+                .set_linger(Some(Duration::ZERO))
+                .unwrap();
+            let is_of_second_half = halfway.is_some_and(|it| newcomer.queued_at >= it);
+            assert_eq!(is_of_second_half, number > 2 * PLAIN_CALLERS);
         }
     }
 

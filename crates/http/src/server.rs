@@ -99,21 +99,21 @@ pub async fn serve(
             // counted here. The one that is accepted beyond the room evicts some.
             accepted = ports.accept(has_room), if connections.len() <= room => match accepted {
                 Ok(newcomer) => {
-                    let wait = newcomer.queued_at.elapsed();
+                    let wait = newcomer.crowded_since.elapsed();
                     strain.note_wait(Sign::Accept, wait);
                     if newcomer.has_displaced {
                         strain.note(Sign::Accept);
                     }
                     if wait > limits.accept_timeout {
                         strain.note(Sign::Stale);
-                        // This is the cheapest refusal. Without it the queue outgrows every client's patience,
-                        // and the server reads only those who are about to leave. The one for TLS is too short.
-                        if newcomer.tls.is_none() {
-                            (server.count_busy)(BusyReason::StaleRequest);
-                            drop(newcomer);
-                            consume_budget().await;
-                            continue;
-                        }
+                    }
+                    // This is the cheapest refusal. Without it the queue outgrows every client's patience,
+                    // and the server reads only those who are about to leave. The one for TLS is too short.
+                    if newcomer.tls.is_none() && newcomer.queued_at.elapsed() > limits.accept_timeout {
+                        (server.count_busy)(BusyReason::StaleRequest);
+                        drop(newcomer);
+                        consume_budget().await;
+                        continue;
                     }
                     let seat = clients.admit(newcomer.from.ip());
                     connections.spawn(server.clone().converse(newcomer, seat));
@@ -274,6 +274,7 @@ impl ConnectionServer {
     ) {
         let account = Account::new(client.clone());
         let service = service_fn(|mut request: Request<_>| {
+            self.site.check_pass(request.headers(), client);
             request
                 .extensions_mut()
                 .insert(account.for_request(backlog.begin_request()));

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request};
-use axum::http::HeaderValue;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
-use tidemark_types::api::ERA_HEADER;
-use tidemark_types::{Hash, PublicKey, SecretKey};
+use tidemark_types::api::{ERA_HEADER, PASS_HEADER};
+use tidemark_types::{Approval, Domain, Genesis, Hash, PublicKey, SecretKey};
 use tokio::sync::watch;
 use tower_service::Service;
 
@@ -40,6 +40,8 @@ pub struct Site {
     pub(crate) bare: Router,
     /// Gives the number of the newest era that is known.
     pub(crate) era: Option<Arc<dyn Fn() -> u64 + Send + Sync>>,
+    /// Gives the eras, if the newest one's validators may show their passes here.
+    pub(crate) passes: Option<Arc<dyn Fn() -> Arc<Genesis> + Send + Sync>>,
     pub(crate) uplink: Option<Arc<Uplink>>,
     /// The key that it proves to the clients which ask for that.
     pub(crate) proof: watch::Receiver<Option<KeyProof>>,
@@ -56,6 +58,7 @@ impl From<Router> for Site {
             bare: router.clone(),
             router,
             era: None,
+            passes: None,
             uplink: None,
             proof: watch::channel(None).1,
             vouching: None,
@@ -78,6 +81,27 @@ impl Site {
     pub fn naming_the_era_by(self, newest: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
         let era = Some(Arc::new(newest) as _);
         Self { era, ..self }
+    }
+
+    /// Ranks the connections of the newest era's validators above strangers', once they have shown their passes.
+    #[must_use]
+    pub fn taking_passes(self, eras: impl Fn() -> Arc<Genesis> + Send + Sync + 'static) -> Self {
+        let passes = Some(Arc::new(eras) as _);
+        Self { passes, ..self }
+    }
+
+    /// Notes whose a connection is, if this request has a validator's pass. It gets one check of a signature.
+    pub(crate) fn check_pass(&self, headers: &HeaderMap, client: &OpenConnection) {
+        if let Some(eras) = &self.passes
+            && client.validator.get().is_none()
+            && let Some(pass) = headers.get(PASS_HEADER)
+            && let Ok(Approval { key, signature }) = serde_json::from_slice(pass.as_bytes())
+            && let eras = eras()
+            && eras.newest().membership.validator_with(&key).is_some()
+        {
+            let is_genuine = key.verify(&eras, Domain::Pass, &(), &signature);
+            _ = client.validator.set(is_genuine.then_some(key));
+        }
     }
 
     /// Holds replies back, and slows handshakes, while this uplink has no room for them.

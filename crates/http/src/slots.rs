@@ -62,6 +62,8 @@ pub(crate) enum Worth {
     Idle,
     /// It awaits a reply, or is a submitter's that has just had one.
     Busy,
+    /// It is a validator's, at the anchor log.
+    Validator,
 }
 
 impl Slot {

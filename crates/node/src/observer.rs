@@ -76,7 +76,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
     let network = &runtimes.network;
     network.spawn(survey(handle.clone(), log.clone(), founders));
     if config.refill_anchor_log {
-        network.spawn(anchoring::fill(&addresses.anchor, &handle)?);
+        network.spawn(anchoring::fill(&log, &handle));
     }
     let process = Process {
         runtimes,

@@ -22,7 +22,7 @@ pub fn for_start(config: &Config) -> Result<Checked> {
     let directory = config.directory.as_deref().map(Directory::load);
     let (identity, directory) = (Identity::read(config)?, directory.transpose()?);
     Stamps::new(config, &identity).refuse_a_sealed_folder()?;
-    let log = Server::at(&config.anchor)?;
+    let log = Server::as_validator(&config.anchor, &identity.key, &identity.genesis)?;
     config.tls.as_ref().map(TlsSettings::read).transpose()?;
     disk::check_keep_epochs(config.keep_epochs)?;
     let genesis = Handovers::peek(&config.data_dir, &identity.genesis)

@@ -9,7 +9,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderValue, USER_AGENT};
 use hyper::{Method, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tidemark_types::RefusalCode;
-use tidemark_types::api::{BINARY, ERA_HEADER, Problem};
+use tidemark_types::api::{BINARY, ERA_HEADER, PASS_HEADER, Problem};
 use tokio::time::timeout_at;
 
 use super::pace::Pace;
@@ -202,6 +202,9 @@ impl Server {
         request.headers_mut().insert(USER_AGENT, agent);
         if let Some(header) = &self.0.authorization {
             request.headers_mut().insert(AUTHORIZATION, header.clone());
+        }
+        if let Some(pass) = &self.0.pass {
+            request.headers_mut().insert(PASS_HEADER, pass.clone());
         }
         if self.is_in_a_crowd() {
             request.extensions_mut().insert(InCrowd);

@@ -27,7 +27,10 @@ use hyper::Uri;
 use hyper::header::HeaderValue;
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{RequestCode, Url};
-use tidemark_types::{Invalid, PublicKey, Receipt, Refusal, RefusalCode, Registry, Submission};
+use tidemark_types::{
+    Approval, Domain, Genesis, Invalid, PublicKey, Receipt, Refusal, RefusalCode, Registry,
+    SecretKey, Submission,
+};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -51,6 +54,8 @@ struct ServerInner {
     /// The same without its password, which goes only in `authorization`.
     url: String,
     authorization: Option<HeaderValue>,
+    /// The pass of the validator that we call as, if any.
+    pass: Option<HeaderValue>,
     submissions: Uri,
     lines: lines::Lines,
     unfinished: unfinished::Unfinished,
@@ -82,6 +87,24 @@ impl Server {
         let mut server = Self::at(url)?;
         Arc::get_mut(&mut server.0).expect("it is new").unconfirmed = true;
         Ok(server)
+    }
+
+    /// The anchor log, to which the validator with this key shows its pass.
+    pub fn as_validator(url: &Url, key: &SecretKey, genesis: &Genesis) -> Result<Self, Error> {
+        let (key, signature) = (key.public(), key.sign(genesis, Domain::Pass, &()));
+        let pass = serde_json::to_vec(&Approval { key, signature }).expect("it is plain data");
+        Ok(Self::at(url)?.showing(pass.try_into().ok()))
+    }
+
+    /// A server without a client, over another connection.
+    pub fn apart(&self) -> Self {
+        let server = Self::at(&self.0.given).expect("it has been parsed before");
+        server.showing(self.0.pass.clone())
+    }
+
+    fn showing(mut self, pass: Option<HeaderValue>) -> Self {
+        Arc::get_mut(&mut self.0).expect("it is new").pass = pass;
+        self
     }
 
     /// Stands in for a validator whose URL is unusable. It never answers.
@@ -119,6 +142,7 @@ impl Server {
             given,
             url,
             authorization,
+            pass: None,
             submissions,
             // A server without a client renews its connection after any failure instead.
             lines: lines::Lines::new(connections, known.is_some()),

@@ -103,7 +103,7 @@ impl Server {
         let body = encode(&offers);
         // A slow sender can make a list shorter, but not a batch.
         let mebibytes = if offers.len() == 1 {
-            body.len() >> 20
+            body.len().div_ceil(1 << 20)
         } else {
             0
         };

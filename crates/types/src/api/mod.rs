@@ -72,6 +72,8 @@ pub const BINARY: &str = "application/x-borsh";
 
 /// The header in which a server names the newest era that it knows, if that is not era 0.
 pub const ERA_HEADER: &str = "tidemark-era";
+/// The header in which a validator shows the anchor log its pass, so that it goes ahead of strangers there.
+pub const PASS_HEADER: &str = "tidemark-pass";
 
 /// What a TLS client lists among its protocols (ALPN), to ask the validator with this key to prove it in
 /// place of a certificate. Its gateways may show a [`Voucher`], and any other server ignores it.
