@@ -63,10 +63,13 @@ impl Account {
     }
 
     /// Notes whose votes it has been given receipts for.
-    pub fn note_receipts<'a>(&self, receipts: impl Iterator<Item = &'a Receipt>) {
+    pub fn note_receipts<'a>(&self, receipts: impl Iterator<Item = &'a Receipt> + Clone) {
         let mut submitters = receipts.map(|it| it.claim().submitter).peekable();
         if submitters.peek().is_some() {
             self.strain().gateways.lock().deserted_since = None;
+            if let Some(lobby) = self.client.lobby.get() {
+                lobby.add(submitters.clone());
+            }
             self.client.sharers.add(submitters);
         }
     }

@@ -1,4 +1,4 @@
-//! Gives callers their turns at a TLS handshake, by the rule of [`Callers`].
+//! Gives callers their turns at a TLS handshake, by the rule of [`Callers`]. They come here from the [lobbies](crate::lobbies).
 
 use std::sync::Arc;
 use std::task::Context;

@@ -105,6 +105,8 @@ struct Port {
     /// When the latest of those were accepted. It goes back only as far as the kernel's queue is long, so
     /// whoever is next has called since the earliest of these times.
     accepted_at: VecDeque<Instant>,
+    /// Whether callers have had to wait for room meanwhile. Otherwise they were accepted as fast as they came.
+    was_left_alone: bool,
 }
 
 /// A connection that has just been accepted.
@@ -187,9 +189,10 @@ impl Ports {
         unconstrained(std::future::poll_fn(|context| {
             for _ in 0..self.0.len() {
                 self.0.rotate_left(1);
-                if (self.0[0].tls.is_none() || room_for_a_handshake(context))
-                    && let accepted @ Poll::Ready(_) = self.0[0].poll_accept(context)
-                {
+                let port = &mut self.0[0];
+                if port.tls.is_some() && !room_for_a_handshake(context) {
+                    port.was_left_alone = true;
+                } else if let accepted @ Poll::Ready(_) = port.poll_accept(context) {
                     return accepted;
                 }
             }
@@ -206,13 +209,16 @@ impl Port {
             tls,
             queued_since: None,
             accepted_at: VecDeque::new(),
+            was_left_alone: false,
         }
     }
 
     fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Newcomer>> {
         let now = Instant::now();
         let (crowded_since, ahead) = self.queued_since.take().unwrap_or((now, 0));
+        let was_left_alone = std::mem::take(&mut self.was_left_alone);
         let accepted = ready!(self.listener.poll_accept(context));
+        self.was_left_alone = was_left_alone;
         self.queued_since = Some((crowded_since, ahead.saturating_add(1)));
         // Linux holds one more than it is asked to.
         let held = 1 + (self.tls.as_ref()).map_or(PLAIN_CALLERS, |_| KERNEL_CALLERS);
@@ -225,7 +231,7 @@ impl Port {
             tls: self.tls.as_ref().map(|newest| newest.borrow().clone()),
             queued_at,
             crowded_since,
-            has_displaced: self.tls.is_some() && ahead >= KERNEL_CALLERS,
+            has_displaced: was_left_alone && ahead >= KERNEL_CALLERS,
         }))
     }
 }

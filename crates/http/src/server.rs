@@ -31,6 +31,7 @@ use crate::exchange::Exchange;
 use crate::frames::CountedFrames;
 use crate::handshakes::Handshakes;
 use crate::limits::{MAX_STREAMS, ServerLimits};
+use crate::lobbies::Lobbies;
 use crate::ports::{Newcomer, Ports};
 use crate::slots::{Slot, TLS_BYTES};
 use crate::timers::PARTING;
@@ -69,6 +70,7 @@ pub async fn serve(
     let clients = ConnectionTable::noting(strain.clone(), room, limits.held_bytes);
     let server = Arc::new(ConnectionServer {
         handshakes: Handshakes::noting(strain.clone()),
+        lobbies: Lobbies::default(),
         site,
         withholder: Router::new().fallback(withhold).into(),
         limits,
@@ -173,6 +175,7 @@ struct ConnectionServer {
     limits: ServerLimits,
     turns: Turns,
     handshakes: Handshakes,
+    lobbies: Lobbies,
     count_busy: Box<dyn Fn(BusyReason) + Send + Sync>,
 }
 
@@ -235,13 +238,22 @@ impl ConnectionServer {
             }
             !is_stale
         };
+        let lobby = client.lobby.get_or_init(|| self.lobbies.of(client.address));
+        let mut queued_at = None;
+        let turn = async {
+            let (_place, since) = lobby.pass(newcomer.queued_at).await;
+            self.handshakes.wait(*queued_at.insert(since)).await;
+        };
         tokio::select! {
             biased;
             () = until_hung_up(&newcomer.socket) => return None,
-            _ = timeout_at(stale_at, self.handshakes.wait(newcomer.queued_at)) => {}
+            _ = timeout_at(stale_at, turn) => {}
         }
         if !is_fresh() {
-            client.table().strain.note(Sign::Stale);
+            // The caller's own silence is no sign, and nor is its wait in the lobby.
+            if queued_at.is_some_and(|it| it.elapsed() >= self.limits.accept_timeout) {
+                client.table().strain.note(Sign::Stale);
+            }
             return None;
         }
         client.update_slot(Slot::begin_handshake);

@@ -17,7 +17,8 @@ use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, SupportedProtocolVersion};
 use rustls::{DigitallySignedStruct, SignatureScheme};
 use tempfile::TempDir;
-use tidemark_http::{Ports, ServerLimits, TlsSettings, serve};
+use tidemark_admission::Sign;
+use tidemark_http::{Ports, ServerLimits, Strain, TlsSettings, serve};
 use tidemark_types::api::key_protocol;
 use tidemark_types::{PublicKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -382,4 +383,33 @@ async fn no_client_is_made_to_begin_again_for_a_slower_key_exchange() {
         let kind = connecting.await.unwrap().get_ref().1.handshake_kind();
         assert_eq!(kind, Some(rustls::HandshakeKind::Full));
     }
+}
+
+/// A server that notes its strain.
+fn start_noting(site: &Site) -> (SocketAddr, Arc<Strain>) {
+    let (ports, strain) = (site.open().unwrap(), Arc::<Strain>::default());
+    let address = ports.addresses().unwrap()[1];
+    let served = tidemark_http::Site::from(Router::new()).noting(strain.clone());
+    let never = std::future::pending();
+    tokio::spawn(serve(ports, served, patient(), drop, never));
+    (address, strain)
+}
+
+/// The signs of strain, but for the one that a busy machine gives by itself.
+fn signs_of(strain: &Strain) -> Vec<Sign> {
+    let signs = strain.last().into_iter().flatten().map(|(_, it)| it);
+    signs.filter(|it| *it != Sign::Threads).collect()
+}
+
+#[tokio::test]
+async fn a_caller_that_is_silent_until_it_is_stale_is_no_sign_of_strain() {
+    let site = Site::new();
+    let (address, strain) = start_noting(&site);
+    let old = TcpStream::connect(address).await.unwrap();
+    site.connect(address, &TLS13, "h2").await;
+    tokio::time::pause();
+    tokio::time::advance(2 * patient().accept_timeout).await;
+    tokio::time::resume();
+    assert!(site.shake_hands(old, &TLS13, "h2").await.is_err());
+    assert_eq!(signs_of(&strain), []);
 }
