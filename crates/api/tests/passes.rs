@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::routing::{get, post};
+use axum::routing::post;
 use axum::{Extension, Router};
 use parking_lot::Mutex;
 use tidemark_client::Server;
@@ -50,7 +50,7 @@ async fn outlasts_a_storm(key: &SecretKey, genesis: &Genesis) -> bool {
         counted.add_permits(1);
         std::future::pending::<()>().await;
     };
-    let router = (Router::new().route("/v1/note", post(note))).route("/", get(wait));
+    let router = (Router::new().route("/v1/note", post(note))).route("/v1/submission", post(wait));
     let site = Site::from(router).taking_passes(|| network(0));
     let limits = ServerLimits {
         connections: 16,
@@ -66,7 +66,10 @@ async fn outlasts_a_storm(key: &SecretKey, genesis: &Genesis) -> bool {
     let mut strangers = Vec::new();
     for _ in 0..100 {
         let mut socket = TcpStream::connect(address).await.unwrap();
-        socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        socket
+            .write_all(b"POST /v1/submission HTTP/1.1\r\n\r\n")
+            .await
+            .unwrap();
         waiting.acquire().await.unwrap().forget();
         strangers.push(socket);
     }

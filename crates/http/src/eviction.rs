@@ -37,6 +37,7 @@ pub(crate) struct Candidate {
     pub id: u64,
     pub owner: Owner,
     pub is_dismissed: bool,
+    pub only_reads: bool,
     pub worth: Worth,
     /// Whether it is a voter's, or has one of the places that are kept for newcomers.
     pub is_favoured: bool,
@@ -48,7 +49,7 @@ pub(crate) struct Candidate {
 
 /// Returns the connections to close so that `wanted` units are freed, and the addresses that are
 /// crowding the server: those that lose one, and any other that by itself uses at least `wanted`.
-/// Last comes whether even a modest address loses a connection that it needs now.
+/// Last comes whether even a modest address loses a connection that it may need for a vote now.
 /// The server has so many `places` in all.
 pub(crate) fn choose(
     mut candidates: Vec<Candidate>,
@@ -61,6 +62,8 @@ pub(crate) fn choose(
     for it in &mut candidates {
         if let Owner::Validator(_) = it.owner {
             (it.worth, it.is_favoured) = (Worth::Validator, true);
+        } else if it.worth == Worth::Reading && matches!(shortage, Shortage::Bytes(_)) {
+            it.worth = Worth::Busy;
         }
     }
     for (worth, fraction) in KEPT_PLACES {
@@ -103,10 +106,10 @@ pub(crate) fn choose(
     let mut crowding: HashSet<_> = large.map(|(&owner, _)| owner).collect();
     let (mut victims, mut harms_the_modest) = (Vec::new(), false);
     while wanted > 0
-        && let Some((is_dismissed, level, place)) = ranks.pop()
+        && let Some((_, level, place)) = ranks.pop()
     {
         let victim = &candidates[place];
-        let is_needed = !is_dismissed && !matches!(victim.worth, Worth::Unused | Worth::Idle);
+        let is_needed = !victim.only_reads && !matches!(victim.worth, Worth::Unused | Worth::Idle);
         harms_the_modest |= is_needed && level == modest;
         wanted = wanted.saturating_sub(victim.frees);
         crowding.insert(victim.owner);

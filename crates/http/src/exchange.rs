@@ -46,13 +46,20 @@ pub(crate) struct Exchange {
     client: Arc<OpenConnection>,
     /// The charge for the request's head. While the response is sent, only the fixed overhead remains.
     charge: Charge,
+    is_submission: bool,
 }
 
 impl Exchange {
     /// Charges for a request as soon as its headers are read, since many requests may be read
     /// before the first one's task runs.
     pub fn open(client: Arc<OpenConnection>, request: &mut Request<Incoming>) -> Self {
-        client.update_slot(Slot::request_began);
+        let is_submission =
+            request.method() == Method::POST && request.uri().path().starts_with("/v1/submission");
+        client.update_slot(|slot| {
+            slot.request_began();
+            slot.has_submitted |= is_submission;
+            slot.has_read |= !is_submission;
+        });
         // The target is copied, since it would keep alive the whole frames that it came in.
         let target = request.uri().to_string();
         *request.uri_mut() = target.parse().unwrap_or_default();
@@ -66,6 +73,7 @@ impl Exchange {
         Self {
             charge: client.charge(OVERHEAD_BYTES + head),
             client,
+            is_submission,
         }
     }
 
@@ -80,7 +88,7 @@ impl Exchange {
         let is_open_to_pages = conventions::cover(&request);
         let is_post = request.method() == Method::POST;
         let is_http1 = request.version() == Version::HTTP_11;
-        let is_submission = is_post && request.uri().path().starts_with("/v1/submission");
+        let is_submission = self.is_submission;
         // The future is boxed, so that its memory is freed before the handler runs, which may take
         // long.
         let reading = Box::pin(self.read(*request, limits, backlog));

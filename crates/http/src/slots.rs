@@ -42,6 +42,10 @@ pub(crate) struct Slot {
     most_requests: usize,
     /// Whether its last request was for a stream, and there was no place for that.
     pub found_no_place: bool,
+    /// Whether any of its requests was a submission, whatever became of that.
+    pub has_submitted: bool,
+    /// Whether any was something else.
+    pub has_read: bool,
     /// When it was accepted, or its handshake began.
     pub opened: Instant,
     progress: Option<Instant>,
@@ -58,6 +62,8 @@ pub(crate) enum Worth {
     Calling,
     /// It is in its handshake, or has only just ended that or a request, and has brought no vote.
     Unproved,
+    /// It awaits a reply and has sent no submission, as with a follower. That counts only when places are short.
+    Reading,
     /// It is a submitter's, which can connect again before its next vote.
     Idle,
     /// It awaits a reply, or is a submitter's that has just had one.
@@ -77,6 +83,8 @@ impl Slot {
             cut_off_requests: 0,
             most_requests: 0,
             found_no_place: false,
+            has_submitted: false,
+            has_read: false,
             opened,
             progress: None,
             earned: None,
@@ -157,6 +165,11 @@ impl Slot {
         self.earned.is_some()
     }
 
+    /// Whether it has made requests, and none of them was a submission.
+    pub fn only_reads(&self) -> bool {
+        self.has_read && !self.has_submitted && !self.is_submitter()
+    }
+
     /// Whether it has been told to follow elsewhere, and has no other business here.
     pub fn is_dismissed(&self) -> bool {
         self.found_no_place && !self.has_requests() && !self.is_submitter()
@@ -177,6 +190,7 @@ impl Slot {
         let is_recent = self.idle(now) <= grace;
         match self.is_submitter() {
             true if !self.is_voting(now) => Worth::Unused,
+            false if self.has_requests() && !self.has_submitted => Worth::Reading,
             _ if self.has_requests() => Worth::Busy,
             true if is_recent => Worth::Busy,
             true => Worth::Idle,
