@@ -7,8 +7,9 @@
 //! refills at the rate that the server can afford to waste. When that is empty they are *held*.
 //!
 //! The least overdrawn connection is then served first. But a flood of small requests on new connections
-//! would always be ahead of a larger request. So half of the refill goes to a second bucket, which the
-//! addresses share equally. Addresses only set that order, so an attacker gains no work by having many, and
+//! would always be ahead of a larger request. So half of the refill goes to a second bucket, which lends first
+//! to the address that owes it least, and then to the one that asks for least. To stay ahead there, a flood
+//! needs new addresses all the time. Addresses only set that order, so an attacker gains no work by having many, and
 //! a connection with credit loses nothing by sharing one with an attacker.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,9 @@ const MAX_DEBT: i64 = 1024;
 const SMALL: i64 = 8;
 /// How long a request is held before it is refused. The wait also slows down a flood.
 const PATIENCE_MS: u64 = 1000;
+
+/// The addresses' debts to the second bucket are forgotten once there are this many.
+const MOST_DEBTORS: usize = 1 << 16;
 
 /// One connection's standing.
 #[derive(Default)]
@@ -90,6 +94,8 @@ pub struct Deposit {
 struct Lender {
     bucket: Arc<AtomicI64>,
     useful: Arc<AtomicI64>,
+    /// What the request's address owes, if the bucket is the second.
+    debt: Option<Arc<AtomicI64>>,
 }
 
 impl Deposit {
@@ -139,6 +145,9 @@ impl Deposit {
         if let Some(lender) = &self.lender {
             lender.bucket.fetch_add(share * PARTS, Relaxed);
             self.credit.borrowed.fetch_sub(share, Relaxed);
+            if let Some(debt) = &lender.debt {
+                debt.fetch_sub(share, Relaxed);
+            }
         } else {
             self.credit.change(share);
         }
@@ -161,10 +170,10 @@ pub struct RateLimit<T> {
     per_second: i64,
     refilled_at: u64,
     held: BTreeMap<Rank, Held<T>>,
-    /// The same requests in the second bucket's order. One is due once others have been lent as much as
-    /// its address was asking for.
-    by_address: BTreeSet<(i64, Rank)>,
-    lent_to_each: i64,
+    /// The same requests in the second bucket's order.
+    by_address: BTreeSet<(Standing, Rank)>,
+    /// What the second bucket has lent to each address, and not got back.
+    debts: HashMap<IpAddr, Arc<AtomicI64>>,
     /// For each address, how many requests are held, and their total size.
     addresses: HashMap<IpAddr, (u32, i64)>,
     arrivals: u64,
@@ -182,13 +191,16 @@ struct Rank {
     arrival: u64,
 }
 
+/// What an address owed, and was asking for in all, when one of its requests arrived.
+type Standing = (i64, i64);
+
 struct Held<T> {
     waker: T,
     credit: Arc<Credit>,
     address: IpAddr,
     size: i64,
     since: u64,
-    due: i64,
+    standing: Standing,
     useful_before: i64,
 }
 
@@ -201,7 +213,7 @@ impl<T> RateLimit<T> {
             refilled_at: 0,
             held: BTreeMap::new(),
             by_address: BTreeSet::new(),
-            lent_to_each: 0,
+            debts: HashMap::default(),
             addresses: HashMap::default(),
             arrivals: 0,
             useful: Arc::default(),
@@ -228,6 +240,7 @@ impl<T> RateLimit<T> {
     pub fn hold(&mut self, now: u64, from: (&Arc<Credit>, IpAddr), size: usize, waker: T) {
         let ((credit, address), size) = (from, deposit_for(size));
         let borrowed = credit.borrowed.fetch_add(size, Relaxed) + size;
+        let debt = self.debt_of(address);
         let (requests, asked) = self.addresses.entry(address).or_default();
         (*requests, *asked, self.arrivals) = (*requests + 1, *asked + size, self.arrivals + 1);
         let rank = Rank {
@@ -242,11 +255,11 @@ impl<T> RateLimit<T> {
             address,
             size,
             since: now,
-            due: self.lent_to_each + *asked,
+            standing: (debt, *asked),
             useful_before: self.useful.load(Relaxed),
         };
         if size <= CAPACITIES[1] {
-            self.by_address.insert((held.due, rank));
+            self.by_address.insert((held.standing, rank));
         }
         self.held.insert(rank, held);
     }
@@ -261,10 +274,9 @@ impl<T> RateLimit<T> {
         {
             released.push(self.let_go(rank, Some(0), true));
         }
-        while let Some(&(due, rank)) = self.by_address.first()
+        while let Some(&(_, rank)) = self.by_address.first()
             && self.draw(1, self.held[&rank].size)
         {
-            self.lent_to_each = self.lent_to_each.max(due);
             released.push(self.let_go(rank, Some(1), true));
         }
         let leaving = self.held.iter().filter_map(|(rank, held)| {
@@ -284,7 +296,7 @@ impl<T> RateLimit<T> {
         is_paid: bool,
     ) -> (T, Result<Deposit, Refusal>) {
         let held = self.held.remove(&rank).expect("it is held");
-        self.by_address.remove(&(held.due, rank));
+        self.by_address.remove(&(held.standing, rank));
         if let Some((requests @ 2.., asked)) = self.addresses.remove(&held.address) {
             (self.addresses).insert(held.address, (requests - 1, asked - held.size));
         }
@@ -292,7 +304,10 @@ impl<T> RateLimit<T> {
             held.credit.borrowed.fetch_sub(held.size, Relaxed);
         }
         self.has_shut_out |= !is_paid && self.deserved_better(rank, &held);
-        let lender = bucket.map(|it| self.lender(it));
+        let lender = bucket.map(|bucket| Lender {
+            debt: (bucket == 1).then(|| self.add_debt(held.address, held.size)),
+            ..self.lender(bucket)
+        });
         let deposit = is_paid.then(|| Deposit::new(&held.credit, lender, held.size));
         let refusal = BusyReason::WastedWork.retry_after(PATIENCE_MS);
         (held.waker, deposit.ok_or(refusal))
@@ -303,6 +318,7 @@ impl<T> RateLimit<T> {
     fn deserved_better(&self, rank: Rank, held: &Held<T>) -> bool {
         let useful = self.useful.load(Relaxed) - held.useful_before;
         (rank.overdraft, rank.size, rank.same_address) == (SMALL, SMALL, 0)
+            && self.debt_of(held.address) == 0
             || held.credit.free.load(Relaxed) >= 0 && 2 * useful >= CAPACITIES.iter().sum()
     }
 
@@ -310,7 +326,21 @@ impl<T> RateLimit<T> {
         Lender {
             bucket: self.buckets[bucket].clone(),
             useful: self.useful.clone(),
+            debt: None,
         }
+    }
+
+    fn debt_of(&self, address: IpAddr) -> i64 {
+        self.debts.get(&address).map_or(0, |it| it.load(Relaxed))
+    }
+
+    fn add_debt(&mut self, address: IpAddr, size: i64) -> Arc<AtomicI64> {
+        if self.debts.len() == MOST_DEBTORS {
+            self.debts.clear();
+        }
+        let debt = self.debts.entry(address).or_default();
+        debt.fetch_add(size, Relaxed);
+        debt.clone()
     }
 
     /// Whether a refusal since the last call has been a [sign](crate::Sign::Deposit) of strain.

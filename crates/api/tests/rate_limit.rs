@@ -171,9 +171,7 @@ async fn expect_a_shared_address_to_pass(limit: &Arc<Deposits>) {
     assert_eq!(answers.iter().filter(|it| it.is_none()).count(), 0);
 }
 
-// Open bug: journal/bugs/bounds/many-addresses-keep-out-large-requests.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a newcomer's request was refused")]
 async fn nor_does_a_flood_from_two_hundred_addresses() {
     let (limit, mut tasks) = (Arc::new(Deposits::new(5000)), JoinSet::new());
     flood(&mut tasks, &limit, 0, 64, 8);
@@ -182,6 +180,25 @@ async fn nor_does_a_flood_from_two_hundred_addresses() {
         sleep(Duration::from_millis(5)).await;
     }
     expect_large_requests_to_pass(&limit).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_thousand_addresses_keep_out_no_newcomer_once_each_has_wasted_a_loan() {
+    for size in [1, 8, 64, 512] {
+        let (limit, mut tasks) = (Arc::new(Deposits::new(5000)), JoinSet::new());
+        for host in 0..2000_u32 {
+            let limit = limit.clone();
+            tasks.spawn(async move {
+                loop {
+                    let stranger = Account::stranger(host.to_be_bytes().into());
+                    drop(limit.take(&stranger, size).await);
+                }
+            });
+        }
+        // Requests that are larger than a newcomer's are behind it anyway.
+        sleep(Duration::from_secs(2 + size as u64 % 512)).await;
+        expect_large_requests_to_pass(&limit).await;
+    }
 }
 
 fn newcomer(host: u8) -> Account {
