@@ -16,6 +16,8 @@ Handshakes still slow to 500 a second for each thread while other work waits for
 
 A dropped call must leave [a sign of strain](signs-of-strain.md). The queue can have been full only if 1,024 were accepted with no pause, so that shows `Accept`. Five seconds with no pause show `Stale`, as before, though nobody is closed for it.
 
+One address [later got only one place](bugs/bounds/one-address-shuts-the-tls-port.md) in this queue.
+
 ## The options
 
 These are votes not counted in [the model](storm-model.md), with 400,000 clients on its newer machines, as means of six seeds. The new client is an early form of today's, and receipts were not yet paced.
