@@ -34,7 +34,7 @@ pub struct Digest {
     /// `None` after the last row says that the owner keeps the batches from before the rescue.
     pub tips: Vec<Option<Tip>>,
     /// The earliest epoch that the owner finds worth opening. That is the one that its clock showed,
-    /// or a later one if agreements are slow.
+    /// or a later one if agreements are very slow.
     pub clock: Epoch,
     /// The owner's report on how long the last epoch took, which is used to judge that epoch's
     /// favourite. It also says whether the owner [missed](Self::is_missed) this epoch.
@@ -51,20 +51,25 @@ pub struct Digest {
     pub redeemed: Vec<Claim>,
     /// Why the epoch may have lost votes, if the owner cannot rule that out.
     pub cause: Option<Cause>,
+    /// How many epochs the owner wants open after this one's batch, or `None` for as many as before it.
+    pub width: Option<u8>,
 }
 
-/// One byte says whether a handover follows, whether any redeemed claims do, and what the cause is. So a
-/// digest without such claims or a cause has the encoding and the hash that it has in older write-ahead logs.
+/// One byte says whether a handover follows, whether any redeemed claims or a width do, and what the cause is.
+/// So a digest without such claims, a width or a cause has the encoding and the hash that it has in older write-ahead logs.
 impl BorshSerialize for Digest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let redeemed = Some(&self.redeemed).filter(|it| !it.is_empty());
         let cause = self.cause.map_or(0, |it| it as u8 + 1);
-        let flags =
-            u8::from(self.handover.is_some()) + 2 * u8::from(redeemed.is_some()) + 4 * cause;
+        let flags = u8::from(self.handover.is_some())
+            + 2 * u8::from(redeemed.is_some())
+            + 4 * cause
+            + 16 * u8::from(self.width.is_some());
         (self.epoch, self.owner, &self.tips, self.clock).serialize(writer)?;
         (self.hint, &self.evidence, self.proposal, flags).serialize(writer)?;
         (self.handover.iter()).try_for_each(|it| it.serialize(writer))?;
-        redeemed.iter().try_for_each(|it| it.serialize(writer))
+        redeemed.iter().try_for_each(|it| it.serialize(writer))?;
+        self.width.iter().try_for_each(|it| it.serialize(writer))
     }
 }
 
@@ -78,8 +83,11 @@ impl BorshDeserialize for Digest {
         let redeemed = (flags & 2 != 0)
             .then(|| Vec::deserialize_reader(reader))
             .transpose()?;
+        let width = (flags & 16 != 0)
+            .then(|| u8::deserialize_reader(reader))
+            .transpose()?;
         let causes = [None, Some(Cause::Strained), Some(Cause::Stopped)];
-        let cause = causes.get(usize::from(flags / 4));
+        let cause = causes.get(usize::from((flags & !16) / 4));
         let Some(&cause) = cause.filter(|_| !redeemed.as_ref().is_some_and(Vec::is_empty)) else {
             return Err(io::ErrorKind::InvalidData.into());
         };
@@ -95,6 +103,7 @@ impl BorshDeserialize for Digest {
             handover,
             redeemed,
             cause,
+            width,
         })
     }
 }
@@ -172,6 +181,11 @@ impl Digest {
     /// digests that are in write-ahead logs.
     pub(crate) fn set_keeps_old_batches(&mut self) {
         self.tips.push(None);
+    }
+
+    /// Whether it has what the last release cannot read.
+    pub(crate) fn needs_switch(&self) -> bool {
+        self.cause.is_some() || self.width.is_some()
     }
 
     /// Whether it says, in the only way that the last release knows, that the epoch should have no results.

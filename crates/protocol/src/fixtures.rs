@@ -253,6 +253,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
                     ping,
                     spare_ms: 0,
                     holdup_ms: 0,
+                    reach: 0,
                     is_on_trial: false,
                     sync_ms: 0,
                     attendance: Vec::new(),

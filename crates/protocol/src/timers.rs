@@ -71,10 +71,6 @@ pub(crate) const LONGEST_PICK_WAIT_MS: u64 = 1300;
 /// epoch. One that comes sooner may have been waiting in this machine's queues at the cutoff.
 pub(crate) const LONGEST_OVERTIME_MS: u64 = 1000;
 
-/// How far ahead of the clock an epoch may be opened, because agreements are slow. If they become
-/// quick again, the mesh may take no votes for this long.
-pub(crate) const LONGEST_FORESIGHT_MS: u64 = 60_000;
-
 /// A change of the clock's offset up to this size counts as drift, and is made at once.
 pub(crate) const DRIFT_MS: u64 = 100;
 

@@ -308,6 +308,7 @@ impl Liar {
                     evidence: Vec::new(),
                     redeemed: Vec::new(),
                     cause: None,
+                    width: None,
                 };
                 self.say(
                     to,

@@ -219,6 +219,7 @@ mod tests {
                 handover: None,
                 redeemed: Vec::new(),
                 cause: None,
+                width: None,
             }
         }
 

@@ -155,6 +155,7 @@ mod tests {
             ping: last.ping,
             spare_ms: 0,
             holdup_ms: 0,
+            reach: 0,
             is_on_trial: false,
             sync_ms,
             attendance: Vec::new(),

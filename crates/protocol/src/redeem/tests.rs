@@ -17,6 +17,7 @@ fn naming(network: &Network, redeemed: &[Claim]) -> Arc<SignedDigest> {
         handover: None,
         redeemed: redeemed.into(),
         cause: None,
+        width: None,
     };
     assert_eq!(decode(&encode(&digest)), Ok(digest.clone()));
     Arc::new(digest.sign(&network.genesis, &network.validators[0]))

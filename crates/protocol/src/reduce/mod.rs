@@ -27,11 +27,11 @@ use self::count::{Contents, count};
 use self::grouped::GroupedClaims;
 pub use self::salvage::{Recipe, Remains};
 use self::trouble::Rule;
-use crate::SignedDigest;
 use crate::check::Authentic;
 use crate::ledger::Ledger;
 use crate::proposal::adopted;
 use crate::subset::Order;
+use crate::{Digest, SignedDigest};
 
 /// Everything that the next batch depends on.
 pub(crate) struct Reduction {
@@ -108,19 +108,18 @@ impl Reduction {
         clashes.collect()
     }
 
-    /// The schedule for the header. It drops this epoch from the open ones, opens a new one, and
+    /// The schedule for the header. It drops this epoch from the open ones, usually opens one more, and
     /// bars the lanes that have forked.
     fn schedule(&self, genesis: &Genesis, forks: &[Evidence]) -> Schedule {
         let before = self.ledger.schedule();
         let digests = || self.digests.iter().map(|signed| &signed.digest);
 
-        // Each digest names the earliest epoch that is worth opening. The (f + 1)-th highest lies
-        // between two honest ones. If it is ahead, as after an outage, the epochs in between are
-        // skipped as gaps.
-        let mut clocks: Vec<_> = digests().map(|digest| digest.clock).collect();
-        clocks.sort_unstable_by(|a, b| b.cmp(a));
+        // Each digest names the earliest epoch that is worth opening. If that is ahead, as after an
+        // outage, the epochs in between are skipped as gaps.
+        let clock = among_honest(genesis, digests().map(|it| it.clock));
         let after_last = before.newest().epoch.next();
-        let epoch = after_last.max(clocks[genesis.committee().faults()]);
+        let width = |it: &Digest| it.width.map_or(before.open.len(), usize::from);
+        let width = among_honest(genesis, digests().map(width));
 
         let mut bars: BTreeMap<_, _> = before
             .bars
@@ -153,23 +152,28 @@ impl Reduction {
         if editions.committee != genesis.editions().committee {
             bars.clear();
         }
-        let barred = bars
-            .iter()
-            .filter(|(_, until)| **until > epoch)
-            .map(|(lane, _)| *lane)
-            .collect();
+        // The schedule narrows by opening nothing, but no amendment waits for that, nor does the present
+        // epoch. Only the last new epoch has the amendment, since readers find a new era's first there.
+        let is_needed = editions != before.newest().editions || clock >= after_last;
+        let count = (width + 1).saturating_sub(before.open.len());
+        let opened = (0..count.max(is_needed.into()))
+            .rev()
+            .zip(after_last.max(clock).0..);
+        let opened = opened.map(|(left, epoch)| Terms {
+            epoch: Epoch(epoch),
+            barred: (bars.iter().filter(|(_, until)| until.0 > epoch))
+                .map(|(lane, _)| *lane)
+                .collect(),
+            editions: if left == 0 {
+                editions
+            } else {
+                before.newest().editions
+            },
+        });
         Schedule {
             agreements: before.agreements + 1,
             floor: self.ledger.first_read(),
-            open: before.open[1..]
-                .iter()
-                .copied()
-                .chain([Terms {
-                    epoch,
-                    barred,
-                    editions,
-                }])
-                .collect(),
+            open: before.open[1..].iter().copied().chain(opened).collect(),
             order: self.order.validators.clone(),
             handicaps_ms: self.order.handicaps_ms.clone(),
             bars: bars
@@ -178,6 +182,13 @@ impl Reduction {
                 .collect(),
         }
     }
+}
+
+/// The (f + 1)-th highest of a quorum's values, which lies between two honest ones.
+fn among_honest<T: Ord>(genesis: &Genesis, values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by(|a, b| b.cmp(a));
+    values.swap_remove(genesis.committee().faults())
 }
 
 /// Whether the batch of these digests leaves out what the batches from before the last rescue list.

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_types::{
     Catalogue, Claim, Commitment, Entry, Listing, ProjectId, ProjectResult, Signature, Submission,
-    Totals, ValidatorId,
+    Totals, ValidatorId, decode, encode,
 };
 
 use super::*;
@@ -20,29 +20,42 @@ fn reduce(
     clocks: [u64; 3],
     evidence: &[Evidence],
 ) -> Batch {
+    reduce_edited(net, ledger, lanes, |digest| {
+        (digest.clock, digest.evidence) = (Epoch(clocks[digest.owner.index()]), evidence.to_vec());
+    })
+}
+
+fn reduce_edited(
+    net: &Network,
+    ledger: &mut Ledger,
+    lanes: &[&[Claim]],
+    edit: impl Fn(&mut Digest),
+) -> Batch {
     let parcel = |(lane, claims): (u8, &&[Claim])| {
         net.edit(&net.parcel(None, claims), |parcel| {
             parcel.signed.header.lane = ValidatorId(lane % 4)
         })
     };
-    let digest = |(owner, clock): (u8, u64)| {
-        let digest = Digest {
+    let digest = |owner: u8| {
+        let mut digest = Digest {
             proposal: None,
             handover: None,
             epoch: ledger.next_epoch(),
             owner: ValidatorId(owner),
             tips: Vec::new(),
-            clock: Epoch(clock),
+            clock: Epoch(0),
             hint: Default::default(),
-            evidence: evidence.to_vec(),
+            evidence: Vec::new(),
             redeemed: Vec::new(),
             cause: None,
+            width: None,
         };
+        edit(&mut digest);
         Arc::new(digest.sign(&net.genesis, &net.validators[usize::from(owner)]))
     };
     let reduction = Reduction {
         ledger: ledger.clone(),
-        digests: (0..).zip(clocks).map(digest).collect(),
+        digests: (0..3).map(digest).collect(),
         parcels: (0..).zip(lanes).map(parcel).collect(),
         registry: net.genesis.registry().clone(),
         order: ledger.schedule().into(),
@@ -151,6 +164,36 @@ fn the_mesh_jumps_as_far_as_an_honest_clock_and_no_further() {
     };
     assert_eq!(opened([1, u64::MAX, 1]), 3);
     assert_eq!(opened([0, 41, 40]), 40);
+}
+
+#[test]
+fn as_many_epochs_are_open_as_an_honest_digest_asks_and_only_the_last_has_an_amendment() {
+    let net = Network::new();
+    let (ledger, from) = (&mut Ledger::new(&net.genesis), net.genesis.editions());
+    let mut open_after = |widths: [Option<u8>; 3], clock, number| {
+        let (from, mut to) = (ledger.schedule().newest().editions, from);
+        to.registry.number = number;
+        let batch = reduce_edited(&net, ledger, &[], |digest| {
+            (digest.width, digest.clock) = (widths[digest.owner.index()], Epoch(clock));
+            digest.proposal = Some(crate::Proposal { from, to });
+            assert_eq!(decode(&encode(digest)).as_ref(), Ok(&*digest));
+        });
+        let open = batch.header.schedule.open.into_iter();
+        Vec::from_iter(open.map(|it| it.epoch.0 + 100 * it.editions.registry.number))
+    };
+    assert_eq!(open_after([Some(255), None, None], 1, 0), [1, 2, 3]);
+    assert_eq!(
+        open_after([Some(255), Some(6), None], 2, 1),
+        [2, 3, 4, 5, 6, 107]
+    );
+    // The last release can read these digests, and opens one epoch for them.
+    assert_eq!(open_after([None; 3], 3, 1), [3, 4, 5, 6, 107, 108]);
+    assert_eq!(
+        open_after([Some(0), Some(3), Some(3)], 4, 1),
+        [4, 5, 6, 107, 108]
+    );
+    assert_eq!(open_after([Some(3); 3], 5, 2), [5, 6, 107, 108, 209]);
+    assert_eq!(open_after([Some(3); 3], 50, 2), [6, 107, 108, 209, 250]);
 }
 
 #[test]

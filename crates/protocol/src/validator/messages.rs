@@ -38,11 +38,16 @@ impl Validator {
         let cx = &mut self.cx;
         match message {
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, *heartbeat),
-            Message::Digest(it) if cx.tuning.is_on_trial && it.digest.cause.is_some() => {}
+            Message::Digest(it) if cx.tuning.is_on_trial && it.digest.needs_switch() => {}
             Message::Recall(nonce) => {
                 // The answer may tell the peer that we have stored its new incarnation, so that
                 // must be written first.
                 self.witness.write_moved(cx);
+                // Until our lanes are restored, we cannot tell which we have closed.
+                let reach = match self.opening.unrestored.is_empty() {
+                    true => self.reach(),
+                    false => self.ledger.schedule().opened(),
+                };
                 let (positions, latest) = (self.witness.of(from), self.ledger.latest());
                 let forgotten = self.recovery.has_forgotten(&self.ledger);
                 let answer = Recalled {
@@ -50,8 +55,9 @@ impl Validator {
                     positions,
                     latest,
                     forgotten,
+                    reach,
                 };
-                cx.send(from, Message::Recalled(Box::new(answer)));
+                self.cx.send(from, Message::Recalled(Box::new(answer)));
             }
             Message::Recalled(answer) => self.recovery.on_recalled(cx, &self.ledger, from, &answer),
             Message::AskBatches(epoch) => self.on_ask_batches(from, epoch),
@@ -110,6 +116,7 @@ impl Validator {
         if self.shared.peers.on_heartbeat(&self.cx, from, &heartbeat) {
             self.repeat_to(from);
         }
+        self.opening.reaches.insert(from, heartbeat.reach);
         let heard = self.shared.peers.heard(&self.cx);
         (self.switch).hear(&self.cx, from, heartbeat.is_on_trial, heard);
         for attended in heartbeat.attendance {

@@ -1,4 +1,4 @@
-//! Decides whether our digests may name a [cause of trouble](tidemark_types::Cause).
+//! Decides whether our digests may name a [cause of trouble](tidemark_types::Cause), or a [width](crate::Digest::width).
 //!
 //! The last release cannot read such a digest, so no set of digests gives one batch there and another
 //! here. But a validator that has stored one cannot go back to that release. So one that is [on

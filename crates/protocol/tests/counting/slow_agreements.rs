@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidemark_protocol::Message;
-use tidemark_types::{Epoch, Listing};
+use tidemark_types::{Epoch, Listing, Schedule};
 
 use crate::mesh::Mesh;
 
@@ -61,7 +61,7 @@ fn votes_count_again_although_each_agreement_outlasts_all_the_open_epochs() {
     let mut mesh = Mesh::new(4, 12_000);
     hold_ballots(&mut mesh, |epoch| (epoch + 1) * 12_000 + 45_000);
     let counted = vote_in(&mut mesh, 20..50);
-    assert!(counted.len() >= 12);
+    assert_eq!(counted, Vec::from_iter(20..50));
 }
 
 #[test]
@@ -71,12 +71,10 @@ fn votes_count_with_epochs_of_200_ms_and_two_of_seven_validators_down() {
     mesh.run_to(20, 0);
     mesh.stop([5, 6]);
     let counted = vote_in(&mut mesh, 100..300);
-    assert!(counted.len() >= 80);
+    assert_eq!(counted, Vec::from_iter(100..300));
 }
 
-/// See journal/bugs/stalls/gaps-outlast-a-slow-spell.md.
 #[test]
-#[should_panic(expected = "votes count within two epochs of the spell's end")]
 fn votes_count_soon_after_a_long_spell_of_slow_agreements_has_ended() {
     let mut mesh = Mesh::new(4, 12_000);
     hold_ballots(&mut mesh, |epoch| {
@@ -89,4 +87,73 @@ fn votes_count_soon_after_a_long_spell_of_slow_agreements_has_ended() {
         Vec::from_iter(42..64),
         "votes count within two epochs of the spell's end"
     );
+}
+
+/// How many epochs each of validator 0's batches leaves open.
+fn widths(mesh: &Mesh) -> Vec<usize> {
+    let batches = mesh.hosts[0].data.archive.values();
+    batches.map(|it| it.header().schedule.open.len()).collect()
+}
+
+#[test]
+fn every_timely_vote_counts_although_each_agreement_takes_twenty_epochs() {
+    let mut mesh = Mesh::new(4, 2_000);
+    hold_ballots(&mut mesh, |epoch| (epoch + 21) * 2_000);
+    assert_eq!(vote_in(&mut mesh, 70..130), Vec::from_iter(70..130));
+    assert!(mesh.status(0).next_epoch.0 + 22 > mesh.now_ms / 2_000);
+}
+
+#[test]
+fn and_although_every_message_takes_most_of_an_epoch() {
+    let mut mesh = Mesh::new(4, 2_000);
+    mesh.run_to(3, 0);
+    mesh.network = Box::new(|now, _, _| Some(now + 1_500));
+    assert_eq!(vote_in(&mut mesh, 14..70), Vec::from_iter(14..70));
+}
+
+#[test]
+fn agreements_that_outlast_the_most_open_epochs_still_leave_votes_that_count() {
+    let mut mesh = Mesh::new(4, 1_000);
+    hold_ballots(&mut mesh, |epoch| (epoch + 51) * 1_000);
+    assert!(vote_in(&mut mesh, 300..500).len() >= 50);
+    assert_eq!(widths(&mesh).into_iter().max(), Some(Schedule::MOST_OPEN));
+}
+
+#[test]
+fn and_so_do_batches_that_are_signed_more_slowly_than_epochs_pass() {
+    let mut mesh = Mesh::new(4, 1_000);
+    mesh.network = Box::new(|now, _, message| match message {
+        Message::BatchSignatures(_) => Some(now + 1_200),
+        _ => Some(now),
+    });
+    assert!(vote_in(&mut mesh, 10..600).len() >= 300);
+}
+
+#[test]
+fn the_open_epochs_are_as_few_as_before_once_agreements_are_quick_again() {
+    let mut mesh = Mesh::new(4, 2_000);
+    hold_ballots(&mut mesh, |epoch| (epoch + 5).min(20) * 2_000);
+    mesh.run_to(34, 50);
+    let widths = widths(&mesh);
+    assert!(widths[15] > 5 && widths.ends_with(&[3; 3]), "{widths:?}");
+}
+
+#[test]
+fn an_outage_opens_no_more_epochs_than_usual() {
+    let mut mesh = Mesh::new(4, 4_000);
+    mesh.network = Box::new(|now, _, _| (!(9_000..60_000).contains(&now)).then_some(now));
+    assert_eq!(vote_in(&mut mesh, 17..20), [17, 18, 19]);
+    assert_eq!(widths(&mesh).into_iter().max(), Some(3));
+}
+
+/// The last release would make other batches from such digests, if it could read them.
+#[test]
+fn no_more_epochs_are_opened_while_the_mesh_can_go_back_to_the_last_release() {
+    let mut mesh = Mesh::on_trial(4, 2_000);
+    mesh.complete_upgrade([3]);
+    hold_ballots(&mut mesh, |epoch| (epoch + 5) * 2_000);
+    assert!(vote_in(&mut mesh, 20..50).len() >= 9);
+    assert_eq!(widths(&mesh).into_iter().max(), Some(3));
+    mesh.complete_upgrade(0..3);
+    assert_eq!(vote_in(&mut mesh, 90..110), Vec::from_iter(90..110));
 }

@@ -38,6 +38,7 @@ fn positions_from_before_a_rescue_do_not_stop_the_mesh_long_after_it() {
             positions: [Some(kept[&to]), None],
             latest: None,
             forgotten: false,
+            reach: 0,
         };
         let packet = Packet {
             position: None,

@@ -144,6 +144,7 @@ pub(super) fn blank(kit: &Kit, epoch: Epoch) -> Digest {
         handover: None,
         redeemed: Vec::new(),
         cause: None,
+        width: None,
     }
 }
 

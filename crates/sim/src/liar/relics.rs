@@ -98,6 +98,7 @@ pub(super) fn replay_positions(kit: &mut Kit, mail: &mut Mail) {
                 positions: [Some(position), None],
                 latest: None,
                 forgotten: false,
+                reach: 0,
             };
             kit.tell(ValidatorSet::of(peer), &Message::Recalled(Box::new(answer)));
         }

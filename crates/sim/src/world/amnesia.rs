@@ -127,7 +127,13 @@ impl World<'_> {
             disk.wal.len()
         ));
         let lost = std::mem::replace(&mut self.hosts[id.index()].disk, disk);
-        let reach = lost.agreements() + u64::from(self.genesis.limits().window);
+        let acted = lost.wal.iter().filter_map(|it| it.epoch()).max();
+        let open = lost
+            .last_batch()
+            .into_iter()
+            .flat_map(|it| &it.header().schedule.open);
+        let ahead = open.filter(|it| Some(it.epoch) <= acted).count() as u64;
+        let reach = lost.agreements() + ahead.max(self.genesis.limits().window.into());
 
         let disk = &self.hosts[id.index()].disk;
         for (number, era) in &mut self.eras {

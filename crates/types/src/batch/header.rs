@@ -94,6 +94,9 @@ data! {
 }
 
 impl Schedule {
+    /// The most epochs that are open at once. There are more than `window` only while agreements are slow.
+    pub const MOST_OPEN: usize = 32;
+
     /// The schedule before any batch.
     pub fn at_genesis(membership: &Membership) -> Self {
         let terms = |epoch: u32| Terms {
@@ -109,6 +112,11 @@ impl Schedule {
             handicaps_ms: vec![0; membership.committee().size()],
             bars: Vec::new(),
         }
+    }
+
+    /// How many epochs have been opened since the genesis.
+    pub fn opened(&self) -> u64 {
+        self.agreements.saturating_add(self.open.len() as u64)
     }
 
     /// The terms of the last open epoch. Their editions include every amendment applied so far.

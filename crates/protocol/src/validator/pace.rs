@@ -1,0 +1,86 @@
+//! Decides, from how long agreements take, which epochs our digests ask to have open.
+//!
+//! An epoch opens only when a batch that lists it is final. Agreements run side by side, so slow ones
+//! cost no votes as long as each batch lists the epochs that will begin before the next batch comes.
+//! Our digests therefore ask for more than `window` open epochs while agreements are slow.
+//!
+//! If not even [the most](Schedule::MOST_OPEN) are enough, every epoch would open after its end. Only then do
+//! we ask for gaps, up to an epoch that will begin after the agreement. See journal/open-epochs.md.
+
+use tidemark_types::{Epoch, Schedule};
+
+use crate::context::Context;
+
+/// What a digest asks of the schedule that its batch will carry.
+#[derive(Clone, Copy)]
+pub(crate) struct Wishes {
+    /// See [`Digest::clock`](crate::Digest::clock).
+    pub clock: Epoch,
+    /// See [`Digest::width`](crate::Digest::width).
+    pub width: Option<u8>,
+    /// Whether the [switch](super::switch) is made, so that the peers can all read a width or a cause.
+    pub is_switched: bool,
+}
+
+/// An agreement's *lag* is the time from closing our lane to holding the final batch.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The steady time at which we last lacked a quorum.
+    alone_at: u64,
+    /// The last agreement's lag, or most of an earlier and longer one.
+    recent_ms: u64,
+    /// One stall delays all the open epochs, which we call a *round*. This is the lag with which the last
+    /// round began, and the steady time at which that agreement ended.
+    round: (u64, u64),
+    /// The last agreement's lag, as far as the round before had it too.
+    usual_ms: u64,
+    earlier_round_ms: u64,
+}
+
+impl Pace {
+    /// An outage says nothing of how long agreements take.
+    pub fn note_outage(&mut self, cx: &Context) {
+        *self = Self {
+            alone_at: cx.now,
+            ..Self::default()
+        };
+    }
+
+    pub fn note_lag(&mut self, cx: &Context, lag_ms: u64) {
+        let lag_ms = lag_ms.min(cx.now - self.alone_at);
+        self.recent_ms = lag_ms.max(self.recent_ms * 7 / 8);
+        if self.round.1 + lag_ms <= cx.now {
+            self.earlier_round_ms = std::mem::replace(&mut self.round, (lag_ms, cx.now)).0;
+        }
+        self.usual_ms = lag_ms.min(self.earlier_round_ms);
+    }
+
+    /// What a digest that we seal now should ask for, if our lane in the first open epoch closed `oldest_ms` ago.
+    pub fn wishes(&self, cx: &Context, open: usize, oldest_ms: u64, is_switched: bool) -> Wishes {
+        let window = cx.limits().window as usize;
+        let most = if is_switched {
+            Schedule::MOST_OPEN
+        } else {
+            window
+        };
+        // An agreement that has outlasted the recent ones is taken to be half done.
+        let lag_ms = match oldest_ms.min(cx.now - self.alone_at) {
+            age_ms if age_ms > self.recent_ms => 2 * age_ms,
+            _ => self.recent_ms,
+        };
+        let width = 1 + (lag_ms * 3 / 2).div_ceil(cx.epoch_ms());
+        let width = width.clamp(window as u64, most as u64) as usize;
+        let clock = match self.usual_ms + cx.epoch_ms() / 2 > most as u64 * cx.epoch_ms() {
+            true => cx
+                .genesis
+                .epoch_at(cx.unix_ms + self.usual_ms * 5 / 4)
+                .next(),
+            false => cx.genesis.epoch_at(cx.unix_ms),
+        };
+        Wishes {
+            clock,
+            width: (is_switched && width.max(open) > window).then_some(width as u8),
+            is_switched,
+        }
+    }
+}

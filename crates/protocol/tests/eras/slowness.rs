@@ -1,0 +1,137 @@
+//! Lost disks, amendments, handovers and rescues, while more than `window` epochs are open.
+
+use tidemark_protocol::{Message, Phase};
+use tidemark_types::{Epoch, Receipt};
+
+use crate::world::{FOUNDERS, World};
+
+/// Lets epochs pass in which no agreement can end until six more have.
+fn run_slowly(world: &mut World, epochs: u64) {
+    for _ in 0..epochs {
+        let held_from = world.epoch().minus(6);
+        world.tamper =
+            Box::new(move |_, _, it| !matches!(it, Message::Ballot(at, _) if *at >= held_from));
+        world.run_for(1);
+    }
+}
+
+fn slow_world() -> World {
+    let mut world = World::new();
+    run_slowly(&mut world, 30);
+    assert!(open(&world).len() > 9);
+    world
+}
+
+fn open(world: &World) -> Vec<Epoch> {
+    let open = &world.log.last().unwrap().header().schedule.open;
+    open.iter().map(|it| it.epoch).collect()
+}
+
+/// A receipt from an epoch that is open only because the mesh is slow.
+fn receipt_beyond_the_window(world: &mut World) -> Receipt {
+    let receipt = world.submit(0).unwrap();
+    assert_eq!(receipt.deadline(), receipt.claim().epoch);
+    assert!(receipt.deadline() > open(world)[4]);
+    receipt
+}
+
+fn quicken(world: &mut World) {
+    world.tamper = Box::new(|_, _, _| true);
+}
+
+#[track_caller]
+fn assert_honoured(world: &mut World, host: usize, receipt: &Receipt) {
+    world.run_until(|it| it.hosts[host].data.next() > receipt.deadline());
+    assert!(world.hosts[host].data.archive[&receipt.deadline()].lists(receipt.claim()));
+}
+
+#[test]
+fn a_new_disk_sits_out_every_epoch_in_which_the_old_one_acted_and_hardly_more() {
+    let mut world = slow_world();
+    receipt_beyond_the_window(&mut world);
+    let acted = world.hosts[0].data.wal.iter().filter_map(|it| it.epoch());
+    let (acted, lost_in) = (acted.max().unwrap(), world.epoch());
+    world.wipe(&[0]);
+    world.start(&[0]);
+    world.run_for(1);
+    quicken(&mut world);
+    world.run_until(|it| it.phase(0) == Some(Phase::Serving));
+    assert!(world.hosts[0].data.next() > acted);
+    assert!(world.epoch() <= lost_in.plus(5));
+}
+
+#[test]
+fn nobody_acts_beyond_the_window_until_a_quorum_reports_that_reach() {
+    let mut world = slow_world();
+    world.tamper = Box::new(|from, _, message| {
+        if let (Message::Heartbeat(heartbeat), 2..) = (&mut *message, from) {
+            heartbeat.reach = 0;
+        }
+        !matches!(message, Message::Ballot(..))
+    });
+    world.run_for(1);
+    let last = world.epoch().plus(3);
+    world.run_for(6);
+    assert!(open(&world).contains(&last.next()));
+    let acted = world.hosts[0].data.wal.iter().filter_map(|it| it.epoch());
+    assert!(acted.max() <= Some(last));
+}
+
+#[test]
+fn a_slow_mesh_that_loses_power_honours_its_receipts_and_resumes_within_two_epochs() {
+    let mut world = slow_world();
+    let receipt = receipt_beyond_the_window(&mut world);
+    world.stop(&FOUNDERS);
+    world.run_for(40);
+    quicken(&mut world);
+    world.start(&FOUNDERS);
+    world.run_for(2);
+    assert_eq!(world.submit(0).unwrap().deadline(), world.epoch());
+    assert_honoured(&mut world, 1, &receipt);
+}
+
+#[test]
+fn a_rescue_honours_the_receipts_of_every_epoch_that_was_open() {
+    let mut world = slow_world();
+    let receipt = receipt_beyond_the_window(&mut world);
+    world.wipe(&[1, 2]);
+    world.try_rescue(&FOUNDERS, Epoch(0)).unwrap();
+    quicken(&mut world);
+    world.start(&FOUNDERS);
+    assert_honoured(&mut world, 1, &receipt);
+    world.assert_resumes(&FOUNDERS);
+}
+
+#[test]
+fn a_slow_mesh_hands_over_and_then_takes_every_epochs_votes_again() {
+    let (mut world, next) = (slow_world(), [0, 1, 4, 5]);
+    world.start(&[4, 5]);
+    world.amend(&next);
+    let receipt = receipt_beyond_the_window(&mut world);
+    run_slowly(&mut world, 60);
+    assert_eq!(world.log.genesis.newest().number(), 1);
+    assert_honoured(&mut world, 1, &receipt);
+    let receipt = receipt_beyond_the_window(&mut world);
+    quicken(&mut world);
+    assert_honoured(&mut world, 4, &receipt);
+    world.assert_resumes(&next);
+}
+
+#[test]
+fn an_amendment_of_the_registry_costs_a_slow_mesh_no_epoch() {
+    let mut world = World::with_registrar();
+    run_slowly(&mut world, 30);
+    let old_key = world.submitter.clone();
+    world.change_the_submitters_key(0);
+    let new_key = std::mem::replace(&mut world.submitter, old_key);
+    for _ in 0..30 {
+        run_slowly(&mut world, 1);
+        let latest = &world.log.last().unwrap().header().schedule;
+        let terms = latest.open.iter().find(|it| it.epoch == world.epoch());
+        if terms.unwrap().editions.registry.number > 0 {
+            world.submitter = new_key.clone();
+        }
+        receipt_beyond_the_window(&mut world);
+    }
+    assert_eq!(world.submitter.public(), new_key.public());
+}
