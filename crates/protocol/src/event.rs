@@ -121,6 +121,8 @@ pub enum Mark {
     SealedAlone,
     /// A digest said that its epoch may have lost votes.
     EpochTroubled,
+    /// Agreements were so slow that an epoch was opened beyond the first `window`.
+    Widened,
     /// READY was sent because enough peers had sent READY, without a quorum of ECHOs.
     ReadyAmplified,
     /// A quorum promised never to echo some pick, so that pick was rejected.

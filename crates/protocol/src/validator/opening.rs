@@ -16,8 +16,8 @@ use std::sync::Arc;
 use tidemark_types::{Epoch, Registry, Terms, ValidatorId};
 
 use super::Validator;
-use crate::Record;
 use crate::epoch::OpenEpoch;
+use crate::{Mark, Record};
 
 #[derive(Default)]
 pub(super) struct Opening {
@@ -49,6 +49,9 @@ impl Validator {
             if !self.is_due(place, terms.epoch) {
                 self.opening.waiting.insert(terms.epoch, registry);
                 continue;
+            }
+            if place >= self.cx.limits().window as usize {
+                self.cx.mark(Mark::Widened);
             }
             let mut open = OpenEpoch::new(&self.cx, terms, registry, self.coin.clone());
             let records = &mut self.opening.unrestored;

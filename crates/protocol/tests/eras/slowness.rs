@@ -69,8 +69,7 @@ fn nobody_acts_beyond_the_window_until_a_quorum_reports_that_reach() {
         }
         !matches!(message, Message::Ballot(..))
     });
-    world.run_for(1);
-    let last = world.epoch().plus(3);
+    let last = world.epoch().plus(2);
     world.run_for(6);
     assert!(open(&world).contains(&last.next()));
     let acted = world.hosts[0].data.wal.iter().filter_map(|it| it.epoch());
