@@ -63,11 +63,9 @@ impl Pace {
         } else {
             window
         };
-        // An agreement that has outlasted the recent ones is taken to be half done.
-        let lag_ms = match oldest_ms.min(cx.now - self.alone_at) {
-            age_ms if age_ms > self.recent_ms => 2 * age_ms,
-            _ => self.recent_ms,
-        };
+        // An agreement that has outlasted the recent ones is expected to go on for as much again.
+        let age_ms = oldest_ms.min(cx.now - self.alone_at);
+        let lag_ms = self.recent_ms + 2 * age_ms.saturating_sub(self.recent_ms);
         let width = 1 + (lag_ms * 3 / 2).div_ceil(cx.epoch_ms());
         let width = width.clamp(window as u64, most as u64) as usize;
         let clock = match self.usual_ms + cx.epoch_ms() / 2 > most as u64 * cx.epoch_ms() {

@@ -7,8 +7,12 @@ use crate::world::{FOUNDERS, World};
 
 /// Lets epochs pass in which no agreement can end until six more have.
 fn run_slowly(world: &mut World, epochs: u64) {
+    run_with_a_lag(world, epochs, 6);
+}
+
+fn run_with_a_lag(world: &mut World, epochs: u64, lag: u32) {
     for _ in 0..epochs {
-        let held_from = world.epoch().minus(6);
+        let held_from = world.epoch().minus(lag);
         world.tamper =
             Box::new(move |_, _, it| !matches!(it, Message::Ballot(at, _) if *at >= held_from));
         world.run_for(1);
@@ -74,6 +78,33 @@ fn nobody_acts_beyond_the_window_until_a_quorum_reports_that_reach() {
     assert!(open(&world).contains(&last.next()));
     let acted = world.hosts[0].data.wal.iter().filter_map(|it| it.epoch());
     assert!(acted.max() <= Some(last));
+}
+
+#[test]
+fn no_more_epochs_open_beyond_the_window_while_those_that_wait_are_full() {
+    let mut world = World::with_limits(|it| {
+        (
+            it.lane_submissions,
+            it.lead_submissions,
+            it.parcel_submissions,
+        ) = (1, 1, 1)
+    });
+    run_with_a_lag(&mut world, 60, 16);
+    let mut taken = Vec::new();
+    for _ in 0..6 {
+        let answers = FOUNDERS.map(|host| {
+            world.vote.0[0] += 1;
+            world.submit(host).is_ok()
+        });
+        taken.push(answers == [true; 4]);
+        assert!(open(&world).contains(&world.epoch()));
+        let epoch = world.epoch();
+        world.run_until(|it| it.epoch() > epoch);
+    }
+    assert_eq!(taken, [true, true, true, true, false, false]);
+    quicken(&mut world);
+    world.run_for(2);
+    assert_eq!(world.submit(0).unwrap().deadline(), world.epoch());
 }
 
 #[test]

@@ -66,6 +66,31 @@ impl Scenario {
         }
     }
 
+    /// The same storm, on links that have been slow for twelve epochs and stay so until it ends.
+    #[must_use]
+    pub fn in_a_slow_spell(mut self) -> Self {
+        let put_off = |at: &mut u64| *at = at.saturating_add(12 * EPOCH_MS);
+        for Blow { span, .. } in &mut self.blows {
+            put_off(&mut span.start);
+            put_off(&mut span.end);
+        }
+        (self.terms.iter_mut().skip(1)).for_each(|it| put_off(&mut it.at));
+        put_off(&mut self.calm_at);
+        let slow = Choke {
+            from: self.everyone(),
+            to: self.everyone(),
+            channel: None,
+            delay_ms: Some(EPOCH_MS / 3 + self.seed % 5 * EPOCH_MS / 10),
+        };
+        self.deal(EPOCH_MS / 2..self.calm_at, Harm::Choke(slow));
+        // A handover waits for all the epochs that were open, and so do receipts after a rescue.
+        let is_rescue = |it: &Blow| matches!(it.harm, Harm::Rescue { .. });
+        if self.terms.len() > 1 || self.blows.iter().any(is_rescue) {
+            self.calm_at += 12 * EPOCH_MS;
+        }
+        self
+    }
+
     /// Draws the faults of a run with so many operators, and these committees.
     fn draw_storm(
         dice: &mut Dice,
