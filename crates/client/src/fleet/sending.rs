@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::store::{Before, Change, OutboxRow, Row};
 use super::{Given, Shared, StoreError, VoteError};
+use crate::numbers::Subject;
 use crate::timers::{FIRST_RESEND, LONGEST_RESEND};
 use crate::{Failure, SignError};
 
@@ -40,7 +41,11 @@ impl Shared {
         new: Vec<OutboxRow>,
         numbered: Vec<Numbered>,
     ) -> Result<Vec<Allowed>, StoreError> {
-        let objections = self.record(&numbered).await;
+        let mut objections = self.record(&numbered).await;
+        if (objections.iter()).any(|it| matches!(it, Err(SignError::SecondHash { .. }))) {
+            // A store that fails is reported below.
+            _ = Box::pin(self.overrule_former_holders(&numbered, &mut objections)).await;
+        }
         let (mut recorded, mut unrecorded, mut claims) = (Vec::new(), Vec::new(), Vec::new());
         for (vote, objection) in numbered.into_iter().zip(objections) {
             if let Err(why @ SignError::Unrecorded(_)) = objection {
@@ -76,6 +81,37 @@ impl Shared {
             }
         }
         Ok(allowed)
+    }
+
+    /// Drops the objections that rest on what another key saved under the same number, if that key has a
+    /// different number now. Its signature there is void. A key that was only replaced keeps its hash.
+    async fn overrule_former_holders(
+        &self,
+        votes: &[Numbered],
+        objections: &mut [Result<(), SignError>],
+    ) -> Result<(), StoreError> {
+        let (mut places, mut claims) = (Vec::new(), Vec::new());
+        for (vote, objection) in votes.iter().zip(objections) {
+            if let Err(SignError::SecondHash { signed, .. }) = *objection {
+                places.push(objection);
+                claims.push((vote.claim, signed));
+            }
+        }
+        let mut moved = BTreeSet::new();
+        for epoch in BTreeSet::from_iter(claims.iter().map(|it| it.0.epoch)) {
+            let saved = self.store.votes(epoch).await?.into_iter();
+            moved.extend(
+                saved
+                    .map(|it| (it.key, it.claim.submitter))
+                    .filter(|(key, old)| {
+                        (self.client.known_number(Subject::Key(key))).is_some_and(|it| it != old.0)
+                    }),
+            );
+        }
+        let are_void = self.store.displace(claims, moved).await?;
+        let overruled = places.into_iter().zip(are_void).filter(|it| it.1);
+        overruled.for_each(|(objection, _)| *objection = Ok(()));
+        Ok(())
     }
 
     /// Puts votes in the client's record, since their keys may also sign outside the fleet. Returns its

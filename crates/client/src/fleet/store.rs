@@ -47,6 +47,8 @@ const SURE_FLOOR: TableDefinition<(), u64> = TableDefinition::new("sure floor");
 /// Each vote's hash, and the public key that signs it. A key and its replacement share a place, so
 /// that they cannot sign two hashes. The row names the one that got the receipt.
 const VOTES: TableDefinition<Place, ([u8; 32], [u8; 32])> = TableDefinition::new("votes");
+/// Rows of [`VOTES`] that gave way, because a rescue had given their key another number. Their hashes count for nothing.
+const DISPLACED: TableDefinition<(Place, [u8; 32]), ()> = TableDefinition::new("displaced");
 /// The votes whose end has not been reported.
 const OUTBOX: TableDefinition<Row, AsGiven> = TableDefinition::new("waiting");
 /// A copy of those that were reported as undecided.
@@ -256,6 +258,33 @@ impl Store {
                 }))
             };
             change.claims.into_iter().map(save).collect()
+        })
+        .await
+    }
+
+    /// Frees the places of these claims that are held by a key which has `moved` from that number to another.
+    /// Says for each whether the hash beside it is one that has given way like that, now or earlier.
+    pub async fn displace(
+        &self,
+        claims: Vec<(Claim, Hash)>,
+        moved: BTreeSet<(PublicKey, SubmitterId)>,
+    ) -> Result<Vec<bool>, StoreError> {
+        self.write(move |transaction| {
+            let mut votes = transaction.open_table(VOTES)?;
+            let mut receipts = transaction.open_table(RECEIPTS)?;
+            let mut displaced = transaction.open_table(DISPLACED)?;
+            let free = |(claim, signed): (Claim, Hash)| {
+                let row = votes.get(place(&claim))?.map(|it| it.value());
+                if let Some((hash, key)) = row
+                    && moved.contains(&(PublicKey(key), claim.submitter))
+                {
+                    displaced.insert((place(&claim), hash), ())?;
+                    votes.remove(place(&claim))?;
+                    receipts.remove(place(&claim))?;
+                }
+                Ok(displaced.get((place(&claim), signed.0))?.is_some())
+            };
+            claims.into_iter().map(free).collect()
         })
         .await
     }

@@ -264,9 +264,7 @@ async fn a_new_client_finds_a_later_name_while_every_server_refuses() {
 }
 
 /// With no news of a rescue, the fleet has saved two keys' votes under the numbers that are now each other's.
-// Open bug: journal/bugs/clients/renumbered-keys-lose-votes.md
 #[tokio::test]
-#[should_panic(expected = "a swapped key's vote is lost: Unsigned(SecondHash")]
 async fn votes_that_were_saved_under_swapped_numbers_get_their_receipts() {
     let ((mesh, _), folder) = (amended_mesh(&[]), tempdir().unwrap());
     let saved = [(0, 2), (1, 1)].map(|(index, stale)| {
