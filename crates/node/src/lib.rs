@@ -47,6 +47,7 @@ mod process;
 mod pulse;
 mod queries;
 pub mod readiness;
+mod recent_entries;
 mod reclaiming;
 mod redeeming;
 mod refilling;

@@ -125,6 +125,12 @@ impl Process {
             setup.history.founders.clone(),
             setup.history.preferred.clone(),
         ));
+        if let Some(keys) = &self.key_folder {
+            network.spawn(crate::recent_entries::keep(
+                handle.clone(),
+                keys.batches.clone(),
+            ));
+        }
         // A process starts afresh when it learns of a rescue.
         if setup.genesis.redeemable_restarts().next().is_some() {
             network.spawn(keep_listings(handle.clone(), setup.history.clone()));

@@ -1,7 +1,7 @@
 //! Around a rescue, saves the entries of the last anchored batches. The only disks that had them as final
 //! may be lost, or start late, and the anchor log is given no entries in ordinary work.
 //!
-//! So each signer leaves with the log the entries that it has, or else its parcels. Entries that nobody has
+//! So each signer leaves with the log the entries that it has in either folder, or else its parcels. Entries that nobody has
 //! are computed again from those parcels and a key folder's [`Recipe`]. Validators fetch them from the log.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +22,7 @@ use crate::disk::Writer;
 use crate::holding::HeldBatches;
 use crate::keys::KeyFolder;
 use crate::timers::{OFFER_RETRY, SALVAGE_RETRY};
-use crate::{Handle, survivors};
+use crate::{Handle, recent_entries, survivors};
 
 /// A signer's part. `end` is the first epoch that the anchor log lacks. It returns the signer's recipes
 /// for the entries that the log still lacks.
@@ -50,6 +50,16 @@ pub async fn save_the_last_batches(
         .filter_map(|it| history.batch(it))
         .filter(is_whole);
     let mut whole = BTreeMap::from_iter(whole.map(|it| (it.epoch(), it)));
+    for epoch in last.clone() {
+        if !whole.contains_key(&epoch)
+            && let Ok(Offer { batch, results }) =
+                log.outline_at(&format!("batches/{epoch}"), eras).await
+            && let Some(entries) = recent_entries::read(held.path(), eras, &batch.header)
+        {
+            let hollow = FinalBatch::hollow(batch, results);
+            whole.insert(epoch, Arc::new(FinalBatch { entries, ..hollow }));
+        }
+    }
     for batch in whole.values() {
         leave(log, batch).await?;
     }
