@@ -53,8 +53,7 @@ We once applied this to every unanchored batch, which went too far. The signers 
 and batches whose copies in the key folders are lost too, which only `--give-up-before` replaces. Two things follow from that last resort:
 
 - **Amendments go with their batches.** If no copy is left, a run in which a key was revoked looks like one in which it was not, and must be served. So the key works again, and a number can pass to another.
-- **The contract keeps a batch that was given up.** To it the rescued mesh's batch looks just like a rival from stolen shares, and taking it would give one epoch two answers. Before either is
-  posted, the old attestation looks as it would if there had been no rescue.
+- **A lost batch stays valid for the contract.** We once attested a second batch for its epoch, which the contract had to refuse. The argument forces the loss, and not that: such epochs are now [given up](given-up-epochs.md), and get no other results.
 
 ## Readers
 
@@ -93,6 +92,6 @@ These are expected to fail.
 | `crates/protocol/tests/eras/holding.rs` | a last batch that no signer held; a revocation with no copy |
 | `crates/protocol/tests/eras/unknowable.rs` | restored machines; a second rescue; a forged batch |
 | `crates/client/tests/hostile/unknowable.rs` | a liar who passes off a settled batch |
-| `contracts/test/posting.test.js` | a batch that was given up; retired shares |
+| `contracts/test/posting.test.js` | retired shares |
 | `nor_does_it_together_with_an_old_data_folder` | a revived era |
 | `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing` | an emptied log |

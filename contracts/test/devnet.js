@@ -71,12 +71,13 @@ export async function startDevnet(load) {
     return Math.max(0, Math.floor((Date.now() - start_ms) / epoch_ms));
   }
 
-  /** Waits for an agreed batch of `least` or a later epoch, and lists the epochs up to it that are not gaps. */
+  /** Waits for an agreed batch of `least` or a later epoch, and lists the epochs up to it that are not gaps, and that no rescue gave up. */
   async function agreedThrough(least) {
     const epochs = [];
     for (let epoch = 0; !(epochs.at(-1) >= least); epoch++) {
       const { batch } = await eventually(`epoch ${epoch}`, () => get(`batches/${epoch}?results=false`));
-      if (batch.header.digests.length > 0) epochs.push(epoch);
+      const { digests, schedule } = batch.header;
+      if (digests.length > 0 && schedule.handicaps_ms[schedule.order.length] !== 3) epochs.push(epoch);
     }
     return epochs;
   }

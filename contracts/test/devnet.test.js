@@ -93,6 +93,8 @@ test("every agreed batch reaches the contract and reads as in the mesh, through 
   const running = await rescue();
   const epochs = await allPosted();
   assert.notEqual((await devnet.get(`batches/${lost.epoch}`)).hash, lost.hash);
+  // The contract might have held the lost batch, so the one that stands in for it is never attested.
+  assert.ok(!epochs.includes(lost.epoch) && !(await contract.read("isPosted", lost.epoch)));
   assert.equal((await eventually("the handovers", () => devnet.get("handovers"))).length, 2);
 
   const [posted, handovers] = await Promise.all(["Posted", "HandedOver"].map(contract.events));

@@ -56,15 +56,7 @@ test("a replay changes nothing, the first hash for an epoch stands, and a key ha
   await reverts(contract.post(history.later_rival), "AlreadyHandedOver");
 });
 
-// Two open bugs: journal/what-cannot-be-known.md
-test(
-  "a rescued mesh's batch takes the place of one that the rescue gave up",
-  expectedToFail(/EpochTaken/, async () => {
-    const contract = await having(10);
-    await contract.post(history.rival);
-  }),
-);
-
+// An open bug: journal/what-cannot-be-known.md
 test(
   "retired shares cannot name another successor before their handover is posted",
   expectedToFail(/Missing expected rejection/, async () => {

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from encoding import Json
 from proofs import Claim
 
-STRAINED, STOPPED = 1, 2
+STRAINED, STOPPED, GIVEN_UP = 1, 2, 3
 
 #: For each project and submitter, the hashes that it signed.
 Votes = dict[int, dict[int, set[str]]]
@@ -24,7 +24,7 @@ class Trouble(NamedTuple):
     def publishes(self, backers: int, submitters: int) -> bool:
         """Whether the hash of a strict majority stands."""
         if 2 * backers > self.keys:
-            return True
+            return self.cause != GIVEN_UP
         lead = 2 * backers - submitters
         is_far_ahead = (lead - 1) ** 2 * self.keys > 9 * submitters * (self.keys - self.whole)
         return self.cause == STRAINED and is_far_ahead

@@ -103,7 +103,9 @@ def late_is_marked_late(facts: Facts) -> Evidence:
     for claim, listings in facts.listings.items():
         for epoch, listing in listings:
             delay = epoch - claim.epoch
-            may_list = delay <= facts.genesis.late_window or facts.genesis.is_redeemable(claim)
+            may_list = delay <= facts.genesis.late_window or facts.genesis.is_redeemable(
+                claim, facts.header(claim.epoch)
+            )
             if delay < 0 or not may_list or (delay > 0) != (listing == "late"):
                 yield f"{claim} is {listing} in epoch {epoch}"
 

@@ -4,10 +4,19 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from counting import STOPPED, STRAINED, extra_numbers, is_withheld, tally, trouble_of, votes_of
+from counting import (
+    GIVEN_UP,
+    STOPPED,
+    STRAINED,
+    extra_numbers,
+    is_withheld,
+    tally,
+    trouble_of,
+    votes_of,
+)
 from facts import Facts
 from liveness import REFUSAL_BOUND, RESUME_BOUND
-from proofs import Claim
+from proofs import Claim, is_given_up
 from record import ANCHOR, Exchange, Phase
 from safety import CLOCK_SLACK, Evidence
 
@@ -87,6 +96,11 @@ def troubled_headers_add_up(facts: Facts) -> Evidence:
             signatures[Claim(**submission["claim"])].add(submission["signature"])
     for epoch in facts.entries:
         header = facts.header(epoch)
+        if not header["digests"] and epoch and is_given_up(facts.header(epoch - 1)):
+            if extra_numbers(header) != [GIVEN_UP, 0, 0, 0]:
+                yield f"epoch {epoch}: a rescue gave up this gap, which states {extra_numbers(header)}"
+            continue
+        is_reopened = any(epoch in era.reopened for era in facts.genesis.eras)
         if not (trouble := trouble_of(header)):
             if len(header["schedule"]["handicaps_ms"]) != len(header["schedule"]["order"]):
                 yield f"epoch {epoch}: {extra_numbers(header)} are no trouble"
@@ -98,7 +112,7 @@ def troubled_headers_add_up(facts: Facts) -> Evidence:
         is_amended = header["schedule"]["open"][0]["editions"]["registry"]["number"] > 0
         if not (
             header["digests"]
-            and trouble.cause in (STRAINED, STOPPED)
+            and trouble.cause in ((GIVEN_UP,) if is_reopened else (STRAINED, STOPPED))
             and trouble.whole + split <= trouble.voters == len(covering) <= trouble.keys
             and (is_amended or trouble.keys == len(facts.genesis.submitters))
         ):

@@ -4,7 +4,7 @@ const fs = require('node:fs');
 const path = require('node:path');
 const { isDeepStrictEqual: same } = require('node:util');
 const { HEDGE_MS, STALE_MS } = require('./client');
-const { STOPPED, STRAINED, isWithheld, tally, troubleOf } = require('./counting');
+const { GIVEN_UP, STOPPED, STRAINED, isGivenUp, isWithheld, tally, troubleOf } = require('./counting');
 const {
   Entry, Network, Registry, Result, amendmentHash, attempt, batchHash, claimId, commits, compareClaims, countedFate, decodeBatch, firstEpochOf,
   handoverHash, need, noResult, provenRows, statementOf,
@@ -205,9 +205,11 @@ class Audit {
   /** A false answer is a violation, unless it came from a liar: then it only has to be seen through. */
   blame = (source, kind, evidence, at) => (this.honest(source) ? this.flag(kind, evidence, at) : this.count(`from liars, and so allowed: ${kind}`));
 
+  isRedeemable = (claim) => this.net.isRedeemable(claim, this.batches[claim.epoch]?.batch.header);
+
   /** The batch that lists a claim, and how. */
   listing = (claim) => {
-    const end = this.net.isRedeemable(claim) ? Infinity : claim.epoch + this.genesis.limits.late_window + 1;
+    const end = this.isRedeemable(claim) ? Infinity : claim.epoch + this.genesis.limits.late_window + 1;
     for (const whole of this.batches.slice(claim.epoch, end)) {
       const entry = findEntry(whole, claim);
       if (entry) return { whole, epoch: whole.batch.header.epoch, as: entry.listing };
@@ -217,7 +219,7 @@ class Audit {
 
   fateOf(claim) {
     const listed = this.listing(claim);
-    return listed?.as === 'counted' ? countedFate(claim, resultIn(listed.whole, claim.project)) : listed?.as ?? (this.net.isRedeemable(claim) ? 'redeemable' : 'absent');
+    return listed?.as === 'counted' ? countedFate(claim, resultIn(listed.whole, claim.project)) : listed?.as ?? (this.isRedeemable(claim) ? 'redeemable' : 'absent');
   }
 
   /** Every signed header that anyone shows us, in whatever reply, goes through here. Gives its hash if a quorum signed it. */
@@ -460,7 +462,7 @@ class Audit {
       for (const [kind, evidence] of found) this.flag(kind, `epoch ${epoch}: ${evidence}`);
       for (const claim of late) {
         if (batches.slice(claim.epoch, epoch).some((earlier) => findEntry(earlier, claim))) this.flag('listed_twice', `${claimId(claim)}, again in epoch ${epoch}`);
-        if (claim.epoch + this.genesis.limits.late_window < epoch && !this.net.isRedeemable(claim)) this.flag('wrong_late_mark', `${claimId(claim)} is past its window`);
+        if (claim.epoch + this.genesis.limits.late_window < epoch && !this.isRedeemable(claim)) this.flag('wrong_late_mark', `${claimId(claim)} is past its window`);
       }
       // A redeemed claim is judged by the registry of an epoch that could have carried it.
       const carriers = (claim) => this.#registries.slice(claim.epoch, claim.epoch + this.genesis.limits.late_window + 1);
@@ -595,10 +597,12 @@ class Audit {
     this.batches.forEach((whole, epoch) => {
       const [{ header }, start, cutoff] = [whole.batch, net.time(epoch), net.time(epoch + 1)];
       const trouble = troubleOf(header);
-      if (trouble ? !this.fits(trouble, whole) : header.schedule.handicaps_ms.length !== header.schedule.order.length) {
+      if (!header.digests.length && epoch && isGivenUp(this.batches[epoch - 1].batch.header)) {
+        if (!same(trouble, { cause: GIVEN_UP, keys: 0, voters: 0, whole: 0 })) this.flag('wrong_trouble', `a rescue gave up the gap ${epoch}, which does not say so`, cutoff);
+      } else if (trouble ? !this.fits(trouble, whole) : header.schedule.handicaps_ms.length !== header.schedule.order.length) {
         this.flag('wrong_trouble', `epoch ${epoch} states ${header.schedule.handicaps_ms.slice(header.schedule.order.length)}`, cutoff);
       }
-      if (trouble) this.count(trouble.cause === STOPPED ? 'stopped epochs' : 'strained epochs');
+      if (trouble) this.count({ [STRAINED]: 'strained epochs', [STOPPED]: 'stopped epochs' }[trouble.cause] ?? 'epochs given up');
 
       const outages = this.outages(net.eraOf(epoch)).filter(({ from, to }) => to - from > REFUSE_MS);
       const lostMs = outages.reduce((sum, { from, to }) => sum + Math.max(0, Math.min(to, cutoff) - Math.max(from + LINK_MS, start)), 0);
@@ -620,7 +624,8 @@ class Audit {
     const { epoch, digests } = whole.batch.header;
     const listed = new Set([...this.recount(whole).projects.values()].flatMap((votes) => [...votes.keys()])).size;
     const registered = this.#registries[epoch]?.submitters.filter(({ key }) => key !== null).length ?? keys;
-    return [STRAINED, STOPPED].includes(cause) && digests.length > 0 && keys === registered && (whole.hollow || voters === listed) && wholeVoters <= voters && voters <= keys;
+    const causes = this.net.eras.some(({ reopened }) => reopened?.includes(epoch)) ? [GIVEN_UP] : [STRAINED, STOPPED];
+    return causes.includes(cause) && digests.length > 0 && keys === registered && (whole.hollow || voters === listed) && wholeVoters <= voters && voters <= keys;
   }
 
   /** Whether an epoch opened in time, a sound quorum was there throughout, and it had no overload. */
@@ -994,8 +999,9 @@ function report({ violations, counts, figures }) {
   }
 }
 
-/** Prints a run's last line, and sets the exit status. A falsified record that the checks let through fails the run too. */
-function verdict(name, { violations, counts, events, outside }, { lies, missed = [] } = {}) {
+/** Prints a run's last line, and sets the exit status. A falsified record that the checks let through fails the run too.
+ * A scene that must lose something lists the kinds that it `mayShow`, and those only outside the fault model. */
+function verdict(name, { violations, counts, events, outside }, { lies, missed = [] } = {}, mayShow = []) {
   const broken = [[false, 'inside the fault model'], [true, `outside the fault model (${outside?.reason})`]].flatMap(([side, label]) => {
     const kinds = ofKind(violations.filter((violation) => violation.outside === side));
     const promises = [...new Set(kinds.flatMap(([kind]) => KINDS[kind].split(' ')))].sort((a, b) => a.localeCompare(b, 'en', { numeric: true }));
@@ -1004,8 +1010,11 @@ function verdict(name, { violations, counts, events, outside }, { lies, missed =
   const exchanges = events.filter((event) => 'source' in event || 'validator' in event).length;
   const worst = (name) => Math.max(0, ...events.filter(({ type }) => type === 'machine').map((event) => event[name]));
   const isTimed = violations.some(({ kind }) => TIMED.includes(kind));
-  process.exitCode = violations.length + missed.length ? 1 : 0;
-  console.log(`${process.exitCode ? 'FAIL' : 'PASS'} ${name}: ${[
+  const unforeseen = ofKind(violations.filter((violation) => !violation.outside || !mayShow.includes(violation.kind))).map(([kind]) => kind);
+  const isTooGood = mayShow.length > 0 && !violations.length;
+  process.exitCode = unforeseen.length + missed.length || isTooGood ? 1 : 0;
+  console.log(`${process.exitCode ? 'FAIL' : mayShow.length ? 'XFAIL' : 'PASS'} ${name}: ${[
+    ...(isTooGood ? ['it should have lost something'] : mayShow.length && unforeseen.length ? [`it may not show ${unforeseen.join(', ')}`] : []),
     ...(broken.length ? broken : ['no promise broken']),
     `${exchanges} exchanges, ${counts['receipts followed up'] ?? 0} receipts followed up, ${counts.batches ?? 0} batches, ${counts['entries recounted'] ?? 0} entries`,
     ...(isTimed ? [`load up to ${worst('load').toFixed(1)} a core, and the checker itself ran up to ${worst('late')} ms late`] : []),

@@ -1,7 +1,7 @@
 // How votes become results, in a calm epoch and in a troubled one.
 'use strict';
 
-const [STRAINED, STOPPED] = [1, 2];
+const [STRAINED, STOPPED, GIVEN_UP] = [1, 2, 3];
 
 /** The four numbers that follow the validators' handicaps in a troubled header. */
 function troubleOf({ schedule: { order, handicaps_ms: numbers } }) {
@@ -9,10 +9,12 @@ function troubleOf({ schedule: { order, handicaps_ms: numbers } }) {
   return numbers.length === order.length + 4 ? { cause, keys, voters, whole } : undefined;
 }
 
+const isGivenUp = (header) => troubleOf(header)?.cause === GIVEN_UP;
+
 /** Whether a troubled epoch publishes the hash of a strict majority. */
 function stands({ cause, keys, whole }, backers, submitters) {
   const isFarAhead = BigInt(2 * backers - submitters - 1) ** 2n * BigInt(keys) > 9n * BigInt(submitters) * BigInt(keys - whole);
-  return 2 * backers > keys || (cause === STRAINED && isFarAhead);
+  return (cause !== GIVEN_UP && 2 * backers > keys) || (cause === STRAINED && isFarAhead);
 }
 
 /** One project's result, from the list of hashes that each of its submitters signed. */
@@ -26,4 +28,4 @@ function tally(project, ballots, trouble) {
 
 const isWithheld = ({ hash, backers, submitters }) => hash === null && 2 * backers > submitters;
 
-module.exports = { STOPPED, STRAINED, isWithheld, tally, troubleOf };
+module.exports = { GIVEN_UP, STOPPED, STRAINED, isGivenUp, isWithheld, tally, troubleOf };

@@ -8,5 +8,5 @@ export type { MeshOptions, ReadOptions } from "./mesh.js";
 export { Network } from "./network.js";
 export type { ListedProject } from "./registry.js";
 export type { Submitter, Vote } from "./submitter.js";
-export { isTroubled, isWithheld } from "./trouble.js";
+export { isGivenUp, isTroubled, isWithheld } from "./trouble.js";
 export type * from "./types.js";

@@ -7,6 +7,7 @@ import { ensure, ensureInput, TidemarkError } from "./errors.js";
 import * as F from "./formats.js";
 import { parseHash, textOf } from "./input.js";
 import { lookUp, pagedRoot, proves, provesAll } from "./merkle.js";
+import { isGivenUp } from "./trouble.js";
 import type * as T from "./types.js";
 
 /** How many votes a voter is taken to cast in an epoch. */
@@ -166,7 +167,8 @@ export class Network {
   verifyFate(asked: T.Claim, json: unknown): { claim: T.Claim; fate: T.Fate | "pending"; proofs: T.FateProof[] } {
     const [claim, proofs] = [parseClaim(asked), F.parse(F.list(F.fateProof), json, "proof")];
     const last = this.genesis.limits.late_window;
-    const isRedeemable = this.#eras.isRedeemable(claim.epoch, claim.epoch + last);
+    const isRedeemable =
+      this.#eras.isRedeemable(claim.epoch, claim.epoch + last) || (proofs[0] && isGivenUp(proofs[0].batch.header));
     for (const [offset, proof] of proofs.entries()) {
       const after = proof.batch.header.epoch - claim.epoch;
       ensure(offset > last ? after > last : after === offset, "The proofs skip a batch.");

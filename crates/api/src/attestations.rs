@@ -23,7 +23,7 @@ const ATTESTED_WITHIN_MS: u64 = 5000;
 
 /// A batch's attestation, which is what the contract takes, or the newest that this server has.
 ///
-/// It is there a moment after the batch is anchored. A gap has none.
+/// It is there a moment after the batch is anchored. A gap has none, and nor has an epoch that a rescue gave up.
 #[utoipa::path(get, path = "/v1/batches/{epoch}/attestation", params(("epoch" = inline(EpochOrLatest), Path)), responses(
     (status = 200, description = "The attestation.", body = Attestation),
     (status = "default", description = "`not_attested`, or as for the batch.", body = Problem),
@@ -64,9 +64,10 @@ pub(super) async fn attestation(
     let problem = |advice| Problem::new(RequestCode::NotAttested, advice);
     match (api.reader.pool.run(&account, read).await?, named) {
         ((Some(attestation), _), _) => Ok(Json::of(&attestation)),
-        ((None, true), EpochOrLatest::Epoch(_)) => {
-            Err(problem("That epoch is a gap, which has no results and no attestation.").into())
-        }
+        ((None, true), EpochOrLatest::Epoch(_)) => Err(problem(
+            "That epoch is a gap, or a rescue gave it up, so it has no attestation.",
+        )
+        .into()),
         _ => {
             api.reader.find(named).await?;
             let advice = "This server has no such attestation yet; wait, or ask another. A \

@@ -93,7 +93,6 @@ pub(super) async fn fate(
 /// A claim's fate, by the batches before the epoch `next`.
 async fn fate_before(api: &Api, account: &Account, claim: Claim, next: Epoch) -> Result<FateReply> {
     let window = claim.window(api.validator.genesis());
-    let unlisted = Fate::of_unlisted(&api.validator.history().genesis(), &claim);
     let redeemed_in = api.validator.history().listings().redeemed_in(&claim);
     let validator = api.validator.clone();
     let write = move |batches: ArchivedBatches| {
@@ -107,6 +106,7 @@ async fn fate_before(api: &Api, account: &Account, claim: Claim, next: Epoch) ->
             if !window.contains(&epoch) {
                 let later = redeemed_in.and_then(batches).filter(|it| it.lists(&claim));
                 let later = later.and_then(|batch| FateProof::new(&batch, &claim));
+                let unlisted = Fate::of_unlisted(&validator.history().genesis(), &claim, &proofs);
                 let fate = later.as_ref().map_or(unlisted, |_| Fate::Late);
                 proofs.extend(later);
                 break fate;

@@ -1,4 +1,4 @@
-//! The route that takes receipts and parcels of the epochs that a rescue reopened.
+//! The route that takes receipts and parcels of the epochs that a rescue reopened or gave up.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use tidemark_types::{Invalid, RefusalCode};
 
 use super::state::Api;
 
-/// Hands in receipts or parcels of epochs that a rescue reopened, so that a batch lists their votes as late.
+/// Hands in receipts or parcels of epochs that a rescue reopened or gave up, so that a batch lists their votes as late.
 ///
 /// Anyone may, and sending again is always safe. They wait in memory, so send them again every few epochs
 /// until the votes are listed.
@@ -32,10 +32,11 @@ pub(super) async fn redeem(
             let advice = format!("Send at most {most} receipts and {most} parcels in one request.");
             return Err(Problem::new(RefusalCode::TooLarge, advice).into());
         }
-        let verdict = request.verify(&validator.history().genesis());
+        let genesis = validator.history().genesis();
+        let verdict = request.verify(&genesis);
         verdict.map_err(|why| match why {
             Invalid::Coverage => malformed(
-                "each must be a parcel or an acked receipt, of an epoch that a rescue reopened",
+                "each must be a parcel or a receipt of an epoch that a rescue reopened or gave up",
             ),
             _ => Problem::new(
                 RefusalCode::BadSignature,
@@ -43,7 +44,10 @@ pub(super) async fn redeem(
             ),
         })?;
         let listings = validator.history().listings();
-        let unlisted = request.claims().filter(|it| !listings.lists(it)).count() as u32;
+        let unlisted = request
+            .claims()
+            .filter(|it| listings.may_redeem(&genesis, it))
+            .count() as u32;
         if unlisted > 0 {
             validator.redeem(request);
         }

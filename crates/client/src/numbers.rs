@@ -195,7 +195,7 @@ impl Client {
     fn numbers_since_rescue(&self) -> MutexGuard<'_, Numbers> {
         let rescue = self.last_rescue();
         let mut numbers = self.numbers.lock();
-        if numbers.rescue < rescue {
+        if numbers.rescue < rescue || numbers.rescue > rescue && self.known.has_log_lied() {
             (numbers.by_route, numbers.membership, numbers.rescue) = (HashMap::new(), None, rescue);
         }
         numbers

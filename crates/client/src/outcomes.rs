@@ -134,11 +134,15 @@ impl Client {
                 wait_for = claims[0].epoch;
                 continue;
             }
+            let is_given_up = proved.contains(&Proved::Settled(Fate::Absent))
+                && (self.end_of_given_up(claims[0].epoch).await?).ok_or(Error::Behind)?
+                    > claims[0].epoch;
             let mut redeemable = Vec::new();
             wait_for = Epoch(u64::MAX);
             for (claim, proved) in std::mem::take(&mut pending).into_iter().zip(proved) {
                 match proved {
                     Proved::Settled(Fate::Redeemable) => redeemable.push(claim),
+                    Proved::Settled(Fate::Absent) if is_given_up => redeemable.push(claim),
                     Proved::Settled(fate) => _ = settled.lock().insert(claim, fate),
                     Proved::NotBefore(epoch) => {
                         pending.push(claim);

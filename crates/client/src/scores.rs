@@ -66,6 +66,13 @@ impl Client {
             let last_rescue = || self.eras().last_restart().map(|it| it.era);
             let rescue = last_rescue();
             let mut redeemable = self.eras().redeemable_epochs();
+            for restart in Vec::from_iter(self.eras().redeemable_restarts()) {
+                let first = (restart.schedule.newest().epoch.next()).max(*epochs.start());
+                if epochs.contains(&first) {
+                    let end = self.keep_trying(|| self.end_of_given_up(first)).await?;
+                    redeemable.extend((first.0..end.unwrap_or(first).0).map(Epoch));
+                }
+            }
             redeemable.retain(|it| epochs.contains(it));
             let mut last = epochs.end().plus(late_window);
             if !redeemable.is_empty() {
@@ -186,7 +193,9 @@ impl Tally {
 
     fn add(&mut self, batch: Epoch, votes: &[Listed]) {
         let oldest = batch.minus(self.late_window);
-        let older = Vec::from_iter(self.redeemable.range(..oldest).copied());
+        let older = votes.iter().map(|it| it.1.epoch);
+        let older =
+            BTreeSet::from_iter(older.filter(|it| *it < oldest && self.redeemable.contains(it)));
         let may_list = (oldest.0..=batch.0).map(Epoch).chain(older);
         let epochs = self.epochs.clone();
         for epoch in may_list.filter(|it| epochs.contains(it)) {

@@ -152,6 +152,19 @@ impl Client {
         Ok(unsettled.checked_sub(1).map(Epoch))
     }
 
+    /// The end of the run of epochs that begins here and that a rescue [gave up](BatchHeader::is_given_up), as
+    /// far as this epoch's header shows. The run may be empty. Gives none until that header is final.
+    pub(crate) async fn end_of_given_up(&self, epoch: Epoch) -> Result<Option<Epoch>, Error> {
+        if !self.eras().may_have_given_up(epoch) {
+            return Ok(Some(epoch));
+        }
+        let header = Box::pin(self.final_header(epoch)).await?;
+        Ok(header.map(|it| match it.header.is_given_up() {
+            true => Settlement::first_successor(&it.header),
+            false => epoch,
+        }))
+    }
+
     async fn final_header(&self, epoch: Epoch) -> Result<Option<SignedHeader>, Error> {
         let ask = |server: Server| async move { self.header_from(&server, epoch).await };
         self.ask_about(Some(epoch), ask).await

@@ -62,7 +62,7 @@ impl Context {
 
     /// Whether a rescue has reopened this epoch of our era.
     pub fn is_reopened(&self, epoch: Epoch) -> bool {
-        self.genesis.lanes_of(epoch).editions().committee != self.genesis.editions().committee
+        self.genesis.is_reopened(epoch)
     }
 
     pub fn limits(&self) -> Limits {

@@ -209,8 +209,7 @@ impl SignedDigest {
     /// Whether the digest is well formed and signed by its owner.
     pub(crate) fn is_genuine(&self, genesis: &Genesis) -> bool {
         let (digest, size) = (&self.digest, genesis.committee().size());
-        let is_reopened =
-            genesis.lanes_of(digest.epoch).editions().committee != genesis.editions().committee;
+        let is_reopened = genesis.is_reopened(digest.epoch);
         let most_side_branches =
             usize::from(is_reopened) * Digest::most_side_branches(genesis.committee());
         (size..=size * (1 + most_side_branches.min(size)) + 1).contains(&digest.tips.len())
@@ -218,7 +217,7 @@ impl SignedDigest {
             && digest.evidence.len() <= size
             && digest.redeemed.len() <= MOST_REDEEMED
             // Without a rescue, a liar cannot make us store a digest that an older release cannot read.
-            && digest.redeemed.iter().all(|it| genesis.is_redeemable(it))
+            && (digest.redeemed.iter()).all(|it| genesis.may_have_given_up(*it.window(genesis).end()))
             && digest.redeemed.is_sorted_by(|a, b| a < b)
             && genesis.validator_key(digest.owner).is_some_and(|key| {
                 key.verify(genesis, Domain::Digest, &digest.hash(), &self.signature)

@@ -8,9 +8,9 @@ use crate::digest::MOST_REDEEMED;
 /// Claims that a validator wants listed, with what shows that they are genuine.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Petition {
-    /// Receipts of reopened epochs.
+    /// Receipts of epochs that a rescue reopened or gave up.
     pub receipts: Vec<Receipt>,
-    /// Bundles, each with the reopened epoch whose parcel carried it. A disk has no certificate for the
+    /// Bundles, each with the epoch whose parcel carried it. A disk has no certificate for the
     /// last parcels of a lane, so these are checked by their submitters' signatures.
     pub bundles: Vec<(Epoch, Vec<Submission>)>,
 }

@@ -85,7 +85,7 @@ enum Reading {
     OutOfTime,
 }
 
-/// Hands over each epoch's statement, or none for a gap, until one is not final, `take` wants no more
+/// Hands over each epoch's statement, or none if it is not attested, until one is not final, `take` wants no more
 /// or the turn is over.
 async fn read(
     client: &Client,
@@ -99,7 +99,7 @@ async fn read(
             let Some(header) = reply?.map(|it| it.batch.header) else {
                 return Ok(Reading::Done);
             };
-            gaps = if header.is_gap() { gaps + 1 } else { 0 };
+            gaps = if header.is_attested() { 0 } else { gaps + 1 };
             let statement = (gaps == 0).then(|| Statement::of(&client.eras(), &header));
             if !take(statement.transpose()?) {
                 return Ok(Reading::Done);

@@ -37,7 +37,7 @@ pub enum Fate {
     Pending,
     /// No batch lists it, and none ever will.
     Absent,
-    /// It did not count, and no batch of its late window lists it. But a rescue reopened an epoch that
+    /// No batch of its late window lists it. But a rescue reopened or gave up an epoch that
     /// could have carried it, so any later batch may list it as late, or may have done so.
     Redeemable,
     /// The validator that was asked lacks the batches or entries that would tell, or cannot tell
@@ -114,9 +114,10 @@ impl Fate {
         }
     }
 
-    /// The fate of a claim that no batch of its late window lists.
-    pub fn of_unlisted(genesis: &Genesis, claim: &Claim) -> Self {
-        match genesis.is_redeemable(claim) {
+    /// The fate of a claim that no batch of its late window lists, given the proofs of that.
+    pub fn of_unlisted(genesis: &Genesis, claim: &Claim, proofs: &[FateProof]) -> Self {
+        let is_given_up = (proofs.first()).is_some_and(|it| it.batch.header.is_given_up());
+        match is_given_up || genesis.is_redeemable(claim) {
             true => Self::Redeemable,
             false => Self::Absent,
         }
@@ -126,6 +127,7 @@ impl Fate {
     /// the fate that they establish. That is `Pending` if none lists the claim and they end before
     /// the late window does. For a redeemable claim, one more may follow, from any later batch that lists it.
     pub fn verify(genesis: &Genesis, claim: &Claim, proofs: &[FateProof]) -> Result<Self, Invalid> {
+        let unlisted = Self::of_unlisted(genesis, claim, proofs);
         let (window, mut proofs) = (claim.window(genesis), proofs.iter());
         for epoch in (window.start().0..=window.end().0).map(Epoch) {
             let Some(proof) = proofs.next() else {
@@ -139,7 +141,7 @@ impl Fate {
                 return Ok(fate);
             }
         }
-        match (Self::of_unlisted(genesis, claim), proofs.next()) {
+        match (unlisted, proofs.next()) {
             (Self::Redeemable, Some(later)) if later.batch.header.epoch <= *window.end() => {
                 Err(Invalid::Coverage)
             }

@@ -4,6 +4,10 @@
 //! final but not anchored. It begins a new [era](crate::Era) with the same validators. Each
 //! signature of a validator covers its era, so nothing that the rescue replaced verifies any more.
 //!
+//! The rescued mesh cannot know what those batches said. So it [gives up](crate::Trouble::is_given_up) every
+//! epoch from there until it opens a new one: their headers keep the chain whole, but they publish no
+//! hash, prove no vote absent, and are not attested.
+//!
 //! Operators may sign several rescues, as when a batch reaches the log while they collect
 //! signatures. The log takes only one, and that is the moment at which the rescue happens.
 
@@ -107,6 +111,17 @@ impl Genesis {
         (self.redeemable_restarts()).any(|it| it.reopens_any(epoch..=epoch))
     }
 
+    /// Whether such a rescue came before this epoch's batch, so that its header may say that it was
+    /// [given up](BatchHeader::is_given_up).
+    pub fn may_have_given_up(&self, epoch: Epoch) -> bool {
+        self.redeemable_restarts().any(|it| it.epoch <= epoch)
+    }
+
+    /// Whether a rescue has reopened this epoch of the era that `self` dereferences to.
+    pub fn is_reopened(&self, epoch: Epoch) -> bool {
+        self.lanes_of(epoch).editions().committee != self.editions().committee
+    }
+
     /// The epochs whose claims are [redeemable](Self::is_redeemable).
     pub fn redeemable_epochs(&self) -> BTreeSet<Epoch> {
         let reopened = self.redeemable_restarts().flat_map(|it| &it.schedule.open);
@@ -117,6 +132,7 @@ impl Genesis {
 
     /// Whether a batch may list this claim even after its [window](Claim::window). It may if the claim could
     /// have a receipt from a reopened epoch, whose parcel the rescued mesh may never have seen.
+    /// It also may if its own epoch was [given up](BatchHeader::is_given_up), which only that header shows.
     pub fn is_redeemable(&self, claim: &Claim) -> bool {
         (self.redeemable_restarts()).any(|it| it.reopens_any(claim.window(self)))
     }

@@ -1,13 +1,15 @@
-# The contract keeps a batch that a rescue gave up
+# The contract kept a batch that a rescue gave up, and refused the one that the mesh served
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
-**How it shows.** A batch is anchored and attested. Then the log and every server in reach lose it, and a rescue replaces it. The contract keeps the old one, or takes it later.
+**How it showed.** A batch is anchored and attested. Then the log and every server in reach lose it, and a rescue makes another for its epoch. The contract kept the old one, or took it later.
 
-**Cause.** Its attestation is still valid.
+**Cause.** Both were attested, and to the contract the second looks like a forged rival.
 
-**Why it stays open.** To the contract [the new batch looks like a forged rival](../../what-cannot-be-known.md#a-rescue-is-a-choice), and taking it would give an epoch two answers.
+**A wrong guess.** We wanted the contract to take the second, which no contract can safely do. But the first was the true result.
 
-**What to do.** Deploy another contract after such a rescue.
+**Fix.** The rescued mesh [gives up such epochs](../../given-up-epochs.md), and attests nothing for them. The contract is unchanged, and has the true batch or none.
 
-**Test.** "a rescued mesh's batch takes the place of one that the rescue gave up", in `contracts/test/posting.test.js`, is expected to fail.
+**What is left.** If the lost batch was a handover to another key, and was posted, deploy another contract.
+
+**Test.** "every agreed batch reaches the contract and reads as in the mesh, through a handover and a rescue", in `contracts/test/devnet.test.js`, and `what_stands_in_for_a_lost_batch_says_so_and_proves_no_vote_absent`.

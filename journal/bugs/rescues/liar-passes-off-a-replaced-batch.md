@@ -12,6 +12,6 @@ A batch that is read a moment before the rescue is replaced all the same. We hav
 
 **Fix.** A reader believes a header only once it is [settled](../../readers-and-rescues.md), by its attestation or a later header, and a rescue replaces no such batch. So it no longer matters whether the reader hears of the rescue. That page has the cost.
 
-**What is left.** The last resort, after the key folders are lost too, can replace a settled batch. `nor_one_that_the_last_resort_replaced_although_it_was_settled` is expected to fail.
+**What is left.** The last resort, after the key folders are lost too, can lose a settled batch, which a liar can still show. That was the true result, and the rescued mesh now [says nothing against it](../../given-up-epochs.md). Only a rescue by the last release, or a committee that goes on after its handover was lost, makes it a wrong answer. `nor_one_that_the_last_resort_replaced_although_it_was_settled` is expected to fail.
 
 **Test.** `a_liar_cannot_pass_off_a_replaced_batch_to_a_reader_who_hears_nobody_else` and `a_liar_cannot_pass_off_a_batch_that_was_replaced_a_moment_ago`, in `crates/client/tests/hostile/unknowable.rs`.

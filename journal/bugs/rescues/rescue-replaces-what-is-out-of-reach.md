@@ -10,7 +10,7 @@
 
 **Fix.** [The key folder keeps every unanchored batch](../../held-batches.md), and no flag replaces a batch of which a signer has a copy. That page gives the cost.
 
-**What is left.** A batch that was final only at absent validators or liars, and so has no successor. [Any batch that the signers make rivals it](../../what-cannot-be-known.md#a-rescue-is-a-choice).
+**What is left.** A batch that was final only at absent validators or liars, and so has no successor. [It cannot be kept](../../what-cannot-be-known.md#a-rescue-is-a-choice). But its epoch is [given up](../../given-up-epochs.md), so nothing contradicts its results.
 
 **Test.** `a_rescue_keeps_the_final_batches_of_a_disk_that_is_out_of_reach`, in `crates/protocol/tests/eras/holding.rs`, and `one_key_folder_saves_every_batch_that_its_validator_has_shown` on real processes.
 `and_a_last_batch_that_was_final_only_there` is expected to fail.

@@ -97,12 +97,12 @@ class Mesh {
   anchored = (epoch) =>
     until(`epoch ${epoch} to be anchored`, async () => (await this.status("anchor")).next > epoch, 120_000);
 
-  /** The epochs of this range that are no gaps. They must be anchored. */
+  /** The epochs of this range that are no gaps, and that no rescue gave up. They must be anchored. */
   async agreed(from, to) {
     const epochs = [];
     for (const epoch of range(from, to)) {
       const { header } = (await this.get("anchor", `batches/${epoch}?results=false`)).json.batch;
-      if (header.digests.length > 0) epochs.push(epoch);
+      if (header.digests.length > 0 && header.schedule.handicaps_ms[header.schedule.order.length] !== 3) epochs.push(epoch);
     }
     return epochs;
   }

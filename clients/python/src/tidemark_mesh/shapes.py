@@ -254,6 +254,11 @@ class BatchHeader:
         """Whether the epoch may have lost votes, so that a result with no hash proves nothing."""
         return len(self.schedule.handicaps_ms) == len(self.schedule.order) + 4
 
+    @property
+    def given_up(self) -> bool:
+        """Whether a rescue gave up the epoch, so that its results are unknown."""
+        return self.troubled and self.schedule.handicaps_ms[-4] == 3
+
 
 @dataclass(frozen=True)
 class SignedHeader:

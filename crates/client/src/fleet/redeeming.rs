@@ -1,11 +1,11 @@
 //! Hands in the fleet's receipts that a rescued mesh went on without, until a batch lists their votes.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_types::api::RedeemRequest;
-use tidemark_types::{Epoch, Receipt, Restart};
+use tidemark_types::{Epoch, Restart};
 use tokio::time::sleep;
 
 use super::Shared;
@@ -20,7 +20,7 @@ impl Shared {
     /// from its receipts. One that has stopped asks the log, until that has the batches of its last votes.
     pub(super) async fn keep_redeeming(self: Arc<Self>) {
         let genesis = self.client.genesis();
-        let (mut searched, mut postings) = (BTreeSet::new(), VecDeque::<Posting>::new());
+        let (mut searched_before, mut postings) = (BTreeMap::new(), VecDeque::<Posting>::new());
         let mut unsettled = Epoch(0);
         for round in 0.. {
             if self.has_stopped_voting_since(unsettled).await {
@@ -28,19 +28,10 @@ impl Shared {
             }
             let eras = self.client.eras();
             for restart in Vec::from_iter(eras.redeemable_restarts()) {
-                let reopened = restart.schedule.open.iter().map(|it| it.epoch);
-                let carried =
-                    reopened.flat_map(|it| it.minus(genesis.limits().late_window).0..=it.0);
-                for epoch in BTreeSet::from_iter(carried.map(Epoch)) {
-                    if !searched.contains(&(restart.era, epoch)) {
-                        // After a failure, the next round tries again.
-                        let Ok(found) = Box::pin(self.unhonoured(restart, epoch)).await else {
-                            break;
-                        };
-                        postings.extend(found);
-                        searched.insert((restart.era, epoch));
-                    }
-                }
+                let oldest = restart.epoch.minus(genesis.limits().late_window);
+                let next = searched_before.entry(restart.era).or_insert(oldest);
+                // After a failure, the next round tries again.
+                _ = Box::pin(self.search(restart, next, &mut postings)).await;
             }
             Box::pin(self.post(round, &mut postings)).await;
             sleep(Duration::from_millis(genesis.charter().epoch_ms.into())).await;
@@ -53,11 +44,33 @@ impl Shared {
             && matches!(self.store.excess(self.oldest_open(), 0).await, Ok(None))
     }
 
-    /// The receipts for an epoch's votes whose deadline a rescue reopened, unless they are known to be kept.
+    /// Looks through the votes from `next` on that a rescue may have lost, and moves `next` past them.
+    async fn search(
+        &self,
+        restart: &Restart,
+        next: &mut Epoch,
+        postings: &mut VecDeque<Posting>,
+    ) -> Result<(), Error> {
+        while let Some(epoch) = self.store.excess(*next, 0).await? {
+            if epoch > restart.schedule.newest().epoch {
+                match self.client.end_of_given_up(epoch).await? {
+                    Some(end) if end == epoch => break,
+                    Some(_) => {}
+                    None => return Ok(()),
+                }
+            }
+            postings.extend(self.unhonoured(restart, epoch).await?);
+            *next = epoch.next();
+        }
+        *next = Epoch(u64::MAX);
+        Ok(())
+    }
+
+    /// The receipts for an epoch's votes whose deadline a rescue took over, unless they are known to be kept.
     async fn unhonoured(&self, restart: &Restart, epoch: Epoch) -> Result<Vec<Posting>, Error> {
         let votes = self.store.votes(epoch).await?.into_iter();
         let mut receipts = Vec::from_iter(votes.filter_map(|it| it.receipt));
-        receipts.retain(|it| restart.reopens_any(it.deadline()..=it.deadline()));
+        receipts.retain(|it| it.deadline() >= restart.epoch);
         if receipts.is_empty() {
             return Ok(Vec::new());
         }
@@ -67,11 +80,9 @@ impl Shared {
         };
         let (eras, mut valid) = (self.client.eras(), Vec::new());
         for receipt in receipts {
-            // One that an earlier rescue replaced would get its whole request refused.
-            if matches!(receipt, Receipt::Acked { .. })
-                && !honoured.contains(receipt.claim())
-                && receipt.verify(&eras).is_ok()
-            {
+            // One that the rescued mesh gave would get its whole request refused.
+            let alone = || RedeemRequest::of(std::slice::from_ref(&receipt));
+            if !honoured.contains(receipt.claim()) && alone().verify(&eras).is_ok() {
                 valid.push(receipt);
                 tokio::task::yield_now().await;
             }

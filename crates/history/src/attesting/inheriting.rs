@@ -172,7 +172,7 @@ impl Search<'_> {
                         .filter_map(|it| it.get(epoch).copied()),
                 );
                 is_enough && !attesters(&eras, *epoch).is_some_and(|it| it.may_suffice(&left))
-                    || header(history, *epoch).is_some_and(|it| it.header.is_gap())
+                    || header(history, *epoch).is_some_and(|it| !it.header.is_attested())
             };
             let mut still = lacking(history, first.0..end).into_iter();
             Ok(still.find(|it| !is_settled(it)).map_or(end, |it| it.0))

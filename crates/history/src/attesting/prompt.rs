@@ -80,13 +80,13 @@ pub struct Round {
 }
 
 impl Round {
-    /// Signs the newest anchored batch, unless it is a gap, and has our share sent. It blocks.
+    /// Signs the newest anchored batch, unless it gets no attestation, and has our share sent. It blocks.
     pub fn begin(history: &History, signer: &Signer) -> Option<Arc<Self>> {
         let (eras, epoch) = (
             history.genesis(),
             Epoch(history.anchored_before().0.checked_sub(1)?),
         );
-        let signed = standing_header(history, &eras, epoch).filter(|it| !it.header.is_gap())?;
+        let signed = standing_header(history, &eras, epoch).filter(|it| it.header.is_attested())?;
         let statement = Statement::of(&eras, &signed.header).ok()?;
         let (slots, share) = (
             &history.attestations,

@@ -94,7 +94,7 @@ impl<'a> Signer<'a> {
     fn sign(&self, epoch: Epoch) -> Option<Slot> {
         let header = standing_header(self.history, &self.eras, epoch)?.header;
         Some(match self.attester(epoch) {
-            _ if header.is_gap() => Slot::Gap,
+            _ if !header.is_attested() => Slot::Gap,
             Some(attester) => {
                 Slot::Signed(attester.sign(&Statement::of(&self.eras, &header).ok()?))
             }

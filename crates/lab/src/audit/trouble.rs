@@ -36,6 +36,7 @@ pub(super) struct StatedTrouble {
 impl StatedTrouble {
     const STRAINED: u32 = 1;
     const STOPPED: u32 = 2;
+    const GIVEN_UP: u32 = 3;
 
     pub(super) fn of(header: &BatchHeader) -> Option<Self> {
         let schedule = &header.schedule;
@@ -55,7 +56,7 @@ impl StatedTrouble {
         let [backers, submitters] = [majority.backers, majority.submitters].map(i128::from);
         let [keys, whole] = [self.keys, self.whole].map(i128::from);
         let lead = 2 * backers - submitters;
-        2 * backers > keys
+        self.cause != Self::GIVEN_UP && 2 * backers > keys
             || self.cause == Self::STRAINED
                 && (lead - 1).pow(2) * keys > 9 * submitters * (keys - whole)
     }
@@ -96,7 +97,28 @@ pub(super) fn check(record: &RunRecord, timeline: &Timeline, findings: &mut Find
 fn check_numbers(record: &RunRecord, batch: &RecordedBatch, findings: &mut Findings) {
     let (header, epoch) = (&batch.header, batch.header.epoch);
     let (numbers, validators) = (&header.schedule.handicaps_ms, header.schedule.order.len());
+    let mut restarts = record
+        .genesis
+        .eras()
+        .iter()
+        .filter_map(|it| it.restart.as_ref());
+    let causes = match restarts.any(|it| it.reopens_any(epoch..=epoch)) {
+        true => &[StatedTrouble::GIVEN_UP][..],
+        false => &[StatedTrouble::STRAINED, StatedTrouble::STOPPED],
+    };
+    // The record of an era that a rescue began starts after that rescue's last header.
+    let before = (record
+        .batches
+        .binary_search_by_key(&epoch.minus(1), |it| it.header.epoch))
+    .map(|place| &record.batches[place].header.schedule)
+    .ok()
+    .or(record.genesis.last_restart().map(|it| &it.schedule));
+    let follows_one_given_up = before
+        .is_some_and(|it| it.handicaps_ms.get(it.order.len()) == Some(&StatedTrouble::GIVEN_UP));
     let is_right = match StatedTrouble::of(header) {
+        _ if header.is_gap() && follows_one_given_up => {
+            numbers.get(validators..) == Some(&[StatedTrouble::GIVEN_UP, 0, 0, 0])
+        }
         None => numbers.len() == validators,
         Some(stated) => {
             let keys = record.registries.get(&epoch).map(|registry| {
@@ -108,7 +130,7 @@ fn check_numbers(record: &RunRecord, batch: &RecordedBatch, findings: &mut Findi
                 BTreeSet::from_iter(own.map(|it| it.claim.submitter)).len()
             });
             !header.is_gap()
-                && [StatedTrouble::STRAINED, StatedTrouble::STOPPED].contains(&stated.cause)
+                && causes.contains(&stated.cause)
                 && keys.is_none_or(|it| it == stated.keys as usize)
                 && voters.is_none_or(|it| it == stated.voters as usize)
                 && [stated.whole, stated.voters, stated.keys].is_sorted()

@@ -121,7 +121,7 @@ impl Review {
             self.check(genesis, Some(peer), &petition);
         }
         for (_, claims) in self.books.granted.values_mut() {
-            keep_unlisted(claims, &self.listings);
+            keep_unlisted(claims, genesis, &self.listings);
         }
         if !self.is_ours_settled {
             self.books.give_way(self.first_open, &self.listings);
@@ -142,7 +142,7 @@ impl Review {
             && let Some(mut claims) =
                 grant(petition, genesis, &self.amendments, &mut books.registries)
         {
-            keep_unlisted(&mut claims, &self.listings);
+            keep_unlisted(&mut claims, genesis, &self.listings);
             books.granted.insert(from, (hash, claims));
         }
     }
@@ -225,11 +225,11 @@ impl Review {
     }
 }
 
-/// Drops the claims that are listed, and those that would take their submitter past its limit.
-fn keep_unlisted(claims: &mut Vec<Granted>, listings: &Listings) {
+/// Drops the claims that are listed or never will be, and those that would take their submitter past its limit.
+fn keep_unlisted(claims: &mut Vec<Granted>, genesis: &Genesis, listings: &Listings) {
     let (mut counts, mut seen) = (BTreeMap::new(), BTreeSet::new());
     claims.retain(|(claim, most)| {
-        if listings.lists(claim) || !seen.insert(*claim) {
+        if !listings.may_redeem(genesis, claim) || !seen.insert(*claim) {
             return false;
         }
         let so_far = || listings.count_redeemed(claim.submitter, claim.epoch);

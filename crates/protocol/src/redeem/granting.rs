@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use tidemark_types::api::RedeemRequest;
-use tidemark_types::{AmendmentLog, Checks, Claim, Editions, Epoch, Genesis, Registry, bundles};
+use tidemark_types::{AmendmentLog, Claim, Editions, Epoch, Genesis, Registry, bundles};
 
 use crate::Petition;
 
@@ -14,14 +14,15 @@ use crate::Petition;
 pub(super) type Granted = (Claim, usize);
 
 /// The registries of the reopened epochs, by the number of their edition. A key that has been replaced
-/// since was still good for the votes that it had signed by then.
+/// since was still good for the votes that it had signed by then. An epoch that a lost batch opened has the
+/// last registry that the rescue kept.
 #[derive(Default)]
 pub(super) struct OldRegistries(BTreeMap<u64, Arc<Registry>>);
 
 impl OldRegistries {
     fn of(&mut self, genesis: &Genesis, log: &AmendmentLog, epoch: Epoch) -> Option<&Registry> {
-        let restarts = genesis.redeemable_restarts();
-        let terms = (restarts.flat_map(|it| &it.schedule.open)).find(|it| it.epoch == epoch)?;
+        let reopened = (genesis.redeemable_restarts()).flat_map(|it| &it.schedule.open);
+        let terms = (reopened.filter(|it| it.epoch <= epoch)).max_by_key(|it| it.epoch)?;
         let (founding, registry) = (&genesis.eras()[0].membership, terms.editions.registry);
         Some(match self.0.entry(registry.number) {
             Entry::Occupied(known) => known.into_mut(),
@@ -47,23 +48,35 @@ pub(super) fn grant(
     {
         return None;
     }
-    let receipts = RedeemRequest::of(&petition.receipts);
-    receipts.verify(genesis).ok()?;
-    let mut granted = Vec::from_iter(receipts.claims().map(|it| (it, usize::MAX)));
+    RedeemRequest::of(&petition.receipts).verify(genesis).ok()?;
+    let mut granted = Vec::new();
+    for receipt in &petition.receipts {
+        // A number that a lost amendment gave out may since have gone to another.
+        let (claim, epoch) = (*receipt.claim(), receipt.deadline());
+        let has_its_numbers = |it: &Registry| {
+            it.submitter(claim.submitter).is_some() && it.project(claim.project).is_some()
+        };
+        if genesis.redeems_receipts_of(epoch)
+            || has_its_numbers(registries.of(genesis, log, epoch)?)
+        {
+            granted.push((claim, usize::MAX));
+        }
+    }
     for (epoch, submissions) in &petition.bundles {
         let (registry, era) = (
             registries.of(genesis, log, *epoch)?,
             genesis.lanes_of(*epoch),
         );
         for bundle in bundles(submissions) {
-            let mut checks = Checks::new(era);
+            // A lost amendment may have allowed some of its claims. The others are still good.
+            let allowed =
+                (bundle.iter().map(|it| it.claim)).filter(|it| registry.signer(it).is_ok());
             if bundle[0].claim.window(era).contains(epoch)
-                && bundle.check(registry, &mut checks).is_ok()
-                && checks.all_pass()
+                && (registry.key(bundle.submitter())).is_some_and(|key| bundle.verify(era, key))
             {
                 let in_a_lane = registry.allowance(bundle.submitter(), era.limits());
                 let most = in_a_lane as usize * era.committee().size();
-                granted.extend(bundle.iter().map(|it| (it.claim, most)));
+                granted.extend(allowed.map(|it| (it, most)));
             }
         }
     }

@@ -1,9 +1,11 @@
 //! Remembers which redeemable claims the batches have listed, for longer than the batches are kept.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::api::Settlement;
 use tidemark_types::{
     BatchHeader, Claim, Entries, Epoch, FinalBatch, Genesis, Hash, ProjectId, Restart, SubmitterId,
 };
@@ -23,6 +25,46 @@ pub struct Listings {
     last_rescue: u64,
     /// By the first era of each rescue. A process that cannot read back to one rescue can still serve the next.
     registers: BTreeMap<u64, Register>,
+    /// Likewise, the end of the gaps that follow a rescue's reopened epochs, if it gave those up.
+    /// The last release's files end before this.
+    #[borsh(
+        serialize_with = "write_unless_empty",
+        deserialize_with = "read_if_any"
+    )]
+    given_up_before: GivenUp,
+}
+
+type GivenUp = BTreeMap<u64, Epoch>;
+
+fn write_unless_empty(ends: &GivenUp, writer: &mut impl io::Write) -> io::Result<()> {
+    ends.iter().try_for_each(|it| it.serialize(writer))
+}
+
+fn read_if_any(reader: &mut impl io::Read) -> io::Result<GivenUp> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    rest.chunks(16).map(borsh::from_slice).collect()
+}
+
+/// The epochs from which one rescue leaves claims redeemable.
+#[derive(Clone, Copy)]
+struct Scope<'a> {
+    restart: &'a Restart,
+    /// After the epochs that it reopened, it gave up all before this one.
+    end: Epoch,
+}
+
+impl<'a> Scope<'a> {
+    fn of(restart: &'a Restart, ends: &GivenUp) -> Self {
+        let end = ends.get(&restart.era).copied();
+        let end = end.unwrap_or(restart.schedule.newest().epoch.next());
+        Self { restart, end }
+    }
+
+    fn covers(self, genesis: &Genesis, claim: &Claim) -> bool {
+        self.restart.reopens_any(claim.window(genesis))
+            || self.restart.schedule.newest().epoch < claim.epoch && claim.epoch < self.end
+    }
 }
 
 /// The listings of the claims that one rescue left redeemable.
@@ -69,6 +111,7 @@ impl Listings {
         let mut has_read = false;
         for restart in genesis.redeemable_restarts() {
             let oldest = restart.epoch.minus(genesis.limits().late_window);
+            let mut scope = Scope::of(restart, &self.given_up_before);
             let register = self
                 .registers
                 .entry(restart.era)
@@ -78,14 +121,14 @@ impl Listings {
                     ..Register::default()
                 });
             for batch in register.lacking.clone().into_iter().filter_map(read) {
-                register.note(genesis, restart, &batch);
+                register.note(genesis, scope, &batch);
                 has_read |= register.lacking.remove(&batch.epoch());
             }
             let again = register.hollow.len().min(HOLLOW_AT_ONCE);
             for epoch in Vec::from_iter(register.hollow.drain(..again)) {
                 match read(epoch).filter(|it| !it.is_hollow()) {
                     Some(batch) => {
-                        register.note(genesis, restart, &batch);
+                        register.note(genesis, scope, &batch);
                         has_read = true;
                     }
                     None => register.hollow.push_back(epoch),
@@ -93,7 +136,16 @@ impl Listings {
             }
             let unread = (register.read_before.0..).map(Epoch).take(BATCHES_AT_ONCE);
             for batch in unread.map_while(read) {
-                register.note(genesis, restart, &batch);
+                let header = batch.header();
+                let end = Settlement::first_successor(header);
+                if header.is_gap()
+                    && header.is_given_up()
+                    && (header.epoch..end).contains(&scope.end)
+                {
+                    scope.end = end;
+                    self.given_up_before.insert(restart.era, end);
+                }
+                register.note(genesis, scope, &batch);
                 (register.read_before, has_read) = (batch.epoch().next(), true);
             }
         }
@@ -136,11 +188,25 @@ impl Listings {
         batches.any(|it| it.1.position(claim).is_ok()) || self.redeemed_in(claim).is_some()
     }
 
+    /// Whether a batch has yet to list this claim, and still may after its window, as far as is known.
+    pub fn may_redeem(&self, genesis: &Genesis, claim: &Claim) -> bool {
+        let may_cover = |it: Scope| {
+            let register = self.registers.get(&it.restart.era);
+            let first_gap = it.restart.schedule.newest().epoch.next();
+            it.covers(genesis, claim)
+                || claim.epoch >= first_gap && register.is_none_or(|it| it.read_before <= first_gap)
+        };
+        !self.lists(claim) && self.scopes(genesis).any(may_cover)
+    }
+
+    fn scopes<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = Scope<'a>> {
+        (genesis.redeemable_restarts()).map(|it| Scope::of(it, &self.given_up_before))
+    }
+
     /// The epoch before which every batch has been searched for this claim, if it is redeemable.
     pub fn searched_before(&self, genesis: &Genesis, claim: &Claim) -> Option<Epoch> {
-        let restarts = genesis.redeemable_restarts();
-        let covering = restarts.filter(|it| it.reopens_any(claim.window(genesis)));
-        let registers = covering.filter_map(|it| self.registers.get(&it.era));
+        let covering = self.scopes(genesis).filter(|it| it.covers(genesis, claim));
+        let registers = covering.filter_map(|it| self.registers.get(&it.restart.era));
         let whole = registers.filter(|it| it.lacking.last() < Some(&claim.epoch));
         whole.map(|it| it.read_before).max()
     }
@@ -154,9 +220,9 @@ impl Listings {
 }
 
 impl Register {
-    fn note(&mut self, genesis: &Genesis, restart: &Restart, batch: &FinalBatch) {
+    fn note(&mut self, genesis: &Genesis, scope: Scope, batch: &FinalBatch) {
         let epoch = batch.epoch();
-        if !may_list(restart, batch.header()) {
+        if !may_list(scope.restart, batch.header()) {
             return;
         }
         if batch.is_hollow() {
@@ -165,7 +231,7 @@ impl Register {
         let mut in_window = Vec::new();
         for entry in batch.entries.iter() {
             match entry.claim.window(genesis) {
-                window if !restart.reopens_any(window.clone()) => {}
+                _ if !scope.covers(genesis, &entry.claim) => {}
                 window if window.contains(&epoch) => in_window.push(entry),
                 _ => {
                     _ = Arc::make_mut(&mut self.redeemed).insert(by_submitter(&entry.claim), epoch)

@@ -58,13 +58,13 @@ pub(crate) struct Redeemer {
 }
 
 impl Redeemer {
-    /// Finds the parcels in a write-ahead log whose epochs a rescue has reopened.
+    /// Finds the parcels in a write-ahead log whose epochs a rescue has taken from their era.
     pub fn new(genesis: &Genesis, wal: &[Record]) -> Self {
         let mut kept = BTreeMap::new();
         for (era, record) in wal.iter().cloned().map(Record::split_era) {
             for parcel in record.parcels() {
                 let (epoch, mut restarts) = (parcel.header().epoch, genesis.redeemable_restarts());
-                if restarts.any(|it| era < it.era && it.reopens_any(epoch..=epoch)) {
+                if restarts.any(|it| era < it.era && it.epoch <= epoch) {
                     kept.insert((epoch, parcel.header().hash()), (era, parcel.clone()));
                 }
             }

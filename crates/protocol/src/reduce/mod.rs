@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use tidemark_types::{
     Bar, Batch, BatchHeader, Change, Committee, Council, Epoch, Evidence, Genesis, Hash, Paged,
-    Registry, Schedule, Terms, ValidatorSet,
+    Registry, Schedule, Terms, Trouble, ValidatorSet,
 };
 
 use self::count::{Contents, count};
@@ -58,8 +58,9 @@ impl Reduction {
         } else {
             Ledger::lists_since_rescue
         };
-        let rule = Rule::agreed(&self.digests, genesis.committee(), |cause| {
-            trouble::measure(cause, epoch, &self.registry, (&self.parcels, &redeemed))
+        let rule = Rule::agreed(&self.digests, genesis.committee(), |cause| Trouble {
+            is_given_up: genesis.is_reopened(epoch),
+            ..trouble::measure(cause, epoch, &self.registry, (&self.parcels, &redeemed))
         });
         let contents = count(claims, epoch, rule, |claim| is_listed(&self.ledger, claim));
         let forks = self.forks();
@@ -68,7 +69,9 @@ impl Reduction {
             .iter()
             .map(|signed| signed.digest.owner)
             .collect();
-        let schedule = self.schedule(genesis, &forks).with_trouble(rule.trouble());
+        let schedule = self
+            .schedule(genesis, &forks, rule)
+            .with_trouble(rule.trouble());
         let handover = self.handover(&schedule);
         let mut batch = assemble(epoch, previous, contents, owners, schedule);
         batch.header.handover = handover;
@@ -110,7 +113,7 @@ impl Reduction {
 
     /// The schedule for the header. It drops this epoch from the open ones, usually opens one more, and
     /// bars the lanes that have forked.
-    fn schedule(&self, genesis: &Genesis, forks: &[Evidence]) -> Schedule {
+    fn schedule(&self, genesis: &Genesis, forks: &[Evidence], rule: Rule) -> Schedule {
         let before = self.ledger.schedule();
         let digests = || self.digests.iter().map(|signed| &signed.digest);
 
@@ -145,7 +148,10 @@ impl Reduction {
         }
         bars.retain(|_, until| *until > self.ledger.next_epoch());
 
+        // The contract learns of a handover from its batch's attestation, so that batch must have one.
+        let is_attested = !rule.trouble().is_some_and(|it| it.is_given_up);
         let proposals = digests().filter_map(|digest| digest.proposal);
+        let proposals = proposals.filter(|it| is_attested || it.from.committee == it.to.committee);
         let editions = adopted(genesis.committee(), before.newest().editions, proposals);
         // A new committee numbers its validators afresh, so the old bars would name the wrong
         // lanes.
@@ -203,13 +209,16 @@ pub(crate) fn reads_old_batches(digests: &[Arc<SignedDigest>], committee: Commit
 
 /// The empty batch for a *gap*: an epoch that was skipped, and never opened. No honest validator
 /// acked anything in it, so no receipt names it, and there is nothing to agree on.
+///
+/// But if it follows an epoch that a rescue gave up, lost batches may have opened it, so it is given up too.
 pub(crate) fn gap(epoch: Epoch, previous: Hash, schedule: Schedule) -> Batch {
+    let is_given_up = schedule.trouble().is_some_and(|it| it.is_given_up);
     assemble(
         epoch,
         previous,
         Contents::default(),
         ValidatorSet::EMPTY,
-        schedule.with_trouble(None),
+        schedule.with_trouble(is_given_up.then_some(Trouble::GIVEN_UP_GAP)),
     )
 }
 

@@ -77,5 +77,6 @@ pub(super) fn measure(
         keys: registry.key_count(),
         voters: voters.len() as u32,
         whole: voters.values().flatten().count() as u32,
+        is_given_up: false,
     }
 }

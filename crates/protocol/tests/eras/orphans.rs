@@ -51,9 +51,7 @@ fn and_so_is_one_whose_other_project_was_added_while_the_log_was_down() {
     assert_the_founding_projects_vote_is_listed(false, true);
 }
 
-// A limit of the last resort: journal/bugs/rescues/orphan-is-lost-with-its-bundle.md
 #[test]
-#[should_panic(expected = "the vote is listed 0 times")]
 fn an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle() {
     assert_the_founding_projects_vote_is_listed(false, false);
 }

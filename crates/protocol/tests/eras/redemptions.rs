@@ -25,7 +25,7 @@ fn rescued_without_the_parcel(keep_epochs: Option<u64>) -> (World, Receipt) {
     (world, receipt)
 }
 
-fn listings(world: &World, claim: &Claim) -> Vec<Listing> {
+pub fn listings(world: &World, claim: &Claim) -> Vec<Listing> {
     let entries = world.log.archive.values().flat_map(|it| it.entries.iter());
     Vec::from_iter(entries.filter(|it| it.claim == *claim).map(|it| it.listing))
 }

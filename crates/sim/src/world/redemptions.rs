@@ -1,20 +1,31 @@
 //! The clients post the receipts that a rescue did not have to honour, and the mesh must then list their votes.
 
 use tidemark_protocol::ShellInput;
-use tidemark_types::Receipt;
 use tidemark_types::api::RedeemRequest;
+use tidemark_types::{Epoch, Receipt};
 
 use super::World;
 use super::host::Local;
 use super::inbox::Arrival;
 
 impl World<'_> {
-    /// The valid receipts of reopened epochs whose votes no batch lists.
+    /// Whether the chain says that a rescue gave up this epoch.
+    pub(super) fn is_given_up(&self, epoch: Epoch) -> bool {
+        (self.chain.get(epoch.0 as usize)).is_some_and(|it| it.header().is_given_up())
+    }
+
+    /// The genuine receipts of epochs that were reopened or given up, whose votes no batch lists.
     fn unredeemed(&self) -> impl Iterator<Item = &Receipt> {
         self.clients.forgiven.iter().filter(|receipt| {
-            self.genesis.redeems_receipts_of(receipt.deadline())
-                && !self.chain.iter().any(|it| it.lists(receipt.claim()))
-                && receipt.verify(&self.genesis).is_ok()
+            let (claim, deadline) = (receipt.claim(), receipt.deadline());
+            // A lost amendment may have given out any other number.
+            let founding = self.genesis.eras()[0].membership.registry();
+            let is_founding = founding.submitter(claim.submitter).is_some()
+                && founding.project(claim.project).is_some();
+            (self.genesis.redeems_receipts_of(deadline)
+                || self.is_given_up(deadline) && is_founding)
+                && !self.chain.iter().any(|it| it.lists(claim))
+                && (RedeemRequest::of(std::slice::from_ref(receipt)).verify(&self.genesis)).is_ok()
         })
     }
 

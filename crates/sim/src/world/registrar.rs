@@ -329,7 +329,8 @@ impl World<'_> {
                 votes += 1;
                 // A redeemed claim is judged by the registry of an epoch that could have carried it.
                 let window = claim.window(genesis);
-                let is_redeemed = epoch > *window.end() && self.genesis.is_redeemable(&claim);
+                let is_redeemed = epoch > *window.end()
+                    && (self.genesis.is_redeemable(&claim) || self.is_given_up(claim.epoch));
                 let judges = if is_redeemed { window } else { epoch..=epoch };
                 if !rights.range(judges).any(|it| it.1.allow(&claim)) {
                     wrongs.push(format!(

@@ -52,12 +52,13 @@ async fn assert_all_keep_their_shares(rig: &Rig) {
     assert_eq!([0, 1, 2, 3].map(|it| has_old_share(rig, it)), [true; 4]);
 }
 
-/// Whether a validator gives the attestation of every batch before this epoch that is not a gap.
+/// Whether a validator gives the attestation of every batch before this epoch that should have one.
 pub async fn attests_before(rig: &Rig, index: usize, end: Epoch) -> bool {
     for epoch in (0..end.0).map(Epoch) {
         let route = format!("/v1/batches/{epoch}/attestation");
         let anchored = rig.client.anchor().header(epoch).await.unwrap().unwrap();
-        if !anchored.batch.header.is_gap() && rig.mesh.get(VALIDATORS[index], &route).await.is_err()
+        if anchored.batch.header.is_attested()
+            && rig.mesh.get(VALIDATORS[index], &route).await.is_err()
         {
             return false;
         }

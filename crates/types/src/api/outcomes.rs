@@ -73,12 +73,12 @@ pub enum Proved {
 
 impl Proved {
     /// What follows from the batch of `epoch`, which lists a claim with this fate or does not, if no earlier
-    /// batch lists it.
+    /// batch lists it. `Absent` holds only if the claim's own epoch was not [given up](crate::BatchHeader::is_given_up).
     pub fn by(eras: &Genesis, claim: &Claim, epoch: Epoch, listed: Option<Fate>) -> Self {
         match listed {
             Some(fate) => Self::Settled(fate),
             None if epoch < *claim.window(eras).end() => Self::NotBefore(epoch.next()),
-            None => Self::Settled(Fate::of_unlisted(eras, claim)),
+            None => Self::Settled(Fate::of_unlisted(eras, claim, &[])),
         }
     }
 }

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use crate::{Checks, Claim, Genesis, Invalid, Parcel, Receipt, data};
+use crate::{
+    Checks, Claim, Committee, Epoch, Genesis, Invalid, Membership, Parcel, Receipt, data, encode,
+};
 
 data! {
-    /// Receipts and parcels of epochs that a rescue reopened.
+    /// Receipts and parcels of epochs that a rescue reopened or gave up.
     #[derive(Default)]
     #[serde(default, deny_unknown_fields)]
     pub struct RedeemRequest {
-        /// Receipts of the kind `acked`.
+        /// Receipts from before that rescue.
         #[schema(max_items = 256)]
         pub receipts: Vec<Receipt>,
         /// Parcels, as a validator's disk kept them.
@@ -19,7 +21,7 @@ data! {
 
     /// What is left to do for a request.
     pub struct RedeemReply {
-        /// How many of its submissions this validator does not know to be listed.
+        /// How many of its submissions may yet be listed, as far as this validator knows.
         pub unlisted: u32,
     }
 }
@@ -27,6 +29,9 @@ data! {
 impl RedeemRequest {
     /// The most receipts in one request, and the most parcels.
     pub const MOST: usize = 256;
+
+    /// The longest encoding of a receipt. Only one that rests on a handover's batch can be longer.
+    pub const MOST_RECEIPT_BYTES: usize = 4096 + 64 * *Committee::SIZES.end();
 
     /// The request with only these receipts.
     pub fn of(receipts: &[Receipt]) -> Self {
@@ -45,32 +50,54 @@ impl RedeemRequest {
     /// Checks each receipt, and that each parcel is as its owner signed it. The submitters' signatures in
     /// the parcels are not checked.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        let is_reopened = |epoch| genesis.redeems_receipts_of(epoch);
         let mut verified = Vec::new();
         for receipt in &self.receipts {
-            match receipt {
-                Receipt::Acked { parcel, .. } if is_reopened(receipt.deadline()) => {
-                    receipt.verify_inclusion()?;
-                    if !verified.contains(&parcel) {
-                        parcel.verify(genesis)?;
-                        verified.push(parcel);
-                    }
-                }
-                _ => return Err(Invalid::Coverage),
+            if encode(receipt).len() > Self::MOST_RECEIPT_BYTES {
+                return Err(Invalid::Coverage);
             }
+            let quorum @ (_, is_acked) = match receipt {
+                Receipt::Acked { parcel, .. } => (encode(parcel), true),
+                Receipt::Listed { batch, .. } => (encode(batch), false),
+            };
+            if !verified.contains(&quorum) {
+                from_before_a_rescue(genesis, receipt.deadline(), is_acked, || {
+                    receipt.verify(genesis)
+                })?;
+                verified.push(quorum);
+            }
+            receipt.verify_inclusion()?;
         }
         self.parcels.iter().try_for_each(|parcel| {
             let epoch = parcel.header().epoch;
-            let signers = genesis.lanes_of(epoch);
-            let mut checks = Checks::new(signers);
-            parcel.signed.check(signers, &mut checks)?;
-            let fits = parcel.header().count <= signers.limits().parcel_submissions;
-            match () {
-                () if !is_reopened(epoch) => Err(Invalid::Coverage),
-                () if !checks.all_pass() => Err(Invalid::Signature),
-                () if !fits || !parcel.matches_header() => Err(Invalid::Contents),
-                () => Ok(()),
-            }
+            let check = |signers: &Membership| {
+                let mut checks = Checks::new(signers);
+                parcel.signed.check(signers, &mut checks)?;
+                let fits = parcel.header().count <= signers.limits().parcel_submissions;
+                match () {
+                    () if !checks.all_pass() => Err(Invalid::Signature),
+                    () if !fits || !parcel.matches_header() => Err(Invalid::Contents),
+                    () => Ok(()),
+                }
+            };
+            from_before_a_rescue(genesis, epoch, true, || {
+                genesis.check_signed(epoch, genesis.lanes_of(epoch), check)
+            })
         })
+    }
+}
+
+/// Whether something of this epoch was signed before a rescue that reopened the epoch or made it anew.
+/// What `is_of_a_lane` still verifies in a reopened epoch. Anything else has been replaced.
+fn from_before_a_rescue(
+    genesis: &Genesis,
+    epoch: Epoch,
+    is_of_a_lane: bool,
+    verify: impl FnOnce() -> Result<(), Invalid>,
+) -> Result<(), Invalid> {
+    match genesis.may_have_given_up(epoch).then(verify) {
+        Some(Err(Invalid::Replaced)) => Ok(()),
+        Some(Ok(())) if is_of_a_lane && genesis.redeems_receipts_of(epoch) => Ok(()),
+        Some(Ok(())) | None => Err(Invalid::Coverage),
+        Some(failed) => failed,
     }
 }

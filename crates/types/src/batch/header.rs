@@ -163,6 +163,17 @@ impl BatchHeader {
         self.schedule.trouble()
     }
 
+    /// Whether a rescue [gave up](Trouble::is_given_up) this epoch, so that its results are unknown.
+    pub fn is_given_up(&self) -> bool {
+        self.trouble().is_some_and(|it| it.is_given_up)
+    }
+
+    /// Whether the validators attest this batch. A gap has nothing to attest, and the contract may
+    /// hold the lost batch of an epoch that was given up.
+    pub fn is_attested(&self) -> bool {
+        !self.is_gap() && !self.is_given_up()
+    }
+
     /// Checks that `results` are all of this batch's results.
     pub fn verify_results(&self, results: &[ProjectResult]) -> Result<(), Invalid> {
         (Commitment::of(results) == self.results)

@@ -9,6 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A lead must be this many standard deviations above what random losses would make of a tie.
 const DEVIATIONS: u128 = 3;
+/// The number that takes the cause's place in the header of an epoch that a rescue gave up.
+const GIVEN_UP: u32 = 3;
 
 /// Why an epoch may have lost votes. The worse cause is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -31,9 +33,15 @@ pub struct Trouble {
     /// How many of those sent all such votes under one signature. A key that sends several requests may
     /// have lost another, so only these are taken to have lost nothing.
     pub whole: u32,
+    /// Whether a rescue *gave up* the epoch. It may have had a batch that is lost, so its results are
+    /// unknown. The batch with this header stands in for that one, and must not contradict it.
+    pub is_given_up: bool,
 }
 
 impl Trouble {
+    /// What a gap says if a rescue gave it up.
+    pub const GIVEN_UP_GAP: Self = Self::from_numbers([GIVEN_UP, 0, 0, 0]);
+
     /// Whether a hash is published that so many of a project's counted submitters back.
     pub fn lets_stand(self, backers: u32, submitters: u32) -> bool {
         let [backers, submitters, keys, whole] =
@@ -45,16 +53,20 @@ impl Trouble {
         // the liars' choice.
         let is_sample = self.cause == Cause::Strained;
         let doubt = DEVIATIONS.pow(2) * submitters * keys.saturating_sub(whole);
-        2 * backers > keys || is_sample && margin.pow(2) * keys > doubt
+        !self.is_given_up && (2 * backers > keys || is_sample && margin.pow(2) * keys > doubt)
     }
 
     /// The numbers that stand for it in a header.
     pub(super) fn to_numbers(self) -> [u32; 4] {
-        [self.cause as u32 + 1, self.keys, self.voters, self.whole]
+        let cause = match self.is_given_up {
+            true => GIVEN_UP,
+            false => self.cause as u32 + 1,
+        };
+        [cause, self.keys, self.voters, self.whole]
     }
 
-    pub(super) fn from_numbers([cause, keys, voters, whole]: [u32; 4]) -> Self {
-        let cause = match cause {
+    pub(super) const fn from_numbers([number, keys, voters, whole]: [u32; 4]) -> Self {
+        let cause = match number {
             1 => Cause::Strained,
             _ => Cause::Stopped,
         };
@@ -63,6 +75,7 @@ impl Trouble {
             keys,
             voters,
             whole,
+            is_given_up: number == GIVEN_UP,
         }
     }
 }
@@ -83,6 +96,7 @@ mod tests {
             keys,
             voters,
             whole,
+            is_given_up: false,
         }
     }
 
