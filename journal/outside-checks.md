@@ -65,6 +65,8 @@ and 68 of 68 lies were caught. Three attempts in between are void: one filled th
 The new `torn-logs` passed with seeds 5001 and 5002. In each it killed validators nine times under load, tore their last writes, and recounted about 900,000 entries.
 
 Three of the scenes that must fail also showed *wrong_fate*, which was a mistake in the checker: a vote was called `redeemable` before the batch that listed it. `rescue-replaces-committee` served replaced batches for up to 4.9 s after its rescue, where 3 are allowed.
+Nobody followed that up, since the scene had to fail anyway. Each such scene now has a list of the kinds that it may show, and *replaced_served* is on none. It did not come again in one run of each.
+That scene keeps the replaced committee from the log, so it can learn of the rescue only from the rescued mesh's first batch, and how soon that comes depends on the operators. It is [the limit of such a committee](bugs/rescues/replaced-committee-gives-void-receipts.md).
 
 ## With statements, gateways and one queue
 

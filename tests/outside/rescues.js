@@ -36,6 +36,15 @@ async function unlisted(s, server, items, epochs, eachRound = () => {}) {
   return left;
 }
 
+/** Posts these items' receipts, each request to some validator. */
+const post = (s, items, servers = s.founders) => Promise.all(range(Math.ceil(items.length / POSTED)).map((i) => request(s.mesh.apiPort(s.draw.one(servers)), '/v1/redemptions',
+  { body: JSON.stringify({ receipts: items.slice(POSTED * i, POSTED * (i + 1)).map(({ receipt }) => receipt) }) })));
+
+/** Has every one of these items listed, by posting its receipt. */
+async function redeem(s, items, servers) {
+  s.observe('never_redeemed', 'posted receipts that no batch lists', (await unlisted(s, 0, items, 10, (left) => post(s, left, servers))).length, 0);
+}
+
 module.exports = (scene) => {
   scene('rescue-held', 'the log lacks an amendment and an outage, and every data folder is lost; only an observer has the entries', { observer: true }, async (s) => {
     await s.wait(1.5);
@@ -76,13 +85,12 @@ module.exports = (scene) => {
     s.mesh.say(`${items.length} receipts were open, and the honest disk that returns had acked ${kept.length}`);
     s.observe('never_redeemed', 'votes that a returning disk kept and no batch lists', (await unlisted(s, 0, kept, 10)).length, 0);
 
-    const post = (some) => Promise.all(range(Math.ceil(some.length / POSTED)).map((i) => request(s.mesh.apiPort(s.draw.one(s.founders)), '/v1/redemptions',
-      { body: JSON.stringify({ receipts: some.slice(POSTED * i, POSTED * (i + 1)).map(({ receipt }) => receipt) }) })));
-    s.observe('never_redeemed', 'posted receipts that no batch lists', (await unlisted(s, 0, items, 10, post)).length, 0);
+    await redeem(s, items);
     await s.wait(lateWindow + 1);
     await s.act('kill', s.founders);
     await s.start(s.founders);
     await s.resumed();
-    for (const _ of range(4)) await Promise.all([post(items), s.wait(0.5)]);
+    for (const _ of range(4)) await Promise.all([post(s, items), s.wait(0.5)]);
   });
 };
+module.exports.redeem = redeem;

@@ -668,6 +668,16 @@ for (const [suffix, giveUp, how] of [['', false, 'pause'], ['-given-up', true, '
   });
 }
 
+scene('rescue-sleeper-redeemed', 'after such a rescue the sleeper stays away, and every receipt of the lost batches is posted', {}, async (s) => {
+  const first = await rescuePastSleeper(s, { giveUp: true, sleep: 'kill' });
+  const { at } = s.mesh.events.find(({ type }) => type === 'rescue');
+  const items = s.mesh.events.filter((event) => event.at < at).flatMap(({ items = [] }) => items);
+  await require('./rescues').redeem(s, items.filter(({ receipt }) => (receipt?.parcel ?? receipt?.batch)?.header.epoch >= first), [0, 1, 2]);
+  await s.act('joinToLog', [3]);
+  await wake(s);
+  await s.wait(3);
+});
+
 scene('rescue-sleeper-no-log', 'after such a rescue the sleeper wakes where it reaches its peers but not the log, and the mesh then needs it', {}, async (s) => {
   const first = await rescuePastSleeper(s, { giveUp: true });
   await s.wait(1);
@@ -940,4 +950,15 @@ for (const [variable, file] of Object.entries({ DISKS: './disks', RELEASED: './r
   if (process.env[variable]) require(file)(scene);
 }
 
-module.exports = { SCENES };
+const MISSED_DEADLINES = ['receipt_not_honoured', 'receipt_thrown_away'];
+/** The header that stands in for a lost batch has another hash than the one that was served, and stated. */
+const LOST_BATCHES = [...MISSED_DEADLINES, 'rival_batches', 'wrong_statement'];
+/** The scenes that must break a promise, and the only kinds of violation that each may show. */
+const MAY_SHOW = {
+  ...Object.fromEntries(['rescue-sleeper-given-up', 'rescue-sleeper-restarted', 'rescue-sleeper-no-log', 'rescue-sleeper-redeemed',
+    'refill', 'refill-bare', 'refill-no-spares', 'refill-bare-no-spares'].map((name) => [name, LOST_BATCHES])),
+  'rescue-replaces-committee': [...LOST_BATCHES, 'void_receipt'],
+  'rescue-redeems': MISSED_DEADLINES,
+};
+
+module.exports = { MAY_SHOW, SCENES };
