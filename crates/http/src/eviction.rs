@@ -11,8 +11,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
+use std::net::IpAddr;
 
-use crate::clients::Owner;
+use tidemark_types::PublicKey;
+
 use crate::slots::Worth;
 
 /// An address that uses less than this fraction of what is shared out may be one honest machine with
@@ -24,6 +26,14 @@ const ALLOWANCE: usize = 8;
 /// The fractions of a server's places that are kept for the newest of each kind of newcomer.
 const KEPT_PLACES: [(Worth, usize); 2] = [(Worth::Calling, 64), (Worth::Unproved, 16)];
 const FEWEST_KEPT_PLACES: usize = 64;
+
+/// Whose share of the server a connection comes out of.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Owner {
+    Address(IpAddr),
+    /// A validator that has shown its pass. Its address does not matter, since strangers may share that.
+    Validator(PublicKey),
+}
 
 /// What a server is short of.
 pub(crate) enum Shortage {

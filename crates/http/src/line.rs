@@ -21,7 +21,8 @@ use tidemark_types::BusyReason;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::clients::{OpenConnection, Owner};
+use crate::clients::OpenConnection;
+use crate::eviction::Owner;
 use crate::timers::LINE_PATIENCE;
 use crate::{Account, RETRY_MS, Result};
 
