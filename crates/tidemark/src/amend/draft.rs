@@ -133,7 +133,7 @@ impl ChangeArgs {
                 && self.address.iter().all(|new| new.name != old.name)
         });
         contacts.extend(self.address.iter().cloned());
-        council.limits = self.limits.applied_to(council.limits)?;
+        council.limits = self.limits.applied_to(council.limits);
         council.registrar = self
             .registrar
             .checked()?

@@ -96,7 +96,7 @@ impl Propose {
         let enrolments = read_enrolments(&self.enrolments)?;
         let founders = enrolments.iter().map(Enrolment::member).collect();
         let mut charter = self.charter.charter(|| Ok((founders, Vec::new())))?;
-        charter.limits = self.limits.applied_to(charter.limits)?;
+        charter.limits = self.limits.applied_to(charter.limits);
         self.charter.refuse_past_start()?;
         self.proposal.write(charter, self.anchor, enrolments, None)
     }

@@ -78,6 +78,8 @@ fn a_summary_that_was_only_saved_again_is_the_same_summary() {
         desk.run("genesis --summary summary.json");
     }
     desk.refuses("genesis --summary mesh.json", "is not this summary");
+    std::os::unix::fs::symlink("/proc/self/fd/1", desk.folder.join("stdout")).unwrap();
+    desk.refuses("genesis --summary stdout", "is not this summary");
 }
 
 #[test]

@@ -17,6 +17,7 @@ fn each_mistake_gets_one_sentence_and_changes_nothing_on_disk() {
             .replace("\"projects\": 10", "\"projects\": 11"),
     );
     ash.write("typo.toml", "threads = 2\ndata-dir = 'data'");
+    ash.write("appended.toml", "[peers]\ngateways = []");
     fs::create_dir(ash.folder.join("photos")).unwrap();
     ash.write("photos/cat.jpg", "the only copy");
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -51,6 +52,10 @@ fn each_mistake_gets_one_sentence_and_changes_nothing_on_disk() {
         (
             "validator --config typo.toml",
             "line 2 of typo.toml is wrong: unknown field `data-dir`",
+        ),
+        (
+            "validator --config appended.toml",
+            "It is under `[peers]`: move it above",
         ),
         (
             &format!("validator --data-dir new --api-listen {taken}"),

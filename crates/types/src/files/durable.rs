@@ -21,6 +21,9 @@ pub fn write_whole(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
         let mut file = fs::File::create_new(&unfinished)?;
         // Whoever could use the old file must be able to use the new one. Only root can give it away.
         if let Ok(old) = path.metadata() {
+            if !old.is_file() {
+                return Err(io::Error::other("it exists, and is not a plain file"));
+            }
             let _ = fchown(&file, Some(old.uid()), Some(old.gid()))
                 .or_else(|_| fchown(&file, None, Some(old.gid())));
             let _ = file.set_permissions(old.permissions());
@@ -107,6 +110,15 @@ mod tests {
         std::fs::create_dir(&taken).unwrap();
         super::write_whole(&taken, b"text").unwrap_err();
         assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+
+    #[test]
+    fn only_a_plain_file_is_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let socket = folder.path().join("socket");
+        let _listener = std::os::unix::net::UnixListener::bind(&socket).unwrap();
+        super::write_whole(&socket, b"text").unwrap_err();
+        assert!(!socket.is_file());
     }
 
     #[test]
