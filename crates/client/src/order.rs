@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use crate::timers::REST;
+use crate::timers::{LAST_CALL, LONGEST_HOLD, REST};
 
 /// Why a request ended with no receipt, by the word of f + 1 validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,8 @@ pub(crate) struct Order {
     outage_since: Option<Instant>,
     /// How long its last receipt took.
     pub last_wait: Duration,
+    /// The quickest answer to any of its pings. A liar cannot be quicker than the client's own link.
+    pub round_trip: Option<Duration>,
     /// When it last sent a vote that could count.
     pub voted_at: Option<Instant>,
 }
@@ -53,6 +55,7 @@ impl Order {
             trouble: None,
             outage_since: None,
             last_wait: Duration::ZERO,
+            round_trip: None,
             voted_at: None,
         }
     }
@@ -86,6 +89,16 @@ impl Order {
     pub fn note_receipt(&mut self, wait: Duration, is_timely: bool) {
         (self.trouble).take_if(|it| is_timely || *it == Trouble::Outage);
         (self.outage_since, self.last_wait) = (None, wait);
+    }
+
+    /// Notes the answer to a ping, which took so long.
+    pub fn note_pong(&mut self, took: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(took, |it| it.min(took)));
+    }
+
+    /// How long a vote takes to reach a new validator, with some slack. That is two and a half round trips.
+    pub fn last_call(&self) -> Duration {
+        (3 * self.round_trip.unwrap_or_default()).clamp(LAST_CALL, LONGEST_HOLD)
     }
 
     /// Notes the proof of an outage, and says for how long it has known of that.

@@ -81,6 +81,8 @@ pub struct ReplySummary {
     pub too_early: bool,
     /// It refuses something because the submitter has used its allowance there.
     pub over_quota: bool,
+    /// It wants a bundle's votes signed alone, and may then take them.
+    pub unbundle: bool,
     /// The validators that its refusal proves to have no quorum.
     pub refusers: ValidatorSet,
     /// The shortest retry time in its refusals.

@@ -25,7 +25,7 @@ use self::tries::{Event, Try};
 use super::errand::{Ask, Errand, ReplySummary};
 use crate::experience::Experience;
 use crate::order::{Order, Trouble};
-use crate::timers::{LAST_CALL, LONGEST_HOLD, PROMPT, REST, ROUND};
+use crate::timers::{BRIEF_CALL, LAST_CALL, LONGEST_HOLD, PROMPT, REST, ROUND};
 
 /// For how many steps a sign holds the vote. The validator is pinged again before the last of them.
 const HOLD: u32 = 3;
@@ -133,11 +133,15 @@ impl<'a, E: Errand> Vote<'a, E> {
 
     /// Does all that is due, and says when more will be, unless the request is over.
     fn act(&mut self, now: Instant) -> Option<Instant> {
-        let brief_until = |it: &Try<_>| it.overdue_at().filter(|_| it.is_brief);
+        let brief_until = |it: &Try<_>| it.overdue_at.filter(|_| it.is_brief);
         let is_spent = |it: &&mut Try<_>| brief_until(it).is_some_and(|at| at <= now);
         self.tries.iter_mut().filter(is_spent).for_each(Try::end);
         if self.resumes_at.is_some_and(|at| at <= now) {
             self.begin_another_round(now);
+        }
+        if self.round.ends_at < self.cutoff_at {
+            let last_call_at = self.cutoff_at - self.order().last_call();
+            self.round.ends_at = self.round.ends_at.min(last_call_at);
         }
         // Votes that an overload made late must not overload the next epoch too.
         let has_missed = self.started_at < self.cutoff_at && self.cutoff_at <= now;
@@ -149,7 +153,8 @@ impl<'a, E: Errand> Vote<'a, E> {
         }
         for place in 0..self.tries.len() {
             if (self.pings_at(&self.tries[place])).is_some_and(|at| at <= now) {
-                self.tries[place].sign = Some(self.errand.ping(self.tries[place].validator));
+                let it = &mut self.tries[place];
+                (it.sign, it.pinged_at) = (Some(self.errand.ping(it.validator)), Some(now));
             }
         }
         let step_at = (self.round.step_at.max(self.held_until())).min(self.round.ends_at);
@@ -189,7 +194,7 @@ impl<'a, E: Errand> Vote<'a, E> {
         };
         let enough = self.committee.faults() + 1;
         let is_cold =
-            (self.tries.first()).is_some_and(|it| it.is_call && it.validator == self.first);
+            (self.tries.first()).is_some_and(|it| it.is_call() && it.validator == self.first);
         let wanted = (self.round).wanted(failed, !self.tries.iter().any(is_odd), is_cold);
         // The calls at a round's end only guard against liars, and a healthy mesh takes them at once. But a client
         // that is far from all needs longer. So one call is in earnest, unless that could not save the vote, and
@@ -201,14 +206,14 @@ impl<'a, E: Errand> Vote<'a, E> {
         for validator in order {
             let is_new = self.tries.iter().all(|it| it.validator != validator);
             if is_new && self.tries.len() < wanted.min(enough) {
-                let is_brief =
-                    is_end && (is_futile || self.tries.iter().any(|it| it.is_call && !it.is_brief));
+                let is_brief = is_end
+                    && (is_futile || self.tries.iter().any(|it| it.is_call() && !it.is_brief));
                 self.ask(validator, ValidatorSet::EMPTY, is_brief, now);
                 self.round.begin_the_step(now);
             }
         }
         if is_end {
-            self.resumes_at = Some(now + LAST_CALL);
+            self.resumes_at = Some(now + LAST_CALL + self.extra_time(now));
         } else if self.tries.len() >= enough && !self.tries.iter().any(Try::is_awaited) {
             self.resumes_at = Some(now + PROMPT.mul_f32(0.5 + self.lot));
         }
@@ -226,18 +231,25 @@ impl<'a, E: Errand> Vote<'a, E> {
         let is_call = self.errand.needs_handshake(validator);
         // Signs are slow while a whole crowd makes its first handshakes, or comes out of trouble.
         let is_held = self.tries.is_empty() && (is_call || self.round.trouble.is_some());
+        let overdue_at = now + BRIEF_CALL + self.extra_time(now);
         self.tries.retain(|it| it.validator != validator);
         self.tries.push(Try {
             validator,
             asked_at: now,
             reply: Some((reply, self.experience.lock().begin_try(validator))),
             sign: Some(sign),
-            is_call: is_call && crowd.is_empty(),
+            pinged_at: (!is_call).then_some(now),
+            overdue_at: (is_call && crowd.is_empty()).then_some(overdue_at),
             is_brief,
             holds_until: now + self.round.pace * if is_held { 2 } else { 0 },
             is_alive: false,
             heard: None,
         });
+    }
+
+    /// How much longer a far client's calls may take, while they can save the vote.
+    fn extra_time(&self, now: Instant) -> Duration {
+        (self.order().last_call() - LAST_CALL) * u32::from(now < self.cutoff_at)
     }
 
     fn held_until(&self) -> Instant {
@@ -246,13 +258,16 @@ impl<'a, E: Errand> Vote<'a, E> {
     }
 
     /// When to ask for another sign, if that could put off a step. One that has held the vote for a whole
-    /// round can put off no more.
+    /// round can put off no more. A new client also pings while there is still time to act on its distance.
     fn pings_at(&self, it: &Try<E::Reply>) -> Option<Instant> {
         let has_steps =
             self.resumes_at.is_none() && !self.round.is_late && it.asked_at >= self.round.began_at;
         let is_useful = it.is_awaited() && it.sign.is_none();
-        (has_steps && is_useful && it.holds_until < self.trusted_until(it))
-            .then(|| it.holds_until - self.round.pace)
+        let usual =
+            (it.holds_until < self.trusted_until(it)).then(|| it.holds_until - self.round.pace);
+        let is_new = self.order().round_trip.is_none();
+        let last = is_new.then(|| self.cutoff_at - LONGEST_HOLD - PROMPT);
+        (usual.into_iter().chain(last).min()).filter(|_| has_steps && is_useful)
     }
 
     /// A proxy answers pings for a validator that has frozen, so it is believed only as far as receipts have been slow.
@@ -264,15 +279,22 @@ impl<'a, E: Errand> Vote<'a, E> {
     }
 
     fn on_sign(&mut self, place: usize, now: Instant) {
+        if let Some(pinged_at) = self.tries[place].pinged_at {
+            self.order().note_pong(now - pinged_at);
+        }
         let most = self.trusted_until(&self.tries[place]);
         let (it, pace) = (&mut self.tries[place], self.round.pace);
-        let least = if it.is_alive { now } else { now + 2 * pace };
+        let least = if it.is_alive {
+            it.holds_until
+        } else {
+            now + 2 * pace
+        };
         it.holds_until = (now + HOLD * pace).min(most).max(least);
-        (it.is_call, it.is_alive) = (false, true);
+        (it.overdue_at, it.is_alive) = (None, true);
         // It may be a liar, so a call that it closes counts as asked only if that has had its time.
         if self.resumes_at.is_none() {
-            (self.tries).retain(|it| it.overdue_at().is_none_or(|at| at <= now));
-            (self.tries.iter_mut().filter(|it| it.is_call)).for_each(Try::end);
+            (self.tries).retain(|it| it.overdue_at.is_none_or(|at| at <= now));
+            (self.tries.iter_mut().filter(|it| it.is_call())).for_each(Try::end);
         }
     }
 
@@ -302,7 +324,7 @@ impl<'a, E: Errand> Vote<'a, E> {
         if self.tries.iter().filter(|it| it.proves_an_outage()).count() > 1 {
             return;
         }
-        self.tries.retain(|it| !it.is_call);
+        self.tries.retain(|it| !it.is_call());
         let usual = now + age.max(ROUND / 2).mul_f32(1.0 + self.lot);
         let last_at = self.cutoff_at - LONGEST_HOLD.mul_f32(1.05 + 1.2 * self.lot);
         // Earlier signatures would not oblige their signers to have the epoch stopped.
@@ -335,7 +357,7 @@ impl<'a, E: Errand> Vote<'a, E> {
         let is_outage = trouble == Some(Trouble::Outage);
         (self.tries.iter_mut().filter(|_| is_outage)).for_each(Try::end);
         // The kernel repeats each unanswered call every second, which would keep a jam going.
-        (self.tries.iter_mut().filter(|it| it.is_call).skip(1)).for_each(Try::end);
+        (self.tries.iter_mut().filter(|it| it.is_call()).skip(1)).for_each(Try::end);
         let first = self.settle();
         let matters = |it: &Try<_>| it.is_awaited() || it.validator == first && it.is_alive;
         self.tries.retain(|it| matters(it) && !is_outage);

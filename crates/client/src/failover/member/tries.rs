@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::experience::UnderWay;
 use crate::failover::errand::ReplySummary;
-use crate::timers::{BRIEF_CALL, REST};
+use crate::timers::REST;
 
 pub enum Event<R> {
     Sign,
@@ -22,8 +22,10 @@ pub struct Try<R> {
     /// Its reply, and its next sign, while they are awaited.
     pub reply: Option<(BoxFuture<'static, R>, UnderWay)>,
     pub sign: Option<BoxFuture<'static, ()>>,
-    /// Whether it still waits for its handshake.
-    pub is_call: bool,
+    /// When the ping went whose answer is that sign.
+    pub pinged_at: Option<Instant>,
+    /// While it waits for its handshake, when that will have had time enough in a healthy mesh.
+    pub overdue_at: Option<Instant>,
     /// Whether the call is ended soon, since only a validator with time to spare should take it.
     pub is_brief: bool,
     /// Until when it puts off the next step, while its reply is awaited.
@@ -45,12 +47,12 @@ impl<R> Try<R> {
     }
 
     pub fn end(&mut self) {
-        (self.reply, self.sign, self.is_call) = (None, None, false);
+        (self.reply, self.sign, self.overdue_at) = (None, None, None);
     }
 
-    /// When its call will have had time enough, if the mesh is healthy.
-    pub fn overdue_at(&self) -> Option<Instant> {
-        self.is_call.then(|| self.asked_at + BRIEF_CALL)
+    /// Whether it still waits for its handshake.
+    pub fn is_call(&self) -> bool {
+        self.overdue_at.is_some()
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -69,7 +71,8 @@ impl<R> Try<R> {
     /// When it may be asked again, if it has refused for the time being.
     pub fn retry_at(&self) -> Option<Instant> {
         let (heard, at) = self.heard?;
-        (heard.busy || !heard.retry_after.is_zero()).then(|| at + heard.retry_after.min(REST))
+        (heard.busy || heard.unbundle || !heard.retry_after.is_zero())
+            .then(|| at + heard.retry_after.min(REST))
     }
 
     /// Whether it has ended in a way that is not worth waiting after.

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::calls::member;
 use super::liars::HOME;
-use super::mesh::{EPOCH, Mesh, Record, Response, Visit, committee, ms};
+use super::mesh::{EPOCH, Mesh, Record, Response, Visit, committee, ms, round_trip};
 use crate::experience::Experience;
 
 /// A client that is connected to its home, where it has had a prompt receipt in epoch 0.
@@ -123,6 +123,33 @@ async fn a_client_whose_handshakes_are_all_slow_still_leaves_a_validator_that_on
         });
         let record = client.await.vote(1).await;
         assert!(record.wait.is_some_and(|it| it < ms(9_000)), "{record:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_client_leaves_liars_in_time_for_its_vote_to_reach_an_honest_validator() {
+    for (seed, own_link) in (0..60).zip([200, 350, 450].map(ms).into_iter().cycle()) {
+        for (left_ms, is_new) in (9..22).flat_map(|it| [(500 * it, false), (500 * it, true)]) {
+            let experience = member(seed);
+            let liars = from(experience.lock().current(committee()), 8);
+            let mesh = Mesh::new(move |visit| match liars.contains(visit.validator) {
+                true if visit.epoch() > 0 => Response::Receipt(100 * EPOCH),
+                _ => Response::Receipt(ms(0)),
+            });
+            let mesh = mesh.with_handshakes().direct().behind(own_link);
+            let vote = || mesh.request_to(ValidatorSet::EMPTY, HOME, &experience);
+            let cutoff_at = Instant::now() + 2 * EPOCH;
+            if !is_new {
+                // It stays at the liar that serves it now.
+                assert!(liars.contains(vote().await.served_by.unwrap()));
+            }
+            sleep_until(cutoff_at - ms(left_ms)).await;
+            let record = vote().await;
+            let way_back = |it| (own_link + round_trip(HOME, it)) / 2;
+            let arrived_after = (record.wait.zip(record.served_by)).map(|it| it.0 - way_back(it.1));
+            let is_timely = arrived_after.is_some_and(|it| it <= ms(left_ms));
+            assert!(is_timely, "{own_link:?} {left_ms} {is_new} {record:?}");
+        }
     }
 }
 
