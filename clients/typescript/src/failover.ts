@@ -150,7 +150,7 @@ export class Failover {
       const leftMs = mesh.network.cutoffMs(submission.claim.epoch) - mesh.dates.earliestMs;
       if (leftMs > 0) askFreely(1);
       else if (underWay === late.length) return giveUp();
-      giveUpAfter(Math.min(leftMs, LONG_MS));
+      giveUpAfter(leftMs);
     };
 
     const hearNews = () => void mesh.wonder().then(() => mesh.era.number > era.number && race.win(mesh.era));
@@ -167,19 +167,28 @@ export class Failover {
       unlessServedWithin(Math.max(lengthMs + jittered(pauseMs), PROMPT_MS), () => retry(leftMs > LONG_MS));
     };
 
-    /** Asking again on the open connection costs far less than a handshake, so each step of a crowd's round does that. */
+    /** How many calls the last step has put off, while it asks the validator that refused once more. */
+    let putOff = 0;
+    /** Asking again on the open connection costs far less than a handshake, so each step of a crowd's round does that first. */
     const stayAt = (url: string) => {
       mesh.served = url;
-      waiting.unshift(url);
       if (Date.now() < endMs) free++;
+      if (reasons.get(url)?.code !== "busy") askFreely(putOff);
+      putOff = 0;
+      waiting.unshift(url);
     };
 
     const inSteps = (isFirst: boolean) => {
       const [known, number] = [this.#trouble?.kind, ++rounds];
-      const { tries, lengthMs, steps } = crowdRound(known, untilCutoff(), isFirst, enough);
+      const leftMs = Math.min(untilCutoff(), Math.max(giveUpMs - Date.now(), LONG_MS));
+      const { tries, lengthMs, steps } = crowdRound(known, leftMs, isFirst, enough);
       [free, endMs, isPaced] = [Math.max(tries - underWay, 0), Date.now() + lengthMs, known === "outage"];
       askFreely(1);
-      const unlessBack = (count: number) => (number !== rounds ? 0 : waiting[0] === mesh.served ? 1 : count);
+      const unlessBack = (count: number) => {
+        if (number !== rounds) return 0;
+        putOff = waiting[0] === mesh.served ? count : 0;
+        return putOff ? 1 : count;
+      };
       for (const [ms, count] of steps) copyAfter(ms, () => unlessBack(count));
       const canCount = untilCutoff() >= LONG_MS;
       copyAfter(lengthMs, () => {

@@ -85,6 +85,7 @@ export class Votes {
   /** Adds a vote's first hash to the shelf, or a second that is allowed, and learns which came first there. */
   share(shelf: Shelf, epoch: number, vote: string, hash: string, allowSecond: boolean): void {
     if (!this.first.has(vote)) this.learn(shelf, epoch);
+    if (allowSecond) shelf.append(epoch, `\n${vote} second ${Date.now()}\n`);
     if (this.first.has(vote) && (!allowSecond || this.first.get(vote) === hash)) return;
     // It begins a new line, since a full disk may have cut the last one short.
     shelf.append(epoch, `\n${vote} ${hash}\n`);
@@ -107,6 +108,12 @@ export class Votes {
     const start = Math.max(whole.lastIndexOf("\n"), 0);
     this.#last = { position: this.#last.position + start, line: whole.slice(start) };
   }
+}
+
+/** Whether a second hash has been allowed for a vote since this time. It then means to cancel a hash that was being held. */
+export function isSecondedSince(shelf: Shelf, epoch: number, vote: string, sinceMs: number): boolean {
+  const lines = shelf.read(epoch, 0).matchAll(new RegExp(`^${vote} second (\\d+)$`, "gm"));
+  return [...lines].some(([, atMs]) => Number(atMs) >= sinceMs);
 }
 
 export function tidy(shelf: Shelf, before: number): void {

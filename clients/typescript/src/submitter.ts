@@ -9,7 +9,7 @@ import { type Holding, MOST_AHEAD_MS } from "./holding.js";
 import { parseHash, parseSecretKey } from "./input.js";
 import type { Mesh } from "./mesh.js";
 import type { Network } from "./network.js";
-import { type Shelf, tidy, Votes } from "./record.js";
+import { isSecondedSince, type Shelf, tidy, Votes } from "./record.js";
 import type { Registry } from "./registry.js";
 import { Race } from "./search.js";
 import type { Claim, Receipted, Submission } from "./types.js";
@@ -91,7 +91,8 @@ export class Signed {
     return !this.keepsFirst(claim);
   }
 
-  record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, network: Network): void {
+  /** A claim is recorded when its hold ends, so that it can be aborted until then. It was given at `givenMs`. */
+  record({ epoch, submitter, project, hash }: Claim, allowSecond: boolean, network: Network, givenMs = Infinity): void {
     const [votes, vote] = [this.#epochs.get(epoch) ?? new Votes(), `${submitter} ${project}`];
     ensureInput(
       allowSecond || (epoch >= this.#floor && !this.#forgotten.has(epoch)),
@@ -99,6 +100,8 @@ export class Signed {
     );
     try {
       if (this.#shelf) votes.share(this.#shelf, epoch, vote, hash, allowSecond);
+      if (this.#shelf && !allowSecond && votes.first.get(vote) !== hash)
+        allowSecond = isSecondedSince(this.#shelf, epoch, vote, givenMs);
       if (this.#shelf && !this.#epochs.has(epoch)) tidy(this.#shelf, Math.min(epoch, network.epochAt()));
     } catch (error) {
       const message = `Cannot record the vote in ${this.#shelf?.place}, so another run could cancel it: ${(error as Error).message}`;
@@ -137,7 +140,7 @@ export function submitterOf(
   ensureInput(mesh.hasValidators, "To submit, give the client the URLs of the `validators`.");
 
   async function submit({ project, hash, time, allowSecondHash, signal }: Vote): Promise<Receipted> {
-    const [epoch, content] = [epochOf(network, time, holding.nowMs()), parseHash(hash)];
+    const [epoch, content, givenMs] = [epochOf(network, time, holding.nowMs()), parseHash(hash), Date.now()];
     const vote = `${publicKey} ${registry.foundingProject(project) ?? project} ${epoch}`;
     let turn: Promise<void> | undefined;
     const prepare = async () => {
@@ -157,7 +160,7 @@ export function submitterOf(
       vote,
       // The registry may change during the hold.
       holding.whenDue(epoch, prepare, signal),
-      (it) => signed.record(it, allowSecondHash === true, network),
+      (it) => signed.record(it, allowSecondHash === true, network, givenMs),
       signal,
     );
     await turn;

@@ -42,6 +42,16 @@ test("a vote that is aborted while it is held makes way for another hash", async
   expect(await Promise.all([first, submit(0, OTHER)])).toEqual(["reorg", OTHER]);
 });
 
+test("a hash that another process allows as a second cancels one that was being held, and none that is given later", () => {
+  const givenMs = Date.now();
+  record(OTHER, 100, true);
+  const claim = { epoch: 100, project: 2, submitter: 7, hash: HASH };
+  const [held, later] = [new Signed(shelfFor(network.hash)), new Signed(shelfFor(network.hash))];
+  expect(() => later.record(claim, false, network, Date.now() + 1)).toThrow("would cancel both");
+  held.record(claim, false, network, givenMs);
+  expect(held.keepsFirst(claim)).toBe(false);
+});
+
 /** Validators in their epoch 0, which by our clock was a minute ago. They refuse early votes with what `refuse` gives. */
 async function behindUs(refuse: (earlyMs: number) => Handler | undefined) {
   const [hasty, nowMs] = [charter({ now: 60, epochMs: 1000 }), () => Date.now() - 60_000];

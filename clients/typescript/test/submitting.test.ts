@@ -168,8 +168,10 @@ test("votes at the same moment read the registry once, and one that gives up tak
   }
 });
 
+type Fate = "up" | "down" | "hung" | "busy" | "recovering" | "late";
+
 /** Twenty-five validators on a clock that only the test moves. Each treats a vote as `fateAt` says at that time. */
-function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "hung" | "busy", keys = 1, fastMs = 0) {
+function modelMesh(fateAt: (validator: number, ms: number) => Fate, keys = 1, fastMs = 0, options = {}) {
   vi.useFakeTimers({ toFake: ["Date", "setTimeout", "clearTimeout"] });
   let lot = 1;
   vi.spyOn(Math, "random").mockImplementation(() => {
@@ -184,12 +186,15 @@ function modelMesh(fateAt: (validator: number, ms: number) => "up" | "down" | "h
     const fate = fateAt(Number(new URL(String(url)).port) - 1, Date.now() - startMs);
     if (fate === "hung") return new Promise(() => {});
     if (fate === "down") throw new TypeError("fetch failed");
-    if (fate === "busy") return Response.json({ code: "busy", message: "No.", retry_after_ms: 1 }, { status: 503 });
+    if (fate === "busy" || fate === "recovering")
+      return Response.json({ code: fate, message: "No.", retry_after_ms: 1 }, { status: 503 });
+    if (fate === "late") return Response.json(new History(genesis).receipt(JSON.parse(String(body)), 1));
     receipt ??= JSON.stringify(new History(genesis).receipt(JSON.parse(String(body))));
     return new Response(receipt, { headers: fastMs ? { date: new Date(Date.now() - fastMs).toUTCString() } : {} });
   });
   onTestFinished(() => void vi.useRealTimers().restoreAllMocks());
-  const client = new Client({ genesis, validators: genesis.validators.map((_, at) => `http://127.0.0.1:${at + 1}`) });
+  const validators = genesis.validators.map((_, at) => `http://127.0.0.1:${at + 1}`);
+  const client = new Client({ genesis, validators, ...options });
   vi.spyOn(client.network, "voters", "get").mockReturnValue(keys);
   const cast = (submitter = client.submitter(SEED)) =>
     submitter.submit({ ...vote, time: new Date() }).then(
@@ -287,8 +292,29 @@ test.each([
   expect(postedAt.map((ms) => ms - (ms % 100))).toEqual(times);
 });
 
+test("a member of a crowd does not settle for a late receipt while a timely one can be had", async () => {
+  const { client } = member((place) => (place === 0 ? "late" : place < 8 ? "hung" : "up"));
+  const receipted = client.submitter(SEED).submit({ ...vote, time: new Date() });
+  await vi.advanceTimersByTimeAsync(12_000);
+  expect((await receipted).deadline).toBe(0);
+});
+
+test("a member of a crowd calls another validator once its own has twice said that it is recovering", async () => {
+  const { cast, postedAt } = member((place) => (place === 0 ? "recovering" : "up"));
+  const outcome = cast();
+  await vi.advanceTimersByTimeAsync(12_000);
+  expect([await outcome, postedAt.length, Math.max(...postedAt) < 4000]).toEqual(["timely", 3, true]);
+});
+
+test("a member of a crowd has asked f + 1 before its patience ends", async () => {
+  const { cast, postedAt } = modelMesh(() => "hung", 50_000, 0, { patienceMs: 3000 });
+  cast();
+  await vi.advanceTimersByTimeAsync(2100);
+  expect(postedAt).toHaveLength(9);
+});
+
 /** A member of a crowd, and the validators that it has asked, in order. `fateAt` is told each one's place in that order. */
-function member(fateAt: (place: number, ms: number) => "up" | "down" | "hung" | "busy", fastMs = 0) {
+function member(fateAt: (place: number, ms: number) => Fate, fastMs = 0) {
   const asked = new Map<number, number>();
   const mesh = modelMesh(
     (validator, ms) => {

@@ -11,7 +11,7 @@ use std::io;
 use tidemark_types::files::make_durable;
 use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, SubmitterId};
 
-use self::shared::SharedClaims;
+use self::shared::{News, SharedClaims};
 use crate::{Client, Error};
 
 /// How many claims are remembered, in about 6 MB. Those near the present are kept even if there
@@ -115,8 +115,13 @@ impl Client {
     /// Whether validators should keep these from cancelling hashes that the record does not know of. That is so if
     /// each was signed here as the first for its vote.
     pub(crate) fn keeps_first(&self, submissions: &[Submission]) -> bool {
-        let signed = self.signed.lock();
+        let (now, near) = (self.current_epoch(), self.near_epochs());
+        let mut signed = self.signed.lock();
         submissions.iter().all(|Submission { claim, .. }| {
+            // An earlier run may have signed and saved it.
+            if !signed.has_voted(claim) && claim.epoch >= now {
+                _ = signed.learn(claim.epoch, now, near);
+            }
             let vote = (claim.epoch, claim.submitter, claim.project);
             signed.hashes.get(&vote) == Some(&claim.hash) && !signed.contested.contains(&vote)
         })
@@ -124,6 +129,11 @@ impl Client {
 
     /// Records claims that the caller allows to cancel earlier ones.
     pub(crate) fn record_second_hashes(&self, claims: &[Claim]) {
+        if let Some(shared) = &self.signed.lock().shared {
+            for claims in claims.chunk_by(|a, b| a.epoch == b.epoch) {
+                _ = shared.announce_seconds(claims[0].epoch, claims);
+            }
+        }
         self.record_anyway(claims);
         let signed = &mut *self.signed.lock();
         let (hashes, contested) = (&signed.hashes, &mut signed.contested);
@@ -180,7 +190,9 @@ impl Signed {
 
     fn learn(&mut self, epoch: Epoch, now: Epoch, near: u32) -> io::Result<()> {
         let news = self.shared.as_mut().map(|it| it.news(epoch, now));
-        for claim in news.transpose()?.unwrap_or_default() {
+        let News { claims, seconded } = news.transpose()?.unwrap_or_default();
+        (self.contested).extend(seconded.into_iter().map(|it| (epoch, it.0, it.1)));
+        for claim in claims {
             // Of two hashes for one vote, the first stays.
             if let Err(SignError::SecondHash { .. }) = self.record(&claim, now, near) {
                 (self.contested).insert((epoch, claim.submitter, claim.project));

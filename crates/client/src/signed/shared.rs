@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 
-use tidemark_types::{Claim, Epoch};
+use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId};
 
 /// How many ended epochs keep their files. They are counted, so that a wrong clock cannot delete them all.
 const KEPT_EPOCHS: usize = 16;
@@ -17,6 +17,14 @@ pub(super) struct SharedClaims {
     pub folder: PathBuf,
     /// The last whole line that we have read of each epoch's file, after the place at which it begins.
     read: BTreeMap<Epoch, (u64, Vec<u8>)>,
+}
+
+#[derive(Default)]
+pub(super) struct News {
+    /// In the order of their lines.
+    pub claims: Vec<Claim>,
+    /// The votes for which a second hash has been [announced](SharedClaims::announce_seconds).
+    pub seconded: Vec<(SubmitterId, ProjectId)>,
 }
 
 impl SharedClaims {
@@ -29,8 +37,8 @@ impl SharedClaims {
         self.folder.join(epoch.to_string())
     }
 
-    /// The claims that have been added to an epoch since the last call, in order.
-    pub fn news(&mut self, epoch: Epoch, now: Epoch) -> io::Result<Vec<Claim>> {
+    /// What has been added to an epoch since the last call.
+    pub fn news(&mut self, epoch: Epoch, now: Epoch) -> io::Result<News> {
         let mut file = self.open(epoch)?;
         if !self.read.contains_key(&epoch) {
             self.delete_old(epoch.min(now))?;
@@ -51,7 +59,20 @@ impl SharedClaims {
             line_end(whole.trim_ascii_end()),
         );
         (*place, *last) = (*place + start as u64, whole[start..].into());
-        Ok(text.lines().filter_map(|it| claim_in(it, epoch)).collect())
+        let mut news = News::default();
+        for (submitter, project, rest) in text.lines().filter_map(vote_in) {
+            if rest.starts_with("second ") {
+                news.seconded.push((submitter, project));
+            } else if let Ok(hash) = rest.parse() {
+                news.claims.push(Claim {
+                    project,
+                    epoch,
+                    submitter,
+                    hash,
+                });
+            }
+        }
+        Ok(news)
     }
 
     fn open(&self, epoch: Epoch) -> io::Result<File> {
@@ -62,9 +83,24 @@ impl SharedClaims {
     }
 
     pub fn append(&self, epoch: Epoch, claims: &[Claim]) -> io::Result<()> {
+        self.append_lines(epoch, claims, |it| it.hash.to_string())
+    }
+
+    /// Notes that these claims mean to cancel whatever has been given by now. TypeScript records a vote only
+    /// when its hold ends, and could not otherwise tell that its own hash was the first.
+    pub fn announce_seconds(&self, epoch: Epoch, claims: &[Claim]) -> io::Result<()> {
+        self.append_lines(epoch, claims, |_| format!("second {}", crate::unix_ms()))
+    }
+
+    fn append_lines(
+        &self,
+        epoch: Epoch,
+        claims: &[Claim],
+        end: fn(&Claim) -> String,
+    ) -> io::Result<()> {
         let mut file = self.open(epoch)?;
         // Each begins a new line, since a full disk may have cut the last one short.
-        let line = |it: &Claim| format!("\n{} {} {}", it.submitter, it.project, it.hash);
+        let line = |it: &Claim| format!("\n{} {} {}", it.submitter, it.project, end(it));
         file.write_all((String::from_iter(claims.iter().map(line)) + "\n").as_bytes())
     }
 
@@ -82,14 +118,14 @@ impl SharedClaims {
     }
 }
 
-fn claim_in(line: &str, epoch: Epoch) -> Option<Claim> {
-    let mut fields = line.split(' ');
-    Some(Claim {
-        submitter: fields.next()?.parse().ok()?,
-        project: fields.next()?.parse().ok()?,
-        hash: fields.next()?.parse().ok()?,
-        epoch,
-    })
+/// The vote that a line is about, and the rest of it.
+fn vote_in(line: &str) -> Option<(SubmitterId, ProjectId, &str)> {
+    let mut fields = line.splitn(3, ' ');
+    Some((
+        fields.next()?.parse().ok()?,
+        fields.next()?.parse().ok()?,
+        fields.next()?,
+    ))
 }
 
 #[cfg(test)]
@@ -106,7 +142,7 @@ mod tests {
         let first = |hash| {
             let mut shared = SharedClaims::new(folder.path().into());
             shared.append(epoch, &[claim(7, 0, hash)]).unwrap();
-            shared.news(epoch, epoch).unwrap()[0].hash
+            shared.news(epoch, epoch).unwrap().claims[0].hash
         };
         let firsts: Vec<Hash> = std::thread::scope(|scope| {
             let threads = Vec::from_iter((0..16).map(|hash| scope.spawn(move || first(hash))));
@@ -122,8 +158,8 @@ mod tests {
         for projects in [0..2, 2..3, 3..8] {
             let claims = Vec::from_iter(projects.map(|it| claim(7, it, 1)));
             shared.append(epoch, &claims).unwrap();
-            assert_eq!(shared.news(epoch, epoch).unwrap(), claims);
-            assert_eq!(shared.news(epoch, epoch).unwrap(), []);
+            assert_eq!(shared.news(epoch, epoch).unwrap().claims, claims);
+            assert_eq!(shared.news(epoch, epoch).unwrap().claims, []);
             fs::remove_dir_all(&folder).unwrap();
         }
     }
