@@ -34,7 +34,7 @@ pub enum Sign {
     Deposit,
     /// A gateway has turned someone away.
     GatewayRefusal,
-    /// All the gateways have stopped, so callers find the door shut.
+    /// All the gateways have stopped or frozen, so callers find the door shut.
     NoGateway,
 }
 

@@ -29,14 +29,18 @@ impl Strain {
     /// The last sign that kept someone waiting and the last that turned someone away, each with its time.
     pub fn last(&self) -> [Option<(Instant, Sign)>; 2] {
         // No news from starved threads, or from a gateway, is no proof of calm.
-        let mut gateways = self.gateways.lock();
+        let (mut gateways, served_at) = (self.gateways.lock(), *self.served_at.lock());
         let silences = [
-            (Sign::Threads, *self.served_at.lock()),
+            (Sign::Threads, served_at),
             (Sign::GatewayWait, gateways.silent_since()),
             (Sign::NoGateway, gateways.deserted_since),
         ];
         for (sign, since) in silences {
             self.note_wait(sign, since.map_or(Duration::ZERO, |it| it.elapsed()));
+        }
+        // If all are silent although we are listening, they are frozen or cut off, and their callers give up.
+        if let Some((served_at, heard_at)) = served_at.zip(gateways.heard_at()) {
+            self.note_wait(Sign::NoGateway, served_at - heard_at);
         }
         *self.last.lock()
     }
@@ -81,6 +85,10 @@ pub(crate) struct Watched {
 }
 
 impl Watched {
+    fn heard_at(&self) -> Option<Instant> {
+        self.heard.values().map(|(at, _)| *at).max()
+    }
+
     /// Forgets those that have stopped, and gives the oldest of the others' last reports.
     fn silent_since(&mut self) -> Option<Instant> {
         let stopped = self.heard.extract_if(|_, (_, it)| it.strong_count() == 0);

@@ -196,3 +196,22 @@ async fn a_silent_gateway_is_a_sign_and_so_is_the_loss_of_the_last_but_not_of_on
     advance(LONG_WAIT / 2).await;
     assert_eq!(showing(&validator.strain), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_silence_of_every_gateway_turns_callers_away_unless_we_are_too_busy_to_hear_them() {
+    let validator = Validator::new();
+    let gateways = [(); 2].map(|()| validator.gateway(None, Arc::default()));
+    let report = |it: &Reporter| validator.hear(&it.report()).unwrap();
+    let listen = || *validator.strain.served_at.lock() = Some(Instant::now());
+    let turns_away = || showing(&validator.strain).contains(&Sign::NoGateway);
+    let _connections = gateways.each_ref().map(report);
+    listen();
+    advance(LONG_WAIT).await;
+    assert!(!turns_away());
+    listen();
+    assert!(turns_away());
+    advance(LONG_WAIT).await;
+    let _thawed = report(&gateways[0]);
+    listen();
+    assert!(!turns_away());
+}
