@@ -33,7 +33,7 @@ pub use self::handshakes::{
 };
 pub use self::late::{Late, Wave};
 pub use self::queue::{Budget, Class, Entry, Queue, Ring};
-pub use self::rate_limit::{Credit, Deposit, RateLimit, WASTE_PER_THREAD, is_blameless};
+pub use self::rate_limit::{Credit, Deposit, MOST_LENT, RateLimit, WASTE_PER_THREAD, is_blameless};
 pub use self::sightings::Sightings;
 pub use self::standby::Standby;
 pub use self::strain::{LONG_WAIT_MS, Sign};

@@ -28,6 +28,8 @@ pub const WASTE_PER_THREAD: u32 = 1250;
 /// The buckets' capacities. Their sum is the most unchecked work that connections without credit can
 /// start. The second is enough for the largest request that a client has reason to send.
 const CAPACITIES: [i64; 2] = [4096 - 512, 512];
+/// That sum.
+pub const MOST_LENT: u64 = (CAPACITIES[0] + CAPACITIES[1]) as u64;
 /// A bucket counts thousandths of a submission, so that it can refill in each millisecond.
 const PARTS: i64 = 1000;
 /// The most credit that a connection can save up.
@@ -74,7 +76,9 @@ impl Credit {
 /// Whether a submission was refused only because the server could not take it just then.
 pub fn is_blameless(answer: &Answer) -> bool {
     use RefusalCode::{Busy, NoQuorum, Recovering};
-    (answer.as_ref()).is_err_and(|it| matches!(it.code, Busy | NoQuorum | Recovering))
+    let is_waste = |it: &Refusal| it.busy == Some(BusyReason::WastedWork);
+    (answer.as_ref())
+        .is_err_and(|it| matches!(it.code, Busy | NoQuorum | Recovering) && !is_waste(it))
 }
 
 fn deposit_for(size: usize) -> i64 {

@@ -8,39 +8,75 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
-use tidemark_types::{Bundle, Epoch, Submission};
+use foldhash::HashMap;
+use tidemark_types::{Bundle, Epoch, Submission, SubmitterId};
 
 use crate::Ring;
 
 /// The most submissions that are kept. They take about 25 MB.
 const MOST: usize = 131_072;
+/// Up to this many are kept unchecked. If all are forged, they hold up the sweep for a third of a second.
+const MOST_UNCHECKED: usize = 4096;
 
-/// The bundles of the epoch in progress that are on standby. Their signatures have not been checked.
+/// A bundle's epoch, its place in the ring, and its signature.
+type Key = (Epoch, u32, [u8; 64]);
+
+/// The bundles that are on standby, for the epoch in progress or for the next.
 #[derive(Default)]
 pub struct Standby {
     epoch: Epoch,
-    /// By their places in the ring, and then by signature. Each has whether its request asked to keep a
-    /// first hash.
-    bundles: BTreeMap<(u32, [u8; 64]), (Bundle, bool)>,
+    /// Each has whether its request asked to keep a first hash.
+    bundles: BTreeMap<Key, (Bundle, bool)>,
     size: usize,
+    /// How many submissions each submitter is known to have signed.
+    proved: HashMap<(Epoch, SubmitterId), u32>,
     /// When the sweep began.
     since: Option<u64>,
 }
 
+fn key(ring: Ring, bundle: &Bundle<impl Deref<Target = [Submission]>>) -> Key {
+    let place = ring.place(bundle.submitter());
+    (bundle.epoch(), place, bundle.signature().0)
+}
+
 impl Standby {
-    /// Whether it has nothing for this epoch, which is in progress. What it had for any other is dropped.
+    /// Whether it has nothing for this epoch, which is in progress. What it had for earlier ones is dropped.
     pub fn is_empty_in(&mut self, epoch: Epoch) -> bool {
         if self.epoch != epoch {
-            *self = Self {
-                epoch,
-                ..Self::default()
-            };
+            self.bundles.retain(|key, _| key.0 == epoch);
+            self.proved.retain(|key, _| key.0 == epoch);
+            self.size = self.bundles.values().map(|it| it.0.len()).sum();
+            (self.epoch, self.since) = (epoch, None);
         }
-        self.bundles.is_empty()
+        (self.bundles.first_key_value()).is_none_or(|(key, _)| key.0 != epoch)
     }
 
-    /// Keeps a bundle, if it is for the epoch in progress. When there are too many, those go that our
-    /// sweep would reach last.
+    /// Whether a stranger's bundle must be checked before it is kept, since it could take another's place.
+    pub fn needs_proof(&self, ring: Ring, bundle: &Bundle<&[Submission]>) -> bool {
+        match self.bundles.get(&key(ring, bundle)) {
+            Some((twin, _)) => **twin != **bundle,
+            None => self.size + bundle.len() > MOST_UNCHECKED,
+        }
+    }
+
+    /// Counts a genuine bundle against its submitter's allowance. Returns whether it may be kept.
+    pub fn prove(&mut self, ring: Ring, bundle: &Bundle, allowance: u32) -> bool {
+        if let Some((twin, _)) = self.bundles.get(&key(ring, bundle)) {
+            if **twin == **bundle {
+                return true;
+            }
+            // It is a forgery, by someone who has seen this signature.
+            self.size -= twin.len();
+            self.bundles.remove(&key(ring, bundle));
+        }
+        let count = self.proved.entry((bundle.epoch(), bundle.submitter()));
+        let count = count.or_default();
+        *count += bundle.len() as u32;
+        *count <= allowance
+    }
+
+    /// Keeps a bundle, if it is for the epoch in progress or the next. When there are too many, those go
+    /// that our sweep would reach last.
     pub fn keep(
         &mut self,
         now: Epoch,
@@ -49,9 +85,8 @@ impl Standby {
         keeps_first: bool,
     ) {
         self.is_empty_in(now);
-        if bundle.epoch() == now {
-            let key = (ring.place(bundle.submitter()), bundle.signature().0);
-            let kept = self.bundles.entry(key).or_insert_with(|| {
+        if (now..=now.next()).contains(&bundle.epoch()) {
+            let kept = self.bundles.entry(key(ring, bundle)).or_insert_with(|| {
                 self.size += bundle.len();
                 (bundle.shared(), false)
             });
@@ -77,8 +112,10 @@ impl Standby {
         let laps = swept_ms as f64 / lap_ms.max(1) as f64;
         let reached = f64::from(ring.spacing) * laps * (laps + 1.0) / 2.0;
         let next = self.bundles.first_entry()?;
-        let due = (f64::from(next.key().0) < reached).then(|| next.remove())?;
+        let is_due = next.key().0 == self.epoch && f64::from(next.key().1) < reached;
+        let due = is_due.then(|| next.remove())?;
         self.size -= due.0.len();
+        self.proved.remove(&(self.epoch, due.0.submitter()));
         Some(due)
     }
 }

@@ -11,8 +11,8 @@ pub struct Refusal {
     pub code: RefusalCode,
     /// How long to wait before sending it to this validator again. `None` if waiting cannot help.
     pub retry_after_ms: Option<u64>,
-    /// For a `busy` refusal, which limit caused it. The server uses this for its metrics, and never
-    /// sends it.
+    /// For a `busy` refusal, which limit caused it. A forgery that an outage refuses has one too. The server
+    /// uses this for its metrics and its deposits, and never sends it.
     #[serde(skip)]
     pub busy: Option<BusyReason>,
 }

@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 
 use tidemark_admission::{Class, Patience, Reply, Ticket};
-use tidemark_types::{BusyReason, Epoch, Refusal, RefusalCode, Submission, ValidatorSet, bundles};
+use tidemark_types::{BusyReason, Epoch, Refusal, RefusalCode, Submission, bundles};
 
 use super::doubt::{final_unless, may_count_earlier};
 use super::route::count;
 use super::screening::likely_registry;
-use super::{Desk, DeskInputs, Waiter, least_retry_ms, ring};
+use super::{Desk, Waiter, least_retry_ms};
 use crate::context::Context;
 use crate::epoch::OpenEpoch;
 use crate::job::Work;
@@ -22,7 +22,7 @@ use crate::verdicts::{Verdict, Verdicts};
 const MOST_WAITING: usize = 400_000;
 /// The most submissions in one job, so that a burst is shared among the workers. A full job starts at
 /// once. Any other waits for the beat, since signatures are cheaper to check together.
-const JOB_SUBMISSIONS: u32 = 1024;
+pub(super) const JOB_SUBMISSIONS: u32 = 1024;
 /// A rush goes on whenever this part of all that is waiting has arrived.
 pub(super) const RUSH_PARTS: usize = 128;
 
@@ -39,16 +39,11 @@ impl Desk {
     ) {
         let (ticket, size) = (request.ticket, request.submissions.len());
         let now = cx.genesis.epoch_at(cx.unix_ms);
+        // A validator that is not serving may have an old registry. It skips the screening, so
+        // that it never gives a permanent refusal that is based on that registry.
         if refusal.is_some() || size == 0 {
-            let keeps = self.is_in_outage(ledger) && ticket != Ticket::ORPHANS;
-            for bundle in bundles(&request.submissions).filter(|_| keeps) {
-                self.standby
-                    .keep(now, ring(cx), &bundle, request.keeps_first);
-            }
-            // A validator that is not serving may have an old registry. It skips the screening, so
-            // that it never gives a permanent refusal that is based on that registry.
             let answers = refusal.map_or(Vec::new(), |it| vec![Err(it); size]);
-            return cx.out.replies.push(Reply { ticket, answers });
+            return self.refuse_and_keep(cx, (epochs, ledger), &request, Reply { ticket, answers });
         }
         let class = match request.wait_ms {
             _ if ticket == Ticket::ORPHANS => Class::Promised,
@@ -147,7 +142,7 @@ impl Desk {
                     keeps_first: request.keeps_first,
                     not_before: Epoch(0),
                 };
-                count(&mut self.queued, &mut self.late, &waiter);
+                count(&mut self.unchecked, &mut self.late, &waiter);
                 if is_whole {
                     self.add_arrival(cx, waiter);
                 } else {
@@ -171,6 +166,9 @@ impl Desk {
 
     pub fn on_checked(&mut self, cx: &mut Context, job: u64, verdicts: Verdicts) {
         self.sieve = verdicts.sieve;
+        if let Some(refused) = self.proofs.checking.remove(&job) {
+            return self.on_proofs(cx, refused, verdicts.each);
+        }
         let (since, waiters) = self.checking.remove(&job).unwrap_or((cx.now, Vec::new()));
         self.check_ms = cx.now - since;
         let mut again = Vec::new();
@@ -210,51 +208,6 @@ impl Desk {
                 _ if waiter.is_repeat => {}
                 Some((ticket, count)) if *ticket == waiter.ticket => *count += waiter.bundle.len(),
                 _ => cx.out.useful.push((waiter.ticket, waiter.bundle.len())),
-            }
-        }
-    }
-
-    /// Notes that we have no working quorum, or have just been paused.
-    pub fn note_outage(&mut self, cx: &Context) {
-        self.outage_in = Some(cx.genesis.epoch_at(cx.unix_ms));
-        self.settles_at = cx.now + cx.tuning.silence_ms;
-    }
-
-    /// Whether the epoch of our last outage has no batch yet. Until it has, the votes that we cannot take go
-    /// on standby. A validator that is only behind keeps none. The others are serving its clients, and it
-    /// would pack their votes again before it had seen the copies.
-    pub fn is_in_outage(&self, ledger: &Ledger) -> bool {
-        self.outage_in >= Some(ledger.first_open())
-    }
-
-    /// Admits the bundles on standby whose turn has come, unless some lane has them by now. They take only
-    /// what no waiting client needs, and one worker at most, since they may all be forged.
-    pub(super) fn recall(&mut self, cx: &mut Context, space: &DeskInputs, beat_ms: u64) {
-        let open = space.epochs.get(&cx.genesis.epoch_at(cx.unix_ms));
-        let Some(open) = open.filter(|it| it.is_packing(cx)) else {
-            return self.standby.pause();
-        };
-        let (lap_ms, mut due) = (space.peers.distance_ms() + 2 * beat_ms, [vec![], vec![]]);
-        while self.checking.is_empty()
-            && self.queues.is_empty()
-            && due[0].len() + due[1].len() < JOB_SUBMISSIONS as usize / 2
-            && let Some((bundle, keeps_first)) = self.standby.next_due(cx.now, ring(cx), lap_ms)
-        {
-            if bundle.iter().any(|it| open.lanes.find(it).is_none()) {
-                due[usize::from(keeps_first)].extend_from_slice(&bundle);
-            }
-        }
-        for (submissions, keeps_first) in due.into_iter().zip([false, true]) {
-            let request = Request {
-                ticket: Ticket::UNATTENDED,
-                submissions,
-                sole: true,
-                crowd: ValidatorSet::EMPTY,
-                wait_ms: None,
-                keeps_first,
-            };
-            if !request.submissions.is_empty() {
-                self.admit(cx, (space.epochs, space.ledger), request, None, true);
             }
         }
     }

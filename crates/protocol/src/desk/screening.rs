@@ -35,6 +35,12 @@ pub(super) fn likely_registry<'a>(
     Ok(&open.lanes.registry)
 }
 
+/// How long it is until this epoch begins, if that is too long for its votes to be taken.
+pub(super) fn early_ms(cx: &Context, epoch: Epoch) -> Option<u64> {
+    let early_ms = cx.genesis.start_ms(epoch).saturating_sub(cx.unix_ms);
+    (early_ms > cx.tuning.skew_ms.min(cx.epoch_ms())).then_some(early_ms)
+}
+
 impl Desk {
     /// Screens a claim by its [likely registry](likely_registry). `now` is the epoch in progress.
     pub(super) fn screen<'a>(
@@ -79,9 +85,7 @@ impl Desk {
         claim: &Claim,
     ) -> Result<PublicKey, Refusal> {
         let key = *registry.signer(claim)?;
-        let until = |cx: &Context, epoch| cx.genesis.start_ms(epoch).saturating_sub(cx.unix_ms);
-        let early_ms = until(cx, claim.epoch);
-        if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
+        if let Some(early_ms) = early_ms(cx, claim.epoch) {
             return Err(RefusalCode::TooEarly.retry_after(early_ms));
         }
         let allowance = registry.allowance(claim.submitter, &cx.limits());
@@ -90,7 +94,8 @@ impl Desk {
                 .refused_until((claim.submitter, key), allowance, now, &cx.limits())
         {
             cx.mark(Mark::InDebt);
-            return Err(RefusalCode::OverQuota.retry_after(until(cx, paid)));
+            let wait_ms = cx.genesis.start_ms(paid).saturating_sub(cx.unix_ms);
+            return Err(RefusalCode::OverQuota.retry_after(wait_ms));
         }
         Ok(key)
     }

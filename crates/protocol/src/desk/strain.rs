@@ -1,8 +1,9 @@
 //! Keeps the last times at which this validator showed each [`Sign`] of strain, and finds those signs that
 //! only the desk can see. The shell reports the rest.
 //!
-//! The desk goes by what happens to [ordinary](is_ordinary) votes, and by how long its own work takes. It
-//! never goes by a wait for another lane, which a liar could draw out.
+//! The desk goes by what happens to new and timely votes, and by how long its own work takes. It never goes
+//! by a wait for another lane, which a liar could draw out. One key's [excess](is_excess) may be its own
+//! fault, so that is a sign only when a second key's has the same fate.
 
 use tidemark_admission::{Class, Entry, LONG_WAIT_MS, Sign};
 use tidemark_types::{BusyReason, Height, Refusal};
@@ -12,12 +13,14 @@ use crate::context::Context;
 use crate::event::Event;
 use crate::peers::Peers;
 
-/// Whether this is its submitter's first bundle for the epoch in progress, or is among its first few votes,
-/// and is no replay.
-fn is_ordinary(cx: &Context, entry: &Entry<Waiter>) -> bool {
-    (!entry.is_extra || entry.item.is_first)
-        && !entry.item.is_repeat
-        && entry.item.bundle.epoch() == cx.genesis.epoch_at(cx.unix_ms)
+/// Whether this is for the epoch in progress, and is no replay.
+fn could_count(cx: &Context, entry: &Entry<Waiter>) -> bool {
+    !entry.item.is_repeat && entry.item.bundle.epoch() == cx.genesis.epoch_at(cx.unix_ms)
+}
+
+/// Whether this is neither its submitter's first bundle, nor among its first few votes.
+fn is_excess(entry: &Entry<Waiter>) -> bool {
+    entry.is_extra && !entry.item.is_first
 }
 
 fn is_long(cx: &Context, since: u64) -> bool {
@@ -33,6 +36,11 @@ impl Desk {
     /// The last steady time at which someone had been waiting long for either.
     pub fn kept_waiting_at(&self) -> Option<u64> {
         self.last_sign(false)
+    }
+
+    /// Whether clients have no way in, since all our gateways are gone. That is an outage, and no mere strain.
+    pub fn is_deserted(&self, cx: &Context) -> bool {
+        (self.signs.get(&Sign::NoGateway)).is_some_and(|at| cx.now <= at + cx.tuning.heartbeat_ms)
     }
 
     fn last_sign(&self, turns_away: bool) -> Option<u64> {
@@ -71,18 +79,34 @@ impl Desk {
                 self.note_strain(cx, sign, cx.now);
             }
         }
+        // A refusal as an epoch begins passes for the last one's rush. So it is noted again for a while, if
+        // this epoch's own votes were ahead of it, and still are.
+        let is_early = cx.unix_ms.saturating_sub(cx.genesis.start_ms(ours.0)) < cx.epoch_ms() / 12;
+        let since = self
+            .queued_since
+            .filter(|_| is_early && !self.queues.is_empty());
+        if since.is_some() && since <= self.turned_away_at() {
+            self.note_strain(cx, Sign::Full, cx.now);
+        }
     }
 
     /// Looks at what a beat has left in the queue.
     pub(super) fn watch_queue(&mut self, cx: &Context) {
         let queue = self.queues.get(&cx.genesis.epoch_at(cx.unix_ms));
-        let first = |class| queue?.iter(class).find(|it| is_ordinary(cx, it));
-        let firsts = [Class::Unstated, Class::Stated].map(first);
-        self.queued_since = firsts.into_iter().flatten().map(|it| it.item.since).min();
+        let votes = || {
+            let classes = [Class::Unstated, Class::Stated, Class::SetAside].into_iter();
+            let entries =
+                classes.flat_map(|it| queue.into_iter().flat_map(move |all| all.iter(it)));
+            entries.filter(|it| could_count(cx, it))
+        };
+        let oldest = votes().min_by_key(|it| it.item.since);
+        let excused = oldest.map(|it| it.submitter);
+        let others = votes().filter(|it| !is_excess(it) || Some(it.submitter) != excused);
+        self.queued_since = others.map(|it| it.item.since).min();
     }
 
     /// Notes that a vote which was not impatient has been refused on arrival. It may be a forgery, and so
-    /// may all that it would have queued behind, unless ordinary votes are queueing too. The rush of an
+    /// may all that it would have queued behind, unless genuine votes are queueing too. The rush of an
     /// epoch's last moments never has room for all, and is no sign.
     pub(super) fn note_no_room(&mut self, cx: &mut Context, to_cutoff_ms: u64) {
         let is_early = (2 * cx.tuning.slack_ms..=cx.epoch_ms()).contains(&to_cutoff_ms);
@@ -102,8 +126,12 @@ impl Desk {
             Some(BusyReason::WaitedTooLong) => is_long(cx, entry.item.since),
             reason => reason.is_some(),
         };
-        if lacked_room && is_ordinary(cx, entry) {
-            self.note_strain(cx, Sign::Full, cx.now);
+        if lacked_room && could_count(cx, entry) {
+            let whose = (entry.item.bundle.epoch(), entry.submitter);
+            self.excused.take_if(|it| it.0 != whose.0);
+            if !is_excess(entry) || *self.excused.get_or_insert(whose) != whose {
+                self.note_strain(cx, Sign::Full, cx.now);
+            }
         }
     }
 }

@@ -88,7 +88,11 @@ impl Scene {
     }
 
     pub(super) fn fill_with_forgeries(&mut self, wait_ms: Option<u64>) {
-        let mut flood = self.votes(2, 4 * WINDOW, wait_ms);
+        self.flood(4 * WINDOW, wait_ms);
+    }
+
+    pub(super) fn flood(&mut self, forgeries: usize, wait_ms: Option<u64>) {
+        let mut flood = self.votes(2, forgeries, wait_ms);
         flood
             .submissions
             .iter_mut()
@@ -111,6 +115,7 @@ impl Scene {
 fn a_request_is_admitted_if_the_queue_clears_within_its_wait_and_before_its_cutoff() {
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, 3 * WINDOW, PATIENT), None);
+    scene.pass(80);
     assert_eq!(scene.offer(3, 1, Some(2_900)), Some(TooManyWaiting));
     assert_eq!(scene.offer(3, 1, Some(3_100)), None);
     scene.cx.unix_ms = 8_900;
@@ -167,9 +172,7 @@ fn forgeries_that_fill_the_room_are_gone_in_a_few_beats() {
     assert_eq!(scene.offer(3, 1, Some(0)), None);
 }
 
-// Open bug: journal/bugs/load/forgeries-pass-for-a-queue.md
 #[test]
-#[should_panic(expected = "it was refused for a queue of forgeries")]
 fn nor_do_they_keep_out_a_request_meanwhile() {
     let mut scene = Scene::overloaded();
     scene.fill_with_forgeries(None);
@@ -276,6 +279,7 @@ fn requests_that_have_timed_out_are_no_queue_and_are_not_packed() {
 fn orphans_pass_a_full_room() {
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, 3 * WINDOW, None), None);
+    scene.pass(80);
     let (ticket, request) = (Ticket::ORPHANS, scene.votes(3, 1, None));
     assert_eq!(scene.offer_request(request.clone()), Some(TooManyWaiting));
     assert_eq!(scene.offer_request(Request { ticket, ..request }), None);
@@ -349,6 +353,7 @@ fn a_request_that_states_no_wait_leaves_the_room_when_the_default_is_over() {
 fn a_late_vote_passes_a_queue_neither_in_the_other_line_nor_beside_a_timely_one() {
     let mut scene = Scene::overloaded();
     assert_eq!(scene.offer(2, WINDOW, None), None);
+    scene.pass(80);
     scene.cx.unix_ms = scene.cx.genesis.cutoff_ms(Epoch(0)) + 1_000;
     assert_eq!(scene.offer(3, 1, PATIENT), Some(TooManyWaiting));
 

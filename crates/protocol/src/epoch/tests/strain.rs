@@ -1,9 +1,11 @@
 //! Tests of what the desk takes for a sign of strain, and what it does not.
 
+use tidemark_admission::{MOST_LENT, Sign};
 use tidemark_types::BusyReason::TooManyWaiting;
 
 use super::room::{PATIENT, WINDOW};
 use super::*;
+use crate::Event;
 
 impl Scene {
     /// Whether a vote has been turned away, and whether one has been kept waiting.
@@ -56,6 +58,25 @@ fn a_submitters_votes_beyond_its_first_few_are_no_sign() {
 }
 
 #[test]
+fn two_submitters_votes_beyond_their_first_few_are_a_sign() {
+    for (wait_ms, signs) in [(None, (true, true)), (PATIENT, (false, true))] {
+        let mut scene = Scene::idle(Limits {
+            parcel_submissions: 10,
+            lead_submissions: 10,
+            ..Limits::for_submitters(20)
+        });
+        for submitter in [0, 1] {
+            assert_eq!(scene.offer(submitter, 8, wait_ms), None);
+        }
+        scene.pass(80);
+        (0..40).for_each(|_| scene.pass(80));
+        assert_eq!(scene.strain(), signs);
+        let is_queue = |it: &Event| matches!(it, Event::Strained(Sign::Queue));
+        assert!(scene.cx.out.events.iter().any(is_queue));
+    }
+}
+
+#[test]
 fn a_submitters_first_bundle_is_a_sign_although_it_has_more_than_a_few_votes() {
     let mut scene = Scene::idle(Limits {
         parcel_submissions: 12,
@@ -79,7 +100,7 @@ fn a_submitters_first_bundle_is_a_sign_although_it_has_more_than_a_few_votes() {
 #[test]
 fn a_refusal_on_arrival_is_a_sign_only_if_real_votes_fill_the_queue_and_the_client_would_wait() {
     let mut scene = Scene::overloaded();
-    scene.fill_with_forgeries(PATIENT);
+    scene.flood(MOST_LENT as usize + 4 * WINDOW, PATIENT);
     assert_eq!(scene.offer(3, 1, Some(2_000)), Some(TooManyWaiting));
     assert!(!scene.strain().0, "forgeries");
 
@@ -90,6 +111,18 @@ fn a_refusal_on_arrival_is_a_sign_only_if_real_votes_fill_the_queue_and_the_clie
         assert_eq!(scene.offer(3, 1, Some(wait_ms)), Some(TooManyWaiting));
         assert_eq!(scene.strain().0, is_sign, "{wait_ms} ms");
     }
+}
+
+#[test]
+fn a_refusal_as_an_epoch_begins_is_still_a_sign_once_the_last_ones_rush_is_over() {
+    let mut scene = Scene::out_of_lead();
+    scene.cx.unix_ms = scene.cx.genesis.start_ms(Epoch(0));
+    assert_eq!(scene.offer(2, 1, PATIENT), None);
+    scene.pass(80);
+    let refused_at = scene.cx.now;
+    (scene.desk).note_strain(&mut scene.cx, Sign::Full, refused_at);
+    (0..20).for_each(|_| scene.pass(80));
+    assert_eq!(scene.desk.turned_away_at(), Some(refused_at + 880));
 }
 
 #[test]
