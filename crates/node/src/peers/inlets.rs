@@ -11,64 +11,18 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::UdpSocket;
-use std::sync::Arc;
-use std::time::Duration;
 
 use nix::libc::{self, sock_filter, sock_fprog};
 use nix::sys::socket::{setsockopt, sockopt};
-use quinn::{ClientConfig, ConnectionId, ConnectionIdGenerator, Endpoint};
+use quinn::{ConnectionId, Endpoint};
 use socket2::{Domain, SockRef, Socket, Type};
 use tidemark_types::{PublicKey, SecretKey};
 use tracing::warn;
 
+use super::badge::{Badge, Inlet};
 use super::crew::Crew;
 use super::packets::LONG_HEADER;
 use super::quic;
-
-/// How the connection IDs of two validators begin.
-#[derive(Clone, Copy, Debug)]
-pub struct Badge(pub [u8; 8]);
-
-impl Badge {
-    fn between(ours: &SecretKey, theirs: &PublicKey) -> Self {
-        let secret = ours.shared_with(theirs, "tidemark/badge");
-        Self(*secret.0.first_chunk().expect("a hash is longer"))
-    }
-
-    fn new_id(self) -> ConnectionId {
-        ConnectionId::new(&[&self.0[..], &rand::random::<[u8; 4]>()].concat())
-    }
-}
-
-impl ConnectionIdGenerator for Badge {
-    fn generate_cid(&mut self) -> ConnectionId {
-        self.new_id()
-    }
-
-    fn cid_len(&self) -> usize {
-        self.0.len() + 4
-    }
-
-    fn cid_lifetime(&self) -> Option<Duration> {
-        None
-    }
-}
-
-/// Where we call one peer from, and where its calls come in.
-#[derive(Clone)]
-pub struct Inlet {
-    pub endpoint: Endpoint,
-    badge: Badge,
-}
-
-impl Inlet {
-    /// The same settings, for calls that go to the peer's inlet for us.
-    pub fn badged(&self, client: &ClientConfig) -> ClientConfig {
-        let (mut client, badge) = (client.clone(), self.badge);
-        client.initial_dst_cid_provider(Arc::new(move || badge.new_id()));
-        client
-    }
-}
 
 /// All the sockets of our port. The kernel numbers them in the order in which they were opened, and
 /// renumbers them when one closes. So an inlet is kept until the process ends.

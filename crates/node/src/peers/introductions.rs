@@ -20,7 +20,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use super::inlets::Inlet;
+use super::badge::Inlet;
 use super::leash::Leashed;
 use super::tls::Tls;
 use super::{quic, tls};

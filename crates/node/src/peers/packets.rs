@@ -21,7 +21,7 @@ use quinn::udp::{BATCH_SIZE, RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
 use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, ProtectedHeader};
 
-use super::inlets::Badge;
+use super::badge::Badge;
 
 /// The largest packet that is tried on a path. Most paths take only 1,452 bytes, but those within a
 /// cloud or between data centres often take jumbo frames. The library hands the kernel ten packets at

@@ -19,10 +19,10 @@ use tidemark_types::{Genesis, Hash, SecretKey, ValidatorId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio_util::io::InspectReader;
 
+use super::badge::{Badge, Inlet};
 use super::congestion;
 use super::crew::Crew;
 use super::half_speed::{HalfSpeed, to_quic};
-use super::inlets::{Badge, Inlet};
 use super::leash::{Leashed, leashed};
 use super::listen::{FEW_SLOTS, SLOTS};
 use super::packets::{ID_BYTES, LARGEST_PACKET, SinglePackets};

@@ -13,8 +13,9 @@ use tidemark_types::{Genesis, PublicKey, SecretKey, ValidatorId};
 use tokio::task::JoinSet;
 
 use super::arrival::Deliver;
+use super::badge::Inlet;
 use super::crew::Crew;
-use super::inlets::{Inlet, Inlets};
+use super::inlets::Inlets;
 use super::introductions::{Host, Introductions};
 use super::leash::Leashed;
 use super::link::{Caller, Callers};
