@@ -500,7 +500,7 @@ mod tests {
             submitters: (0..110_000).map(register).collect(),
         };
         let (most, heavy) = (
-            Membership::ROOM_PER_REGISTRAR / change.weight(),
+            Membership::ROOM_FOR_UNAPPLIED / change.weight(),
             Change::Registry(change),
         );
         let kept = (0..most + 3).filter(|epoch| is_kept(&heavy, Epoch(*epoch)));

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use crate::{
-    AmendmentKind, Committee, Edition, Editions, Genesis, Handover, Hash, Membership, Registrar,
-    SignedAmendment,
+    Amendment, AmendmentKind, Change, Committee, Edition, Editions, Genesis, Handover, Hash,
+    Membership, Registrar, SignedAmendment,
 };
 
 /// The amendments that a server or client holds, whether or not they have been applied. It is cheap
@@ -18,7 +18,24 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct AmendmentLog {
     by_hash: OrdMap<Hash, Arc<SignedAmendment>>,
-    weight: u64,
+    pub(crate) weights: Weights,
+}
+
+/// What some amendments [weigh](Amendment::weight) together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Weights {
+    pub all: u64,
+    /// That of those which may be revocations.
+    pub keyless: u64,
+}
+
+impl Weights {
+    pub fn add(&mut self, amendment: &Amendment) {
+        self.all += amendment.weight();
+        if matches!(&amendment.change, Change::Registry(it) if it.is_keyless()) {
+            self.keyless += amendment.weight();
+        }
+    }
 }
 
 /// A range of one chain of amendments that the requester lacks.
@@ -46,14 +63,9 @@ impl AmendmentLog {
     pub fn insert(&mut self, signed: Arc<SignedAmendment>) -> bool {
         let old = self.by_hash.insert(signed.amendment.hash(), signed.clone());
         if old.is_none() {
-            self.weight += signed.amendment.weight();
+            self.weights.add(&signed.amendment);
         }
         old.is_none_or(|old| old != signed)
-    }
-
-    /// The [weight](crate::Amendment::weight) of all its amendments together.
-    pub fn weight(&self) -> u64 {
-        self.weight
     }
 
     /// The amendment with this hash.
@@ -161,10 +173,7 @@ impl Membership {
     /// If one of them does not apply. That cannot happen for a final header, because an honest
     /// validator checked each amendment before any header named it.
     pub fn after(&self, path: &[Arc<SignedAmendment>]) -> Self {
-        path.iter().fold(self.clone(), |before, signed| {
-            before
-                .apply(&signed.amendment)
-                .expect("a final header names only valid amendments")
-        })
+        self.apply_all(path.iter().map(|it| &it.amendment))
+            .expect("a final header names only valid amendments")
     }
 }

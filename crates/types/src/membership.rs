@@ -7,9 +7,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
+use crate::amendment_log::Weights;
 use crate::{
     Amendment, AmendmentError, AmendmentKind, AmendmentLog, Approval, Change, Charter, Committee,
     Council, Domain, Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey,
@@ -26,10 +27,13 @@ pub struct Membership {
     council: Arc<Council>,
     committee: Committee,
     registry: Arc<Registry>,
+    /// The registries that this network's memberships hold, by the hash of their last amendment.
+    /// A validator's API and each of its seats apply the amendments, and so come to share one result.
+    in_use: Arc<Mutex<BTreeMap<Hash, Weak<Registry>>>>,
     /// The most that the applied registry amendments may weigh together.
     room: u64,
     /// What they do weigh.
-    room_used: u64,
+    room_used: Weights,
 }
 
 impl Membership {
@@ -38,6 +42,10 @@ impl Membership {
     ///
     /// That is enough for 1.5 million submitters with three projects each.
     pub const ROOM_PER_REGISTRAR: u64 = 512 << 20;
+
+    /// What the amendments that were never applied may weigh at first. A new registrar brings a whole
+    /// [room](Self::ROOM_PER_REGISTRAR) for these too, since an earlier release let them fill one.
+    pub const ROOM_FOR_UNAPPLIED: u64 = 128 << 20;
 
     /// How much more the amendments that were never applied may weigh, if the last only revokes keys.
     /// That is more than the largest amendment weighs.
@@ -56,8 +64,9 @@ impl Membership {
             committee: council.check()?,
             council: Arc::new(council),
             registry: Arc::new(charter.registry()?),
+            in_use: Arc::default(),
             room: Self::ROOM_PER_REGISTRAR,
-            room_used: 0,
+            room_used: Weights::default(),
         })
     }
 
@@ -110,26 +119,40 @@ impl Membership {
     /// The membership after an amendment. This checks neither the signatures nor the expiry, so use
     /// it only for an amendment that a final header names, or to preview what one would do.
     pub fn apply(&self, amendment: &Amendment) -> Result<Self, AmendmentError> {
-        self.check_place(amendment)?;
-        let edition = Edition {
-            number: amendment.number,
-            hash: amendment.hash(),
-        };
-        let mut next = self.clone();
-        next.editions = self.editions.with(amendment.kind(), edition);
-        match &amendment.change {
-            Change::Registry(change) => {
-                next.registry = Arc::new(self.registry.changed(change)?);
-                next.room_used += change.weight();
+        self.apply_all([amendment])
+    }
+
+    pub(crate) fn apply_all<'a>(
+        &self,
+        amendments: impl IntoIterator<Item = &'a Amendment>,
+    ) -> Result<Self, AmendmentError> {
+        let (mut next, mut changes) = (self.clone(), Vec::new());
+        for amendment in amendments {
+            next.check_place(amendment)?;
+            let (number, hash) = (amendment.number, amendment.hash());
+            next.editions = (next.editions).with(amendment.kind(), Edition { number, hash });
+            next.room_used.add(amendment);
+            match &amendment.change {
+                Change::Registry(change) => changes.push(change),
+                Change::Committee(council) => {
+                    let committee = next.council.check_successor(council);
+                    next.committee = committee.map_err(AmendmentError::Council)?;
+                    next.room = next.room_under(council);
+                    next.council = Arc::new(council.clone());
+                }
             }
-            Change::Committee(council) => {
-                next.committee = self
-                    .council
-                    .check_successor(council)
-                    .map_err(AmendmentError::Council)?;
-                next.council = Arc::new(council.clone());
-                next.room = self.room_under(council);
-            }
+        }
+        if !changes.is_empty() {
+            // The lock is held throughout, or two callers would build two copies at a start.
+            let mut in_use = self.in_use.lock().unwrap_or_else(PoisonError::into_inner);
+            in_use.retain(|_, it| it.strong_count() > 0);
+            let shared = in_use.entry(next.editions.registry.hash).or_default();
+            next.registry = match shared.upgrade() {
+                Some(registry) => registry,
+                None => (changes.into_iter())
+                    .try_fold(next.registry, |it, change| it.changed(change).map(Arc::new))?,
+            };
+            *shared = Arc::downgrade(&next.registry);
         }
         Ok(next)
     }
@@ -151,7 +174,7 @@ impl Membership {
     /// [`apply`](Self::apply) leaves this out. Whoever rebuilds a membership applies all the registry's
     /// amendments first, before those of the committee that made room for them.
     pub fn check_room(&self, needed: u64) -> Result<(), AmendmentError> {
-        let left = self.room.saturating_sub(self.room_used);
+        let left = self.room.saturating_sub(self.room_used.all);
         if needed > left {
             return Err(AmendmentError::NoRoom { needed, left });
         }
@@ -159,15 +182,24 @@ impl Membership {
     }
 
     /// Checks that a log has room to keep a valid amendment, which may never be applied. A validator
-    /// keeps those for ever too, so they have a room of their own, of the same size.
+    /// keeps those for ever too, so they have a [room](Self::ROOM_FOR_UNAPPLIED) of their own.
     pub fn check_room_in(
         &self,
         log: &AmendmentLog,
         amendment: &Amendment,
     ) -> Result<(), AmendmentError> {
         let only_revokes = matches!(&amendment.change, Change::Registry(it) if self.registry.is_only_revoked_by(it));
-        let room = self.room + u64::from(only_revokes) * Self::RESERVED_FOR_REVOCATIONS;
-        let left = room.saturating_sub(log.weight().saturating_sub(self.room_used));
+        let room = (self.room + Self::ROOM_FOR_UNAPPLIED).saturating_sub(Self::ROOM_PER_REGISTRAR);
+        let (held, applied) = (log.weights, self.room_used);
+        let unapplied = held.all.saturating_sub(applied.all);
+        let left = if only_revokes {
+            // What an earlier release has kept beyond the room takes nothing from the reserve.
+            let keyless = held.keyless.saturating_sub(applied.keyless);
+            let taken = unapplied.saturating_sub(room).min(keyless);
+            Self::RESERVED_FOR_REVOCATIONS.saturating_sub(taken)
+        } else {
+            room.saturating_sub(unapplied)
+        };
         if amendment.weight() > left && log.get(&amendment.hash()).is_none() {
             return Err(AmendmentError::TooManyUnapplied);
         }

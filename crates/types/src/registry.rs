@@ -15,7 +15,9 @@ use imbl::OrdMap;
 
 use self::founders::Founders;
 use self::records::Records;
-use crate::{Claim, Limits, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
+use crate::{
+    Approval, Claim, Limits, ProjectId, PublicKey, RefusalCode, Registrar, SubmitterId, data,
+};
 
 data! {
     /// One project's record in the registry.
@@ -79,10 +81,17 @@ impl Project {
 
 impl RegistryChange {
     /// Roughly how many bytes of memory a validator needs for this change: for the amendment that
-    /// carries it, which is kept for ever, and for its records in the registry.
+    /// carries it, which is kept for ever with the most signatures that it may have, and for its
+    /// records in the registry.
     pub fn weight(&self) -> u64 {
         let assignments: usize = self.submitters.iter().map(|it| it.projects.len()).sum();
-        (1024 + 1024 * self.projects.len() + 320 * self.submitters.len() + 8 * assignments) as u64
+        let fixed = 1024 + Registrar::MOST_KEYS * size_of::<Approval>();
+        (fixed + 1024 * self.projects.len() + 320 * self.submitters.len() + 8 * assignments) as u64
+    }
+
+    /// Whether it has only submitters without keys, as a revocation has.
+    pub(crate) fn is_keyless(&self) -> bool {
+        self.projects.is_empty() && self.submitters.iter().all(|it| it.key.is_none())
     }
 
     /// Checks that each key is sound, so that only its holder can sign for it. This costs ten times
@@ -199,10 +208,9 @@ impl Registry {
     pub fn is_only_revoked_by(&self, change: &RegistryChange) -> bool {
         let revokes = |new: &Registration| {
             let old = self.submitter(new.submitter);
-            new.key.is_none()
-                && old.is_some_and(|it| it.key.is_some() && it.projects == new.projects)
+            old.is_some_and(|it| it.key.is_some() && it.projects == new.projects)
         };
-        change.projects.is_empty()
+        change.is_keyless()
             && !change.submitters.is_empty()
             && change.submitters.iter().all(revokes)
     }

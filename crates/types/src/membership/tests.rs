@@ -522,9 +522,64 @@ fn neither_a_genesis_nor_an_amendment_may_name_a_malformed_registrar() {
     }
 }
 
-/// A validator keeps them for ever too, so a registrar of many keys can fill four times its room.
+/// An earlier release weighed less, and kept more, so both rooms may be far more than full.
 #[test]
-#[should_panic(expected = "more than it weighs")]
+fn a_registry_that_has_outgrown_both_rooms_opens_and_revokes_and_a_new_registrar_has_room() {
+    let start = genesis(0);
+    let (mut full, mut log) = (Membership::clone(&start), AmendmentLog::default());
+    for number in 0..31 {
+        let amendment = full.draft(adding(0..110_000, 20), Epoch(number));
+        if number < 16 {
+            full = full.apply(&amendment).unwrap();
+        }
+        log.insert(Arc::new(amendment.sign(&start, [])));
+    }
+    let full = start.after(&log.path(start.editions(), full.editions()).unwrap());
+    let other = signed(&full, adding(1..2, 21), &[REGISTRAR]).amendment;
+    assert!(full.judge_contents(&other).is_err() && full.check_room_in(&log, &other).is_err());
+
+    let mut council = full.council().clone();
+    council.registrar = Some(secret(10).public().into());
+    let naming = full.draft(Change::Committee(council), Epoch(5));
+    let replaced = full.apply(&naming).unwrap();
+    assert!(replaced.judge_contents(&other).is_ok());
+    assert_eq!(replaced.check_room_in(&log, &other), Ok(()));
+
+    let mut change = RegistryChange::default();
+    change.submitters.push(Registration {
+        key: None,
+        ..full.registry().submitter(SubmitterId(0)).unwrap().clone()
+    });
+    let (most, change) = (
+        Membership::RESERVED_FOR_REVOCATIONS / change.weight(),
+        Change::Registry(change),
+    );
+    let revocation = signed(&full, change.clone(), &[REGISTRAR]);
+    assert!(full.judge(&revocation, Epoch(5)).is_ok());
+    let is_kept = |expires: &u64| {
+        let amendment = full.draft(change.clone(), Epoch(*expires));
+        full.check_room_in(&log, &amendment).is_ok()
+            && log.insert(Arc::new(amendment.sign(&start, [])))
+    };
+    assert_eq!((0..most + 3).filter(is_kept).count() as u64, most);
+}
+
+#[test]
+fn those_who_apply_the_same_amendments_share_one_registry() {
+    let start = genesis(0);
+    let first = Arc::new(signed(&start, adding(0..1, 20), &[]));
+    let rival = start.apply(&signed(&start, adding(0..1, 22), &[]).amendment);
+    let between = start.apply(&first.amendment).unwrap();
+    assert!(!Arc::ptr_eq(between.registry(), rival.unwrap().registry()));
+    let second = Arc::new(signed(&between, adding(1..2, 21), &[]));
+    let stepwise = between.apply(&second.amendment).unwrap();
+    let at_once = start.after(&[first, second]);
+    assert!(Arc::ptr_eq(stepwise.registry(), at_once.registry()));
+    assert_eq!(stepwise.room_used, at_once.room_used);
+}
+
+/// A validator keeps them for ever too.
+#[test]
 fn an_amendments_weight_covers_its_signatures() {
     let small = signed(&genesis(0), adding(0..1, 20), &Vec::from_iter(100..132));
     let (bytes, weight) = (crate::encode(&small).len() as u64, small.amendment.weight());
@@ -532,6 +587,16 @@ fn an_amendments_weight_covers_its_signatures() {
         bytes <= weight,
         "it takes {bytes} bytes, more than it weighs"
     );
+}
+
+/// Open bug: journal/bugs/bounds/registrar-fills-memory.md. A revocation needs no room.
+#[test]
+#[should_panic(expected = "more than the key weighed")]
+fn a_keys_weight_covers_its_revocation() {
+    let amendment = |keys| signed(&genesis(0), adding(0..keys, 20), &[REGISTRAR]);
+    let weight = amendment(2).amendment.weight() - amendment(1).amendment.weight();
+    let bytes = (size_of::<SignedAmendment>() + amendment(1).size()) as u64;
+    assert!(bytes <= weight, "{bytes} is more than the key weighed");
 }
 
 #[test]
