@@ -8,11 +8,13 @@
 //! 1. Someone hands an amendment to a validator's API. A worker *judges* it, that is, checks it
 //!    against the newest membership. If it is valid, the validator writes it to disk, and it
 //!    becomes *pending* there. A change of committee is [withheld](successors) while the next
-//!    committee could not work. Of the rest, the validator *backs* the one of each kind that has the
-//!    lowest hash, so that all validators come to back the same.
+//!    committee could not work. The validator *backs* the rest of those, since its peers may
+//!    withhold others than it does. Of the registry's it backs the one with the lowest hash, so that
+//!    all validators come to back the same.
 //! 2. Each validator announces what it backs, each as a [`Proposal`]. A peer that would prefer one
 //!    to its own fetches it, judges it and announces it too.
-//! 3. Once a quorum have announced an amendment, a validator puts the proposal in its digests.
+//! 3. Once a quorum have announced an amendment that it backs, a validator puts the proposal in its
+//!    digests. If there are several, it takes the lowest hash.
 //! 4. If f + 1 of a batch's digests make the same proposal, the batch
 //!    [adopts](crate::proposal::adopted) it for the epoch that the batch opens.
 //!
@@ -186,7 +188,11 @@ impl Amendments {
     }
 
     pub fn on_announced(&mut self, cx: &Context, from: ValidatorId, proposals: Vec<Proposal>) {
-        self.announced.insert(from, (cx.now, proposals));
+        // The registry's are large, so a liar must not have us fetch several at once.
+        let mut but_last = proposals.iter().rev().skip(1);
+        if but_last.all(|it| it.amendment().0 == AmendmentKind::Committee) {
+            self.announced.insert(from, (cx.now, proposals));
+        }
     }
 
     pub fn on_survey(&mut self, cx: &Context, amendment: Hash, survey: Survey) {
@@ -338,22 +344,26 @@ impl Amendments {
     /// Whether a valid amendment of this kind and with this hash would become pending. Every change of
     /// committee does, since the one that we back may yet be withheld.
     fn prefers(&self, kind: AmendmentKind, hash: Hash) -> bool {
-        let rival = self
-            .backed_of(kind)
-            .filter(|_| kind == AmendmentKind::Registry);
-        rival.is_none_or(|it| hash < it.proposal.to.of(kind).hash)
-            && !self.pending.contains_key(&(kind, hash))
+        let lowest = match kind {
+            AmendmentKind::Committee => hash,
+            AmendmentKind::Registry => Hash::ZERO,
+        };
+        let mut rivals = self.pending.range((kind, lowest)..=(kind, hash));
+        rivals.next().is_none()
     }
 
-    fn backed_of(&self, kind: AmendmentKind) -> Option<&PendingAmendment> {
-        let mut pending = self.pending.iter();
-        pending.find_map(|(key, it)| (key.0 == kind && !it.is_withheld).then_some(it))
-    }
-
-    /// The amendments that we back, the committee's first.
+    /// The amendments that we back, by kind and hash. None is needed after one that all must back.
     fn backed(&self) -> impl Iterator<Item = &PendingAmendment> {
-        let kinds = [AmendmentKind::Committee, AmendmentKind::Registry];
-        kinds.into_iter().filter_map(|kind| self.backed_of(kind))
+        let mut places = [Proposal::MOST_ANNOUNCED - 1, 1];
+        self.pending.iter().filter_map(move |((kind, _), it)| {
+            let places = &mut places[*kind as usize];
+            if it.is_withheld || *places == 0 {
+                return None;
+            }
+            let may_be_withheld = successors::needs_survey(&self.newest, &it.after);
+            *places = if may_be_withheld { *places - 1 } else { 0 };
+            Some(it)
+        })
     }
 
     fn keep(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
@@ -530,9 +540,7 @@ mod tests {
 
     /// Two validators of four find the next committee ready for the change with the lower hash, and all
     /// find it ready for the other.
-    // Open bug: journal/bugs/handovers/half-held-change-still-blocks.md
     #[test]
-    #[should_panic(expected = "nobody proposes either change")]
     fn a_change_of_committee_that_only_some_withhold_keeps_out_no_other() {
         let network = Network::of(4);
         let base = Membership::clone(&network.genesis);

@@ -26,6 +26,10 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// How many a validator announces at once: the committee's, and then one of the registry's.
+    /// A quorum of operators must have signed each of the former.
+    pub(crate) const MOST_ANNOUNCED: usize = 17;
+
     /// The kind of the amendment, and what to ask for to get it.
     pub(crate) fn amendment(&self) -> (AmendmentKind, MissingAmendments) {
         let is_registry = self.from.committee == self.to.committee;

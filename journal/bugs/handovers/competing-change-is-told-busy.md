@@ -10,6 +10,6 @@
 
 **Cost.** The loser stays on disk. Only a quorum can sign one.
 
-**What is left.** If over f validators but no quorum back the first change, [neither passes](half-held-change-still-blocks.md).
+**What that missed.** If over f validators but no quorum backed the first change, [neither passed](half-held-change-still-blocks.md).
 
 **Test.** `competing_changes_of_committee_are_both_written_down_in_either_order`, in `crates/protocol/src/amendments.rs`.

@@ -30,9 +30,7 @@ impl Surveys {
 
     /// Whether an amendment that leads to `next` may be announced, while these peers are serving.
     pub fn allow(&self, cx: &Context, next: &Membership, serving: ValidatorSet) -> bool {
-        let (old, new) = (cx.genesis.council(), next.council());
-        // New validators need a new coin. Without one, or a new version, all go on as they were.
-        if !cx.tuning.awaits_surveys || (&old.coin, old.version) == (&new.coin, new.version) {
+        if !cx.tuning.awaits_surveys || !needs_survey(&cx.genesis, next) {
             return true;
         }
         let Some((at, survey)) = self.0.get(&next.editions().committee.hash) else {
@@ -44,9 +42,15 @@ impl Surveys {
                 || survey.silent_signers.contains(&member.key)
                     && seat.is_some_and(|it| serving.contains(it))
         };
-        cx.now < at + SURVEY_COUNTS_MS
-            && new.validators.iter().filter(is_ready).count() >= next.committee().quorum()
+        let ready = next.council().validators.iter().filter(is_ready);
+        cx.now < at + SURVEY_COUNTS_MS && ready.count() >= next.committee().quorum()
     }
+}
+
+/// New validators need a new coin. Without one, or a new version, all go on as they were.
+pub(super) fn needs_survey(present: &Membership, next: &Membership) -> bool {
+    let (old, new) = (present.council(), next.council());
+    (&old.coin, old.version) != (&new.coin, new.version)
 }
 
 #[cfg(test)]
