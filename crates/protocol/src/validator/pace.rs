@@ -67,7 +67,14 @@ impl Pace {
         let age_ms = oldest_ms.min(cx.now - self.alone_at);
         let lag_ms = self.recent_ms + 2 * age_ms.saturating_sub(self.recent_ms);
         let width = 1 + (lag_ms * 3 / 2).div_ceil(cx.epoch_ms());
-        let width = width.clamp(window as u64, most as u64) as usize;
+        // Amendments wait for the open epochs, so a single stall must not open many.
+        let is_next_round = self.round.1 + age_ms <= cx.now;
+        let again_ms = u64::from(is_next_round) * age_ms.min(self.round.0);
+        let widest = match self.usual_ms.max(again_ms) > cx.epoch_ms() {
+            true => most,
+            false => most.min(2 * window + 1),
+        };
+        let width = width.clamp(window as u64, widest as u64) as usize;
         let clock = match self.usual_ms + cx.epoch_ms() / 2 > most as u64 * cx.epoch_ms() {
             true => cx
                 .genesis

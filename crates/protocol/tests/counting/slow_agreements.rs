@@ -139,6 +139,14 @@ fn the_open_epochs_are_as_few_as_before_once_agreements_are_quick_again() {
 }
 
 #[test]
+fn one_agreement_that_stalls_for_long_opens_only_a_few_more() {
+    let mut mesh = Mesh::new(4, 2_000);
+    hold_ballots(&mut mesh, |epoch| if epoch == 1 { 100_000 } else { 0 });
+    assert_eq!(vote_in(&mut mesh, 51..60), Vec::from_iter(51..60));
+    assert!(widths(&mesh).into_iter().max() <= Some(7));
+}
+
+#[test]
 fn an_outage_opens_no_more_epochs_than_usual() {
     let mut mesh = Mesh::new(4, 4_000);
     mesh.network = Box::new(|now, _, _| (!(9_000..60_000).contains(&now)).then_some(now));
