@@ -11,6 +11,9 @@ use tidemark_types::{Epoch, Schedule};
 
 use crate::context::Context;
 
+/// How many signatures on gaps a validator checks and stores in a millisecond. Busy machines managed 40.
+const GAP_SIGNATURES_PER_MS: u64 = 25;
+
 /// What a digest asks of the schedule that its batch will carry.
 #[derive(Clone, Copy)]
 pub(crate) struct Wishes {
@@ -56,7 +59,13 @@ impl Pace {
     }
 
     /// What a digest that we seal now should ask for, if our lane in the first open epoch closed `oldest_ms` ago.
-    pub fn wishes(&self, cx: &Context, open: usize, oldest_ms: u64, is_switched: bool) -> Wishes {
+    pub fn wishes(
+        &self,
+        cx: &Context,
+        schedule: &Schedule,
+        oldest_ms: u64,
+        is_switched: bool,
+    ) -> Wishes {
         let window = cx.limits().window as usize;
         let most = if is_switched {
             Schedule::MOST_OPEN
@@ -66,7 +75,7 @@ impl Pace {
         // An agreement that has outlasted the recent ones is expected to go on for as much again.
         let age_ms = oldest_ms.min(cx.now - self.alone_at);
         let lag_ms = self.recent_ms + 2 * age_ms.saturating_sub(self.recent_ms);
-        let width = 1 + (lag_ms * 3 / 2).div_ceil(cx.epoch_ms());
+        let width_for = |lag_ms: u64| 1 + (lag_ms * 3 / 2).div_ceil(cx.epoch_ms());
         // Amendments wait for the open epochs, so a single stall must not open many.
         let is_next_round = self.round.1 + age_ms <= cx.now;
         let again_ms = u64::from(is_next_round) * age_ms.min(self.round.0);
@@ -74,7 +83,11 @@ impl Pace {
             true => most,
             false => most.min(2 * window + 1),
         };
-        let width = width.clamp(window as u64, widest as u64) as usize;
+        // After a long outage, the open epochs must also last until the gaps are signed.
+        let gaps = (cx.genesis.epoch_at(cx.unix_ms).0).saturating_sub(schedule.newest().epoch.0);
+        let gaps_ms = gaps.saturating_mul(cx.committee().size() as u64) / GAP_SIGNATURES_PER_MS;
+        let width = width_for(lag_ms).min(widest as u64).max(width_for(gaps_ms));
+        let width = width.clamp(window as u64, most as u64) as usize;
         let clock = match self.usual_ms + cx.epoch_ms() / 2 > most as u64 * cx.epoch_ms() {
             true => cx
                 .genesis
@@ -84,7 +97,7 @@ impl Pace {
         };
         Wishes {
             clock,
-            width: (is_switched && width.max(open) > window).then_some(width as u8),
+            width: (is_switched && width.max(schedule.open.len()) > window).then_some(width as u8),
             is_switched,
         }
     }

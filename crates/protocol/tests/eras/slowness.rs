@@ -165,3 +165,19 @@ fn an_amendment_of_the_registry_costs_a_slow_mesh_no_epoch() {
     }
     assert_eq!(world.submitter.public(), new_key.public());
 }
+
+/// Their signatures are held up for as long as a busy machine takes over them.
+#[test]
+fn receipts_go_on_while_a_hundred_thousand_gaps_are_signed() {
+    let mut world = World::new();
+    world.run_for(3);
+    world.stop(&FOUNDERS);
+    world.step_all_clocks(100_000);
+    world.tamper =
+        Box::new(|_, _, it| !matches!(it, Message::BatchSignatures(run) if run.len() > 1));
+    world.start(&FOUNDERS);
+    for _ in 0..8 {
+        world.run_for(1);
+        assert_eq!(world.submit(0).unwrap().deadline(), world.epoch());
+    }
+}
