@@ -33,7 +33,6 @@ impl Strain {
         let silences = [
             (Sign::Threads, served_at),
             (Sign::GatewayWait, gateways.silent_since()),
-            (Sign::NoGateway, gateways.deserted_since),
         ];
         for (sign, since) in silences {
             self.note_wait(sign, since.map_or(Duration::ZERO, |it| it.elapsed()));
@@ -41,6 +40,10 @@ impl Strain {
         // If all are silent although we are listening, they are frozen or cut off, and their callers give up.
         if let Some((served_at, heard_at)) = served_at.zip(gateways.heard_at()) {
             self.note_wait(Sign::NoGateway, served_at - heard_at);
+        }
+        // One that has hung up is missed after a few reports' time. A proxy may hang up after each report.
+        if let Some(since) = gateways.deserted_since {
+            self.note_wait(Sign::NoGateway, 4 * since.elapsed());
         }
         *self.last.lock()
     }
@@ -80,11 +83,19 @@ pub(crate) struct Watched {
     /// When each last reported, and on which connection. One that has hung up has stopped, and its clients
     /// go to the others. One that is only silent is starved or frozen, and its clients wait.
     pub heard: HashMap<Hash, (Instant, Weak<dyn Send + Sync>)>,
-    /// When the last of them stopped, unless a vote or the public URL has since shown that clients have a way in.
+    /// When the last of them stopped, unless something has since shown that clients have a way in.
     pub deserted_since: Option<Instant>,
+    /// Whether the public URL led to a gateway, when it last answered. Only that URL can then show a way in.
+    /// Otherwise any vote does, since the validator may be unable to reach its own URL.
+    pub is_published: Option<bool>,
 }
 
 impl Watched {
+    /// Notes that a vote has come, by whatever way.
+    pub fn note_vote(&mut self) {
+        (self.deserted_since).take_if(|_| self.is_published != Some(true));
+    }
+
     fn heard_at(&self) -> Option<Instant> {
         self.heard.values().map(|(at, _)| *at).max()
     }

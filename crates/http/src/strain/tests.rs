@@ -215,3 +215,26 @@ async fn the_silence_of_every_gateway_turns_callers_away_unless_we_are_too_busy_
     listen();
     assert!(!turns_away());
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_the_last_gateway_shows_soon_and_outlasts_a_vote_if_it_was_published() {
+    for is_published in [false, true] {
+        let validator = Validator::new();
+        let gateway = validator.gateway(None, Arc::default());
+        let connection = validator.hear(&gateway.report());
+        assert!(validator.hearing.wants_a_call());
+        let mut reply = HeaderMap::new();
+        if is_published {
+            reply.insert(NAME_HEADER, gateway.name().to_string().parse().unwrap());
+        }
+        validator.hearing.found(&reply);
+        assert!(!validator.hearing.wants_a_call());
+
+        drop(connection);
+        advance(LONG_WAIT / 4).await;
+        assert_eq!(showing(&validator.strain), [Sign::NoGateway]);
+        validator.strain.gateways.lock().note_vote();
+        advance(LONG_WAIT).await;
+        assert_eq!(showing(&validator.strain).is_empty(), !is_published);
+    }
+}

@@ -32,7 +32,7 @@ pub async fn find(
         hearing.expect_a_gateway();
     }
     loop {
-        if (hearing.until_doubted().now_or_never().is_some() || hearing.is_deserted())
+        if (hearing.until_doubted().now_or_never().is_some() || hearing.wants_a_call())
             && let Some(server) = public()
             && let Some(reply) = call(server).await
             && !reply.status().is_server_error()
