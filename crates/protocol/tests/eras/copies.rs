@@ -110,6 +110,51 @@ fn one_copy_recovers_without_the_log_and_is_then_as_good_as_any_in_a_power_cut()
     assert!(world.hosts[0].data.next() > epoch);
 }
 
+/// Each validator in turn goes on from a copy, and then all the copies are lost. A founder who has left gives
+/// the originals the later batches, but the receipts of the open epochs are on no disk.
+#[test]
+fn originals_that_were_left_behind_do_not_go_on_once_their_copies_have_voted() {
+    const MEMBERS: [usize; 4] = [1, 2, 3, 4];
+    // Each answers its peers before it learns that it is old itself, or has never heard their copies.
+    for are_witnesses in [true, false] {
+        let mut world = World::new();
+        world.start(&[4]);
+        world.run_for(2);
+        world.amend(&MEMBERS);
+        world.run_for(8);
+        let originals = MEMBERS.map(|host| {
+            let it = &world.hosts[host];
+            let original = (it.data.clone(), it.secrets.clone());
+            mark_as_copies(&mut world, &[host]);
+            world.start(&[host]);
+            world.run_for(7);
+            original
+        });
+        world.submit(1).unwrap();
+        world.run_until(|it| it.hosts[0].data.next() == it.log.next());
+        world.stop(&MEMBERS);
+        for (host, (mut data, secrets)) in MEMBERS.into_iter().zip(originals) {
+            let is_witness =
+                |it: &Record| matches!(it.clone().split_era().1, Record::Witnessed(..));
+            data.wal.retain(|it| are_witnesses || !is_witness(it));
+            (world.hosts[host].data, world.hosts[host].secrets) = (data, secrets);
+        }
+        world.tamper = Box::new(|_, _, message| {
+            if let Message::Recalled(answer) = message {
+                answer.forgotten = false;
+            }
+            true
+        });
+        let next = world.log.next();
+        world.start(&MEMBERS);
+        world.run_with_servers_giving(0, 1);
+        world.run_for(12);
+        let ends = MEMBERS.map(|it| world.hosts[it].data.next());
+        assert_eq!(ends, [next; 4], "they went on, or fetched nothing");
+        assert!(world.submit(1).is_err());
+    }
+}
+
 /// An open bug: see journal/bugs/disks/newcomer-on-a-new-disk-never-recovers.md.
 #[test]
 #[should_panic(expected = "it is still recovering")]
