@@ -53,5 +53,5 @@ None of these was built, except where it says so.
 
 ## What is left
 
-Block snapshots, backups from releases that wrote no stamps, and [one narrow case](bugs/disks/backup-written-back-within-an-epoch.md). The folders of those releases must open as sound,
+Block snapshots, and backups from releases that wrote no stamps. [A narrow third case](bugs/disks/backup-written-back-within-an-epoch.md) has since been closed. The folders of those releases must open as sound,
 and nothing in them tells one that was upgraded in place from one that was restored.

@@ -9,6 +9,7 @@
 //! sealed original is copied again. It guards against mistakes, and is no secret.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use tidemark_store::{Folder, Provenance, Stamp, failed};
@@ -19,6 +20,8 @@ use crate::Config;
 use crate::disk::{self, Writer};
 use crate::identity::Identity;
 use crate::stamp::Stamps;
+
+const HEIR: &str = "moved-to-";
 
 /// A stopped validator's folders.
 pub struct Move {
@@ -83,23 +86,21 @@ impl Move {
              do. Copy both again while this validator is stopped, into empty folders if the copy has \
              been started, and run `tidemark move` there"
         );
-        let note = format!(
-            "This validator has moved to the copy whose ticket was {ticket}.\n\
-             If that copy is lost, delete this file. This folder then counts as a lost disk.\n"
-        );
+        // Both files are empty, since a full disk is a common reason to move.
         let seal = &self.stamps.seal;
         if seal.exists() {
             ensure!(
-                fs::read(seal).map_err(failed("read", seal))? == note.as_bytes(),
-                "this validator has moved to another copy already: see {}",
-                seal.display()
+                self.heir(ticket).exists(),
+                "this validator has moved to another copy already"
             );
         } else {
             ensure!(
                 self.stamps.are_own()?,
                 "nothing was sealed: these folders are a copy themselves. Run this on the original"
             );
-            write_whole(seal, note.as_bytes())?;
+            self.forget_heirs()?;
+            write_whole(&self.heir(ticket), &[])?;
+            write_whole(seal, &[])?;
         }
         self.stamps.disown()?;
         // The last release knows no seal, but refuses this label. A data folder with a ticket goes on with the copy.
@@ -119,9 +120,26 @@ impl Move {
         );
         // Either folder may be the original itself, if only the other moves.
         erase_secret(&self.stamps.seal)?;
+        self.forget_heirs()?;
         erase_secret(&self.stamps.left_behind)?;
         self.stamps.renew(self.stamps.is_doubted()?)?;
         Ok(place.remove()?)
+    }
+
+    /// The file that names the copy to which a sealed folder has moved.
+    fn heir(&self, ticket: &str) -> PathBuf {
+        self.folder.path().join(format!("{HEIR}{ticket}"))
+    }
+
+    fn forget_heirs(&self) -> Result<()> {
+        let folder = self.folder.path();
+        for entry in fs::read_dir(folder).map_err(failed("read", folder))? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(HEIR) {
+                erase_secret(&entry.path())?;
+            }
+        }
+        Ok(())
     }
 
     /// The stamp that sets this copy apart from any other.

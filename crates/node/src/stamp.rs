@@ -4,11 +4,11 @@
 //! unless it was [moved](crate::moving). Each folder has a [`Stamp`], which is renewed at every start and in
 //! every epoch. What the stamps show is written down before they are renewed:
 //!
-//! - If the data folder is a copy, or the key folder has been replaced by one, the write-ahead log gets
-//!   the mark of a validator that has forgotten. The protocol needs to know no more.
-//! - If the key folder is a copy, or has only had a backup written over it, it may remember too few final
-//!   batches. It is then *doubted* until the key votes again: it is no witness of a rescue, and does not
-//!   reassure an anchor log that is a copy too. Its [`BirthRecord`] is void meanwhile.
+//! - If the data folder is a copy, the write-ahead log gets the mark of a validator that has forgotten.
+//!   The protocol needs to know no more.
+//! - If the key folder is a copy, it may remember too few final batches. It is then *doubted* until the
+//!   key votes again: it is no witness of a rescue, and does not reassure an anchor log that is a copy
+//!   too. Its [`BirthRecord`] is void meanwhile.
 //!
 //! The release before this one has only birth records. It heeds both the mark and the void record.
 
@@ -45,7 +45,7 @@ pub struct Stamps {
     /// It shows only that the key folder has had one. A key folder with none is then a backup from
     /// before that.
     data_birth: BirthRecord,
-    /// The note that the data folder has moved away.
+    /// An empty file, which says that the data folder has moved away.
     pub seal: PathBuf,
     /// An empty file, which says that the key went on elsewhere after this key folder was last used.
     pub left_behind: PathBuf,
@@ -86,9 +86,10 @@ impl Stamps {
             Unstamped => self.data_birth.0.exists(),
         };
         // The data folder is stamped first, so it is from a backup if only the key folder has a stamp.
-        let is_own = data == Own || data == Unstamped && key == Unstamped;
+        // If neither has one, only the key folder can show that the whole machine is from a backup.
+        let is_own = data == Own || data == Unstamped && key == Unstamped && !is_replaced;
         Ok(Findings {
-            has_forgotten: is_replaced || !is_own,
+            has_forgotten: !is_own,
             is_doubted: is_replaced || !matches!(key, Own | Unstamped) || self.left_behind.exists(),
         })
     }
@@ -106,7 +107,8 @@ impl Stamps {
     pub fn refuse_a_sealed_folder(&self) -> Result<()> {
         ensure!(
             !self.seal.exists(),
-            "this validator has moved, and runs elsewhere: see {}",
+            "this validator has moved, and runs elsewhere. If that copy is lost, delete {}: this folder \
+             then counts as a lost disk",
             self.seal.display()
         );
         Ok(())
@@ -133,8 +135,8 @@ impl Stamps {
             if found.has_forgotten && !records.is_empty() {
                 writer.forget(&records)?;
                 warn!(
-                    "the data folder or the key folder is a copy, which may be old: it counts as a lost \
-                     disk. See \"Moving and restoring\" in docs/operators.md"
+                    "the data folder is a copy, which may be old: it counts as a lost disk. \
+                     See \"Moving and restoring\" in docs/operators.md"
                 );
             }
         }

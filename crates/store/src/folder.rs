@@ -30,7 +30,7 @@ pub struct Folder {
     label: Label,
     /// Whether the label on disk is still that of an earlier format.
     is_earlier: AtomicBool,
-    _lock: fs::File,
+    lock: fs::File,
 }
 
 impl Folder {
@@ -70,7 +70,7 @@ impl Folder {
             path: path.to_owned(),
             label,
             is_earlier: (is_earlier.transpose()? == Some(true)).into(),
-            _lock: lock,
+            lock,
         };
         if found.is_none() {
             folder.claim(label)?;
@@ -120,10 +120,28 @@ impl Folder {
     }
 
     fn write_label(&self, label: Label) -> Result<()> {
+        let (text, path) = (label.lines().concat(), self.path.join(LABEL));
         let new = File::open(self.path.join(NEW_LABEL))?;
         new.cut(0)?;
-        new.append(0, label.lines().concat().as_bytes())?;
-        file::rename(&new.path, &self.path.join(LABEL))
+        match new.append(0, text.as_bytes()) {
+            // A label is raised when its folder is moved off a full disk, and that changes one digit.
+            Err(Error::Full(_))
+                if path
+                    .metadata()
+                    .is_ok_and(|it| it.len() == text.len() as u64) =>
+            {
+                let old = File::open(path)?;
+                old.write(0, text.as_bytes()).and_then(|()| old.sync())
+            }
+            written => written.and_then(|()| file::rename(&new.path, &path)),
+        }
+    }
+}
+
+/// A child process that is being started shares the descriptor for a moment, and would keep the lock.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 

@@ -5,14 +5,19 @@
 //! the stamp is to record a second token, and to destroy the first. A backup then names a token that
 //! exists nowhere, even if it is written over the very files from which it was made.
 //!
+//! With a *companion*, such a backup shows between renewals too. The stamp also names a symbolic link to
+//! that file, which `cp` and `tar` can only make anew. `rsync --inplace` leaves the link alone, but cuts off
+//! the companion's *reserve*: blocks that are allocated beyond its end, which no copy has.
+//!
 //! A snapshot of the whole volume keeps births too, so no stamp can show one.
 
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Result, failed};
@@ -63,7 +68,12 @@ const LINE: usize = 17;
 /// What is written to void a stamp. It is as long as what it replaces.
 const VOID: &str = "this has been made void on purpose";
 
-const _: () = assert!(VOID.len() == 2 * LINE);
+/// What stands in place of a spent token's line.
+const SPENT: &str = "----------------\n";
+/// The size of a companion's reserve. It is more than any file system gives a small file by itself.
+const RESERVE_BYTES: u64 = 64 << 10;
+
+const _: () = assert!(VOID.len() == 2 * LINE && SPENT.len() == LINE);
 
 /// A folder's stamp. Its file is overwritten in place, and its tokens keep their names, so that renewing
 /// it takes no room, and makes no file vanish under a backup that is being made.
@@ -82,7 +92,8 @@ impl Stamp {
     }
 
     /// The same, but it also records the birth of a file that is written far more often than the stamp
-    /// is renewed. A tool that replaces only the files that have changed will replace that one.
+    /// is renewed. A tool that replaces only the files that have changed will replace that one, or write
+    /// into it.
     pub fn with_companion(file: PathBuf, companion: PathBuf) -> Self {
         let companion = Some(companion);
         Self { file, companion }
@@ -107,21 +118,24 @@ impl Stamp {
     /// Makes the folder count as its own, and every copy that has been made of it as a copy. After a crash
     /// or an error, either that is done, or the stamp shows what it did before.
     pub fn renew(&self) -> Result<()> {
-        let (tokens, live) = (self.tokens(), self.live()?);
+        let (tokens, live, text) = (self.tokens(), self.live()?, self.text()?);
         if live == [true; 2] {
             // The last renewal was cut short, so either line may be only in the kernel's cache.
-            self.write(&self.text()?)?;
+            self.write(&text)?;
         }
-        let new = usize::from(live[0]);
+        let (new, old) = (usize::from(live[0]), usize::from(!live[0]));
         remake(&tokens[new])?;
-        if let Some(missing) = self.companion.as_ref().filter(|it| !it.exists()) {
-            remake(missing)?;
+        let has_reserve = (self.companion.as_deref()).map_or(Ok(false), |it| self.guard(it))?;
+        let (line, mut lines) = (self.line(new, has_reserve)?, [SPENT; 2]);
+        lines[new] = &line;
+        if live[old] {
+            // The line of the token in use stays as it is, so a torn write does no harm.
+            lines[old] = &text[old * LINE..][..LINE];
         }
-        // The line of the token in use stays as it is, so a torn write does no harm.
-        let file = self.write(&(self.line(0)? + &self.line(1)?))?;
+        let file = self.write(&lines.concat())?;
         // A backup of hard links keeps the spent token alive, but it shares this file.
-        file.write(((1 - new) * LINE) as u64, &[b'-'; LINE - 1])?;
-        remake(&tokens[1 - new])
+        file.write((old * LINE) as u64, SPENT.as_bytes())?;
+        remake(&tokens[old])
     }
 
     /// Renews the stamp, unless a copy has taken the folder's place meanwhile. Returns whether it did.
@@ -140,8 +154,10 @@ impl Stamp {
 
     /// Deletes the stamp and its tokens.
     pub fn remove(&self) -> Result<()> {
-        let files = [self.file.clone()].into_iter().chain(self.tokens());
-        (files.filter(|it| it.exists())).try_for_each(|it| file::remove(&it))
+        let files = [self.file.clone(), self.link()]
+            .into_iter()
+            .chain(self.tokens());
+        (files.filter(|it| it.symlink_metadata().is_ok())).try_for_each(|it| file::remove(&it))
     }
 
     fn text(&self) -> Result<String> {
@@ -162,15 +178,42 @@ impl Stamp {
     /// Which of the tokens are there, and are the ones that the stamp names.
     fn live(&self) -> Result<[bool; 2]> {
         let (text, tokens) = (self.text()?, self.tokens());
+        let companion = self.companion.as_ref().and_then(|it| it.metadata().ok());
+        // Only a tool sets a file's time back. The loss of the reserve alone might be a power cut's doing.
+        let is_written_back = companion.is_some_and(|it| {
+            !has_reserve(&it) && (it.mtime(), it.mtime_nsec()) != (it.ctime(), it.ctime_nsec())
+        });
         let is_live = |index: usize| {
             let named = text.get(index * LINE..(index + 1) * LINE);
-            Ok(tokens[index].exists() && named == Some(&self.line(index)?))
+            let is_named = |has_reserve| Ok(named == Some(&self.line(index, has_reserve)?));
+            Ok(tokens[index].exists() && (is_named(false)? || is_named(true)? && !is_written_back))
         };
         Ok([is_live(0)?, is_live(1)?])
     }
 
-    /// The line that names a token.
-    fn line(&self, index: usize) -> Result<String> {
+    fn link(&self) -> PathBuf {
+        self.file.with_added_extension("link")
+    }
+
+    /// Makes the companion, its link and its reserve, as far as the file system has such things. Returns
+    /// whether it has a reserve.
+    fn guard(&self, companion: &Path) -> Result<bool> {
+        let file = fs::File::options()
+            .append(true)
+            .create(true)
+            .open(companion);
+        let (file, link) = (file.map_err(failed("open", companion))?, self.link());
+        // A copy may have a plain file in the link's place.
+        if !link.is_symlink() && (!link.exists() || fs::remove_file(&link).is_ok()) {
+            let _ = symlink(companion.file_name().unwrap_or_default(), link);
+        }
+        let has_one = || file.metadata().is_ok_and(|it| has_reserve(&it));
+        let allocate = || fallocate(&file, FallocateFlags::KEEP_SIZE, 0, RESERVE_BYTES);
+        Ok(has_one() || allocate().is_ok() && has_one())
+    }
+
+    /// The line that names a token, and says whether the companion had a reserve then.
+    fn line(&self, index: usize, has_reserve: bool) -> Result<String> {
         let about = |path: &Path| unless_missing(fs::metadata(path), path);
         // No copy can keep the time of the last change either. But a new owner or mode does not keep it,
         // so it is used only where there is nothing better.
@@ -193,7 +236,13 @@ impl Stamp {
         {
             births.extend(about(path)?.as_ref().and_then(Birth::lasting));
         }
-        let mut bytes = Vec::new();
+        let link = self
+            .link()
+            .symlink_metadata()
+            .ok()
+            .filter(Metadata::is_symlink);
+        births.extend(link.as_ref().and_then(Birth::lasting));
+        let mut bytes = Vec::from_iter(has_reserve.then_some(1));
         for (number, time) in births {
             bytes.extend(number.to_le_bytes().into_iter().chain(time.to_le_bytes()));
         }
@@ -206,6 +255,10 @@ fn remake(path: &Path) -> Result<()> {
     unless_missing(fs::remove_file(path), path)?;
     fs::File::create(path).map_err(failed("create", path))?;
     Ok(())
+}
+
+fn has_reserve(file: &Metadata) -> bool {
+    file.blocks() * 512 >= RESERVE_BYTES
 }
 
 /// A small file that records its own [`Birth`]. It shows that a folder has been replaced by a copy. Unlike a

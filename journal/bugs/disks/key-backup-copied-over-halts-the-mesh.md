@@ -1,14 +1,15 @@
-# Restoring the key folder can make a sound data folder count as lost
+# Restoring the key folder made a sound data folder count as lost
 
-**Status:** open.  **Found by:** an independent test of moves and restores.
+**Status:** fixed.  **Found by:** an independent test of moves and restores.
 
 **How it showed.** Two of four validators had a backup unpacked over their key folders with `tar -x`. Their data folders were not touched, but both counted as lost, and the mesh halted. Only a rescue ends that.
-`cp -a` does the same if the backup has been restored once before, or was made before the upgrade from `428e5a6f`.
+`cp -a` did the same if the backup had been restored once before, or was made before the upgrade from `428e5a6f`.
 
-**Cause.** `findings`, in `crates/node/src/stamp.rs`, takes the key folder for replaced if its record of birth does not match. But `tar` makes that file anew. And `renew` rewrites it at the first stamp and after every doubt,
-so an earlier backup's record does not match either.
+**Cause.** A start took a key folder whose record of birth did not match for a sign that the whole machine was a copy. That is needed for folders from `428e5a6f`, whose data folder has no stamp. It was applied to all.
 
-**What could close it.** Judge a replacement by the birth of the key folder itself, and keep that in the data folder. Or doubt only the key folder. We have built neither.
-Until then, restore one validator at a time, and wait until it is `ready`.
+**Fix.** A data folder that matches its own stamp is sound, whatever has become of the key folder. The key folder is only doubted, and so is no witness of a rescue until it has voted.
+We weighed telling a replaced key folder from one that was written over, and dropped that: neither loses a vote, so neither should cost the data folder.
 
-**Test.** `tests/known/run key-backup-copied-over-halts-the-mesh` plays the case of `tar`, and is expected to fail. CI does not run it.
+**Cost.** A block snapshot of the data folder beside a file backup of the key folder now passes like a block snapshot of both.
+
+**Test.** `key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder`, in `crates/tidemark/tests/disks/copies.rs`.

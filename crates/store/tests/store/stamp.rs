@@ -71,9 +71,7 @@ fn between_renewals_a_replaced_companion_or_folder_shows() {
     }
 }
 
-/// An open bug: see journal/bugs/disks/backup-written-back-within-an-epoch.md.
 #[test]
-#[should_panic(expected = "it passes for its own")]
 fn so_does_a_backup_that_is_written_into_the_same_files() {
     let (root, stamp) = stamped();
     shell(
@@ -84,6 +82,23 @@ fn so_does_a_backup_that_is_written_into_the_same_files() {
         stamp.provenance().unwrap() == Provenance::Copy,
         "it passes for its own"
     );
+}
+
+/// The second is what `rsync --archive --inplace` does: it writes only the files that differ.
+#[test]
+fn whether_it_keeps_no_times_or_writes_only_what_has_changed() {
+    for restore in [
+        "cp -r old/. live",
+        "dd if=old/end of=live/end conv=notrunc status=none && truncate -r old/end live/end \
+         && touch -r old/end live/end",
+    ] {
+        let (root, stamp) = stamped();
+        shell(root.path(), "echo early >>live/end && cp -a live old");
+        shell(root.path(), "echo later 1<>live/end");
+        assert_eq!(stamp.provenance().unwrap(), Provenance::Own);
+        shell(root.path(), restore);
+        assert_eq!(stamp.provenance().unwrap(), Provenance::Copy, "{restore}");
+    }
 }
 
 #[test]

@@ -133,6 +133,8 @@ async fn a_network_that_is_moved_whole_goes_on_at_once_and_the_move_works_only_o
         );
         let grant = step(home, &["--seal", &ticket]);
         assert_eq!(step(home, &["--seal", &ticket]), grant);
+        let seal = fs::metadata(home.join("data/MOVED")).unwrap();
+        assert_eq!(seal.len(), 0, "a full disk has no room for it");
         assert_fails_saying(
             run_in(home, &["move", "--seal", &twins]),
             "another copy already",
@@ -197,6 +199,22 @@ async fn a_key_folder_that_a_move_left_behind_is_no_witness_but_one_that_it_kept
         let status = until("its status", async || rig.status(node).await).await;
         assert_eq!(status.is_copy, is_copy, "{node}");
     }
+}
+
+/// The guide lets every operator do that at once. The log stays down.
+#[tokio::test(flavor = "multi_thread")]
+async fn key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder() {
+    let rig = Rig::start().await;
+    back_up(&rig, &VALIDATORS);
+    rig.launch(&VALIDATORS);
+    rig.receipt().await;
+    rig.mesh.kill(&everyone());
+    for home in VALIDATORS.map(|it| home(&rig, it)) {
+        let unpack = r#"tar -C "$1" --exclude ./data -c . | tar -C "$2" -x"#;
+        shell(unpack, &home.with_extension("backup"), &home);
+    }
+    rig.launch(&VALIDATORS);
+    rig.receipt().await;
 }
 
 /// Makes the second folder like the first, and changes only the files that differ, each in place. That is
