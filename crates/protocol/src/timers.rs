@@ -122,6 +122,9 @@ pub(crate) const SEARCH_FOR_SIGNED_MS: u64 = 15_000;
 /// How long a new disk that votes waits for a silent peer to say which old batches it holds.
 pub(crate) const AWAIT_HOLDINGS_MS: u64 = 15_000;
 
+/// The same, for a peer that says it holds some and gives none. It may be honest, and on a slow link.
+pub(crate) const WITHHELD_MS: u64 = 8 * AWAIT_HOLDINGS_MS;
+
 /// How long one source has to give a signed copy of an amendment.
 pub(crate) const SIGNED_COPY_TURN_MS: u64 = 1_500;
 

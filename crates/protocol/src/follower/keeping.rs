@@ -1,5 +1,6 @@
 //! Which batches the archive holds, which of those that it lacks are scarce, and which it may delete.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -52,9 +53,10 @@ impl Follower {
     /// not been so, later losses are for those who suffer them to report.
     ///
     /// A peer that stays down counts among the f itself, and can give us nothing. So it is awaited only
-    /// for a while, but counts again if it comes back.
+    /// for a while, but counts again if it comes back. So it is with one that claims batches and gives none.
     pub fn lacks_scarce_batch(&self, now_ms: u64) -> bool {
-        self.may_lack_scarce_batch(self.awaits_the_silent(now_ms))
+        let mut holes = self.scarce_holes(self.awaits_the_silent(now_ms));
+        holes.any(|it| !self.backfill.is_withheld(now_ms, it))
     }
 
     /// Whether it is too soon to take a peer that we do not hear for one that is down.
@@ -62,16 +64,19 @@ impl Follower {
         self.timers.silent_peers.is_none_or(|it| now_ms < it)
     }
 
-    pub(super) fn may_lack_scarce_batch(&self, awaits_the_silent: bool) -> bool {
-        if !self.is_refilling || self.backfill.missing().is_empty() {
-            return false;
-        }
-        let scarce = self
-            .sources
-            .scarce(self.genesis.at(self.ledger.next_epoch()), awaits_the_silent);
-        let (first, end) = (scarce.start.max(self.first_wanted).0, scarce.end.0);
-        let mut holes = self.backfill.missing().iter();
-        holes.any(|hole| hole.start.max(first) < hole.end.min(end))
+    /// The runs of scarce batches that a new disk lacks.
+    pub(super) fn scarce_holes(
+        &self,
+        awaits_the_silent: bool,
+    ) -> impl Iterator<Item = Range<Epoch>> {
+        let holes = self.backfill.missing().iter().filter(|_| self.is_refilling);
+        let era = self.genesis.at(self.ledger.next_epoch());
+        let scarce = LazyCell::new(move || self.sources.scarce(era, awaits_the_silent));
+        let within = move |hole: &Range<u64>| {
+            let first = scarce.start.max(self.first_wanted);
+            Epoch(hole.start).max(first)..Epoch(hole.end).min(scarce.end)
+        };
+        holes.map(within).filter(|it| !it.is_empty())
     }
 
     /// The epoch from which over f peers say that they hold every batch.

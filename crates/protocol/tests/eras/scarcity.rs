@@ -31,9 +31,7 @@ fn rescued_disks_are_recovering_until_they_have_copied_the_only_entries() {
     world.run_until(|world| new.map(|it| world.phase(it)) == [Some(Phase::Serving); 3]);
 }
 
-/// An open bug: see journal/bugs/history/liar-keeps-a-disk-recovering.md.
 #[test]
-#[should_panic(expected = "a liar keeps it recovering")]
 fn a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering() {
     let mut world = World::new();
     (1..4).for_each(|it| world.hosts[it].keep_epochs = Some(5));
@@ -54,4 +52,28 @@ fn a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering() {
         Some(Phase::Serving),
         "a liar keeps it recovering"
     );
+}
+
+/// It is then like an honest last holder on a slow link, which is awaited for two minutes.
+#[test]
+fn nor_does_one_whose_maker_answers_no_request_for_them_or_has_since_died() {
+    for dies in [false, true] {
+        let mut world = World::new();
+        (1..4).for_each(|it| world.hosts[it].keep_epochs = Some(5));
+        world.start(&FOUNDERS);
+        world.run_for(20);
+        world.tamper = Box::new(|from, _, message| {
+            if let (3, Message::Heartbeat(beat)) = (from, &mut *message) {
+                beat.holds_from = Epoch(0);
+            }
+            from != 3 || !matches!(message, Message::Batches(_) | Message::NoBatches(..))
+        });
+        world.wipe(&[0]);
+        world.start(&[0]);
+        world.run_for(40);
+        assert_eq!(world.phase(0), Some(Phase::Recovering));
+        world.stop(&[3][..usize::from(dies)]);
+        world.run_for(40);
+        assert_eq!(world.phase(0), Some(Phase::Serving));
+    }
 }
