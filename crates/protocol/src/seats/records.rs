@@ -1,9 +1,9 @@
 //! Divides the records of the write-ahead log among the seats of a process.
 //!
 //! A seat with no records may be *new*, and may then vote at once. Or its records may have been
-//! lost with the disk, in which case it has *forgotten*, and must first sit out. It counts as new
-//! only if the last seat that has records was *whole* by the end of its era: it had forgotten
-//! nothing, or was due to have finished sitting out. `docs/committee.md` proves this rule.
+//! lost with the disk, in which case it has *forgotten*, and must first sit out. The last seat that has
+//! records decides which. If that has forgotten nothing, or learned how long to sit out before its era
+//! was nearly over, the new seat sits out only for what is left of that. `docs/committee.md` proves this rule.
 
 use std::collections::BTreeMap;
 
@@ -100,11 +100,12 @@ impl SeatRecords {
         self.untaken.retain(|of, _| *of >= era);
     }
 
-    /// The records that a seat starts from. A new seat gets the record that `tidemark init` writes,
-    /// so that it does not take itself for one that has lost its disk.
+    /// The records that a seat starts from. A new seat gets a record like the one that `tidemark init`
+    /// writes, so that it does not take itself for one that has lost its disk.
     pub fn take_records(&mut self, genesis: &Genesis, era: u64) -> Vec<Record> {
-        let is_new = !self.restart_states.contains_key(&era) && self.never_acted_in(genesis, era);
-        let mark = is_new.then(Record::first_start);
+        let inherited = self.inherited_in(genesis, era);
+        let mark = inherited.filter(|_| !self.restart_states.contains_key(&era));
+        let mark = mark.map(Record::RestartState);
         let (own, amendments) = (self.untaken.remove(&era), self.amendments.iter().cloned());
         let shared = amendments.map(Record::Amendment);
         mark.into_iter()
@@ -120,11 +121,22 @@ impl SeatRecords {
         !last.is_some_and(|(era, last)| was_whole(last, end_of(genesis, *era, agreements)))
     }
 
-    /// Whether we can be sure that this process never acted in `era`: the last earlier seat that
-    /// has records was whole by the end of its era.
-    fn never_acted_in(&self, genesis: &Genesis, era: u64) -> bool {
-        let last = self.restart_states.range(..era).next_back();
-        last.is_some_and(|(era, last)| was_whole(last, end_of(genesis, *era, 0)))
+    /// The state in which a seat with no records begins, unless it counts as forgotten.
+    fn inherited_in(&self, genesis: &Genesis, era: u64) -> Option<RestartState> {
+        let (last_era, last) = self.restart_states.range(..era).next_back()?;
+        let end = end_of(genesis, *last_era, 0);
+        // A quorum reported at most `end - 2` agreements, so the next era had made no batch by then.
+        let is_rescued = era / Rescue::STRIDE > last_era / Rescue::STRIDE;
+        let beyond = u64::from(genesis.limits().window - 1) * u64::from(!is_rescued);
+        was_whole(last, end + beyond).then(|| RestartState {
+            sit_out: if last.sit_out > end { last.sit_out } else { 0 },
+            ..RestartState::default()
+        })
+    }
+
+    /// Whether there are records of an era after this one.
+    pub fn knows_beyond(&self, era: u64) -> bool {
+        self.restart_states.keys().next_back() > Some(&era)
     }
 }
 
@@ -196,7 +208,23 @@ mod tests {
             .iter()
             .map(|(era, it)| Record::RestartState(*it).in_era(*era));
         let (genesis, mut seat_records) = (three_eras(), SeatRecords::new(wal.collect()));
-        [0, 1, 2].map(|era| !seat_records.take_records(&genesis, era).is_empty())
+        let is_whole = |it: &Record| *it == Record::first_start();
+        [0, 1, 2].map(|era| match &seat_records.take_records(&genesis, era)[..] {
+            [mark] if !seat_records.restart_states.contains_key(&era) => is_whole(mark),
+            records => !records.is_empty(),
+        })
+    }
+
+    #[test]
+    fn a_seat_inherits_a_sitting_out_that_was_fixed_before_its_era_could_have_made_a_batch() {
+        for (sit_out, is_inherited) in [(13, true), (14, true), (15, false)] {
+            let state = Record::RestartState(RestartState {
+                sit_out,
+                ..RestartState::default()
+            });
+            let records = SeatRecords::new(vec![state.clone()]).take_records(&three_eras(), 1);
+            assert_eq!(records, Vec::from_iter(is_inherited.then_some(state)));
+        }
     }
 
     /// Before the first rescue, the anchor log was so far behind that epoch 4 was open in era 0. The

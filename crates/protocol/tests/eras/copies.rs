@@ -155,9 +155,7 @@ fn originals_that_were_left_behind_do_not_go_on_once_their_copies_have_voted() {
     }
 }
 
-/// An open bug: see journal/bugs/disks/newcomer-on-a-new-disk-never-recovers.md.
 #[test]
-#[should_panic(expected = "it is still recovering")]
 fn a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself() {
     let mut world = World::new();
     world.start(&[4]);
@@ -167,4 +165,17 @@ fn a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself() {
     world.start(&[4]);
     world.run_for(20);
     assert!(!world.has_forgotten(4), "it is still recovering");
+}
+
+#[test]
+fn a_disk_that_is_replaced_just_before_a_handover_sits_out_no_longer_for_that() {
+    let mut world = World::new();
+    world.run_for(3);
+    world.wipe(&[3]);
+    world.start(&[3]);
+    let agreements = world.agreements(0);
+    world.amend(&FOUNDERS);
+    world.run_until(|it| it.phase(3) == Some(Phase::Serving));
+    assert_eq!(world.log.genesis.newest().number(), 1);
+    assert!(world.agreements(0) <= agreements + 4);
 }
