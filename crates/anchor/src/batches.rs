@@ -82,9 +82,10 @@ impl Batches {
         self.landmark(last).or_else(noted)
     }
 
-    /// One bad sector spoils the batches only up to the next mark. If more fail, the disk is away.
+    /// One bad sector spoils the batches only between the marks around it. If more fail, the disk is away.
     fn require_a_working_disk(&self) -> Result<()> {
-        let last = self.next().minus(2 * Archive::MOST_UNPROVED).0..self.next().0;
+        let (end, spoilt) = (self.next().0, 2 * u64::from(Archive::MOST_UNPROVED));
+        let last = end.checked_sub(spoilt + 1).map_or(0..0, |it| it..end);
         let reads = last.map(|it| unless_damaged(self.archive.read(it)).map(drop));
         reads.reduce(Result::or).unwrap_or(Ok(()))
     }

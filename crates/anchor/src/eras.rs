@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use tidemark_http::Handovers;
-use tidemark_store::{Archive, Error, Folder, Result};
+use tidemark_store::{Continued, Error, Folder, Result};
 use tidemark_types::files::read_json_text;
 use tidemark_types::{Genesis, Handover, SignedHeader, Teller};
 
@@ -18,7 +18,7 @@ pub struct Eras {
     handovers: Handovers,
     /// One record for each rescue. Until a batch follows a rescue, nothing else in the data folder
     /// would show that the end of the handovers has been lost.
-    tally: Archive,
+    tally: Continued,
     pub spares: Spares,
 }
 
@@ -43,6 +43,7 @@ impl Eras {
             );
             Handovers::open(folder, genesis).map_err(|error| match error {
                 Error::Damaged { .. } => anyhow!("{error}: {HOW_TO_MEND}"),
+                error if error.is_unreadable() => anyhow!("{error}, or {HOW_TO_MEND}"),
                 error => error.into(),
             })?
         };
@@ -60,7 +61,7 @@ impl Eras {
         spares.keep(&known, 0)?;
         let this = Self {
             handovers,
-            tally: Archive::open(folder, "tally")?,
+            tally: Continued::open(folder, "tally")?,
             spares,
         };
         known
@@ -73,7 +74,7 @@ impl Eras {
         let named = last.map(|it| it.header.schedule.newest().era());
         ensure!(
             named <= Some(this.known().newest().number())
-                && this.count_rescues()? == this.tally.count(),
+                && this.count_rescues()? == this.tally.newest().count(),
             "some handovers are missing from {path}: {HOW_TO_MEND}"
         );
         Ok(this)
@@ -104,7 +105,7 @@ impl Eras {
             .handovers_after(0)
             .filter(|it| matches!(it, Handover::Rescue(_)))
             .count() as u64;
-        (self.tally.count()..count).try_for_each(|_| self.tally.append(&[b"rescue"]))?;
+        (self.tally.newest().count()..count).try_for_each(|_| self.tally.append(&[b"rescue"]))?;
         Ok(count)
     }
 }

@@ -20,17 +20,16 @@ pub struct Patches {
 
 impl Patches {
     pub fn open(folder: &Folder) -> Result<Self> {
-        let this = Self {
-            copies: Continued::open(folder, "patches")?,
-            places: Mutex::default(),
-            damaged: Mutex::default(),
-        };
-        for place in 0..this.copies.count() {
-            if let Some(copy) = this.read(place)? {
-                this.places.lock().insert(copy.batch.header.epoch, place);
-            }
+        let (copies, mut places) = (Continued::open(folder, "patches")?, BTreeMap::new());
+        for record in copies.sound_records() {
+            let (place, copy) = record?;
+            places.extend(decode(&copy).map(|it: Offer| (it.batch.header.epoch, place)));
         }
-        Ok(this)
+        Ok(Self {
+            copies,
+            places: Mutex::new(places),
+            damaged: Mutex::default(),
+        })
     }
 
     fn read(&self, place: u64) -> Result<Option<Offer>> {

@@ -8,7 +8,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use tidemark_store::{Birth, Continued, Folder, Provenance, Result};
+use tidemark_store::{BadSectors, Birth, Continued, Folder, Provenance, Result, set_aside};
 
 pub struct Stamp {
     /// The last record counts. An empty one says that the log has yet to be ready on this folder.
@@ -30,18 +30,24 @@ impl Unopened {
 impl Stamp {
     /// Opens the stamp, and says whether the folder is the log's own.
     pub fn open(folder: &Folder, Unopened(found): Unopened) -> Result<(Self, bool)> {
+        let file = folder.path().join("last-stamp");
+        let is_lost = BadSectors::are_in(&file);
         let stamp = Self {
             records: Continued::open(folder, "stamps")?,
             folder: folder.path().to_owned(),
-            latest: tidemark_store::Stamp::at(folder.path().join("last-stamp")),
+            latest: tidemark_store::Stamp::at(file.clone()),
         };
         // A stored record may have a note after the stamp.
         let is_own = (stamp.last().zip(found)).is_some_and(|(last, it)| last.starts_with(&it))
+            && !is_lost
             && stamp.latest.provenance()? != Provenance::Copy;
         // The label may just have been raised.
         match is_own {
             true => stamp.renew()?,
             false => stamp.void()?,
+        }
+        if is_lost {
+            set_aside(&file)?;
         }
         stamp.latest.renew()?;
         Ok((stamp, is_own))

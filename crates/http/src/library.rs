@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_store::{Archive, Error, Folder};
+use tidemark_store::{Continued, Error, Folder};
 use tidemark_types::{
     AmendmentKind, AmendmentLog, Edition, Editions, Genesis, Membership, MissingAmendments,
     SignedAmendment, decode, encode,
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 /// The amendments in a data folder. They are kept apart from the batches, so that the membership
 /// can be rebuilt whichever batches the folder has.
 pub struct Library {
-    archive: Mutex<Archive>,
+    archive: Mutex<Continued>,
     /// The amendments that are synced to disk, and so may be served.
     log: watch::Sender<AmendmentLog>,
     /// The council of the genesis, with the newest registry that anyone has asked for.
@@ -24,24 +24,22 @@ pub struct Library {
 }
 
 impl Library {
-    /// Reads every amendment. One that is damaged is left out, and so is fetched again like any
-    /// that is missing.
+    /// Reads every amendment. One that is damaged or cannot be read is left out, and so is fetched again
+    /// like any that is missing.
     pub fn open(folder: &Folder, founding: &Membership) -> Result<Self, Error> {
         let (archive, mut log) = (
-            Archive::open(folder, "amendments")?,
+            Continued::open(folder, "amendments")?,
             AmendmentLog::default(),
         );
-        for number in 0..archive.count() {
-            match archive.read(number) {
-                Ok(bytes) => bytes
-                    .and_then(|it| decode(&it).ok())
-                    .into_iter()
-                    .for_each(|it| _ = log.insert(it)),
-                Err(error @ Error::Damaged { .. }) => {
-                    tracing::warn!(%error, "an amendment is damaged")
-                }
-                Err(error) => return Err(error),
+        let mut lost = archive.count();
+        for record in archive.sound_records() {
+            if let Ok(signed) = decode(&record?.1) {
+                log.insert(signed);
+                lost -= 1;
             }
+        }
+        if lost > 0 {
+            tracing::warn!(lost, "an amendment is damaged");
         }
         let (archive, newest) = (Mutex::new(archive), Mutex::new(founding.clone()));
         Ok(Self {

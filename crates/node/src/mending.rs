@@ -4,6 +4,7 @@
 //! so nothing is done at all unless others show that they can make up for it.
 
 use std::future::ready;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
@@ -12,7 +13,7 @@ use tidemark_client::{Directory, Server};
 use tidemark_history::History;
 use tidemark_history::attesting::Servers;
 use tidemark_history::urls::validator_urls;
-use tidemark_store::{Error, Folder, Wal};
+use tidemark_store::{BadSectors, Error, Folder, Wal, set_aside};
 use tidemark_types::api::{State, Status};
 use tidemark_types::{Epoch, FinalBatch, Genesis, PublicKey, SignedHeader};
 use tokio::runtime::Handle;
@@ -83,27 +84,33 @@ pub async fn open_for_a_signer(
     spawn_blocking(open).await?
 }
 
-/// Does without a write-ahead log that has a bad sector, as if the disk were lost, provided that a quorum
-/// votes without us.
-pub async fn spare_the_wal(
-    folder: &Folder,
+/// Does without the write-ahead log, or any of these `others`, if it has a bad sector and a quorum votes
+/// without us. The validator may then count as having lost its disk.
+pub async fn spare_the_unreadable(
+    (folder, mut others): (&Folder, Vec<PathBuf>),
     history: &History,
     us: PublicKey,
     founders: &[String],
 ) -> Result<(), Error> {
+    others.retain(|it| BadSectors::are_in(it));
+    let wal = Wal::has_bad_sectors(folder).then_some(folder);
     let eras = history.genesis();
     let quorum = eras.newest().membership.committee().quorum();
     let votes = |it: &Status| matches!(it.state, State::Ready | State::Voting);
-    if Wal::has_bad_sectors(folder)
-        && Servers::new(founders)
-            .enough_say(&eras, us, quorum, votes)
-            .await
+    if (wal.is_some() || !others.is_empty())
+        && (Servers::new(founders).enough_say(&eras, us, quorum, votes)).await
     {
-        let aside = Wal::set_aside(folder)?;
-        error!(
-            ?aside,
-            "the write-ahead log has an unreadable sector, and was set aside: check the disk"
-        );
+        for aside in wal
+            .map(Wal::set_aside)
+            .into_iter()
+            .chain(others.iter().map(|it| set_aside(it)))
+        {
+            let aside = aside?;
+            error!(
+                ?aside,
+                "this has an unreadable sector, and was set aside: check the disk"
+            );
+        }
     }
     Ok(())
 }

@@ -12,7 +12,7 @@
 //!
 //! The release before this one has only birth records. It heeds both the mark and the void record.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use anyhow::{Result, ensure};
 use tidemark_client::unix_ms;
 use tidemark_history::History;
 use tidemark_protocol::Record;
-use tidemark_store::{BirthRecord, Folder, Provenance, Stamp, Wal};
+use tidemark_store::{BadSectors, BirthRecord, Folder, Provenance, Stamp, Wal, set_aside};
 use tidemark_types::Epoch;
 use tidemark_types::api::{AnchorState, AnchorStatus};
 use tidemark_types::files::{erase_secret, write_whole};
@@ -75,6 +75,26 @@ impl Stamps {
             data_birth: BirthRecord(data.join("stamp")),
             seal: data.join("MOVED"),
         }
+    }
+
+    /// Without this file, the data folder counts as a copy.
+    pub fn in_data_file(&self) -> &Path {
+        self.in_data.file()
+    }
+
+    /// Does without a stamp of the key folder that cannot be read. That folder is then doubted.
+    pub fn spare_those_beside_the_key(&self) -> tidemark_store::Result<()> {
+        for file in [&self.key_birth.0, self.beside_key.file()] {
+            if BadSectors::are_in(file) {
+                warn!(
+                    ?file,
+                    "this has an unreadable sector, and is set aside: check the disk"
+                );
+                set_aside(file)?;
+                self.key_birth.void()?;
+            }
+        }
+        Ok(())
     }
 
     fn findings(&self) -> tidemark_store::Result<Findings> {

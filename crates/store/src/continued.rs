@@ -3,7 +3,7 @@
 //! If the end of `NAME` cannot be read, it is left as it is, and appends go to `NAME.2`, and so on. Each
 //! opening tries every part again, so records come back once their reads work.
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::{Archive, Folder};
 
 /// The parts of one name in a [`Folder`]. A record's number holds only until the next opening.
@@ -55,6 +55,16 @@ impl Continued {
             }
         }
         self.newest.read(number)
+    }
+
+    /// The records that are sound and can be read, with their numbers.
+    pub fn sound_records(&self) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+        let read = |number| match self.read(number).or_else(|_| self.read(number)) {
+            Err(Error::Damaged { .. }) => None,
+            Err(error) if error.is_unreadable() => None,
+            record => Some(record.transpose()?.map(|it| (number, it))),
+        };
+        (0..self.count()).filter_map(read)
     }
 
     /// Like [`Archive::append`].

@@ -1,5 +1,6 @@
 //! A data folder. It is locked, so that only one process uses it at a time. It also has a label, so
-//! that it cannot be used with another network, key or format by mistake.
+//! that it cannot be used with another network, key or format by mistake. A spare copy of the label
+//! stands in for one that is damaged.
 
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
@@ -10,6 +11,7 @@ use crate::error::{Error, Result, failed};
 use crate::file::{self, File};
 
 const LABEL: &str = "LABEL";
+const SPARE: &str = "LABEL.spare";
 const NEW_LABEL: &str = "LABEL.new";
 
 /// What a folder holds, and whose it is.
@@ -64,7 +66,7 @@ impl Folder {
             TryLockError::WouldBlock => Error::InUse(path.to_owned()),
             TryLockError::Error(cause) => failed("lock", path)(cause),
         })?;
-        let found = read_label(path)?;
+        let found = read_label(path, |it| label.check(path, it, earlier).is_ok())?;
         let is_earlier = found.as_ref().map(|it| label.check(path, it, earlier));
         let folder = Self {
             path: path.to_owned(),
@@ -72,15 +74,17 @@ impl Folder {
             is_earlier: (is_earlier.transpose()? == Some(true)).into(),
             lock,
         };
-        if found.is_none() {
-            folder.claim(label)?;
+        match found {
+            None => folder.claim(label)?,
+            Some(text) => folder.write_label(&text)?,
         }
         Ok(folder)
     }
 
     /// Checks that a folder has a label that [`Self::upgrade`] takes. It may be in use.
     pub fn check(path: &Path, label: Label, earlier: &[&'static str]) -> Result<()> {
-        let found = read_label(path)?.ok_or_else(|| Error::UnknownFormat(path.to_owned()))?;
+        let found = read_label(path, |it| label.check(path, it, earlier).is_ok())?;
+        let found = found.ok_or_else(|| Error::UnknownFormat(path.to_owned()))?;
         label.check(path, &found, earlier).map(drop)
     }
 
@@ -92,7 +96,7 @@ impl Folder {
     /// Replaces the label of an earlier format, if the folder still has one.
     pub fn raise_label(&self) -> Result<()> {
         if self.is_earlier.load(Acquire) {
-            self.write_label(self.label)?;
+            self.write_label(&self.label.text())?;
             self.is_earlier.store(false, Release);
         }
         Ok(())
@@ -100,10 +104,9 @@ impl Folder {
 
     /// Takes the key out of its label, and unlocks it. That key can never open it again.
     pub fn disown(self) -> Result<()> {
-        self.write_label(Label {
-            key: None,
-            ..self.label
-        })
+        let mut label = self.label;
+        label.key = None;
+        self.write_label(&label.text())
     }
 
     /// Where the folder is.
@@ -116,20 +119,30 @@ impl Folder {
         if !file::list(&self.path)?.iter().all(harmless) {
             return Err(Error::UnknownFormat(self.path.clone()));
         }
-        self.write_label(label)
+        self.write_label(&label.text())
     }
 
-    fn write_label(&self, label: Label) -> Result<()> {
-        let (text, path) = (label.lines().concat(), self.path.join(LABEL));
+    /// Writes whichever of the label and its spare differs from this.
+    fn write_label(&self, text: &str) -> Result<()> {
+        self.replace(LABEL, text)?;
+        match self.replace(SPARE, text) {
+            // The next start tries again.
+            Err(Error::Full(_)) => Ok(()),
+            written => written,
+        }
+    }
+
+    fn replace(&self, name: &str, text: &str) -> Result<()> {
+        let path = self.path.join(name);
+        let old = fs::read(&path).unwrap_or_default();
+        if old == text.as_bytes() {
+            return Ok(());
+        }
         let new = File::open(self.path.join(NEW_LABEL))?;
         new.cut(0)?;
         match new.append(0, text.as_bytes()) {
             // A label is raised when its folder is moved off a full disk, and that changes one digit.
-            Err(Error::Full(_))
-                if path
-                    .metadata()
-                    .is_ok_and(|it| it.len() == text.len() as u64) =>
-            {
+            Err(Error::Full(_)) if old.len() == text.len() => {
                 let old = File::open(path)?;
                 old.write(0, text.as_bytes()).and_then(|()| old.sync())
             }
@@ -145,12 +158,41 @@ impl Drop for Folder {
     }
 }
 
-fn read_label(folder: &Path) -> Result<Option<String>> {
-    match fs::read(folder.join(LABEL)) {
-        Ok(found) => Ok(Some(String::from_utf8_lossy(&found).into())),
-        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
-        Err(cause) => Err(failed("read", &folder.join(LABEL))(cause)),
+/// The folder's label, or its spare if that shows the label to be damaged. The spare may be damaged
+/// itself, so it is used only for a reader that `wants` it.
+fn read_label(folder: &Path, wants: impl Fn(&str) -> bool) -> Result<Option<String>> {
+    let read =
+        |name| fs::read(folder.join(name)).map(|it| String::from_utf8_lossy(&it).into_owned());
+    let spare = || read(SPARE).ok().filter(|it| wants(it));
+    match read(LABEL) {
+        Ok(found) if wants(&found) => Ok(Some(found)),
+        Ok(found) => Ok(spare().filter(|it| !is_another(&found, it)).or(Some(found))),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(spare()),
+        Err(cause) => (spare().map(Some)).ok_or_else(|| failed("read", &folder.join(LABEL))(cause)),
     }
+}
+
+/// Whether a label was written on purpose to differ from the spare, by a program that keeps no spare.
+fn is_another(found: &str, spare: &str) -> bool {
+    let starts = ["tidemark ", "genesis ", "key "];
+    let lines = Vec::from_iter(found.lines().zip(spare.lines()));
+    let is_plain = |it: u8| it.is_ascii_alphanumeric() || b" \n".contains(&it);
+    let is_well_formed = found.bytes().all(is_plain)
+        && found.ends_with('\n')
+        && lines.len() == starts.len()
+        && lines
+            .iter()
+            .zip(starts)
+            .all(|(it, start)| it.0.starts_with(start));
+    let bits = |(a, b): (&str, &str)| {
+        let flipped = a
+            .bytes()
+            .zip(b.bytes())
+            .map(|(a, b)| (a ^ b).count_ones() as usize);
+        flipped.sum::<usize>() + 8 * a.len().abs_diff(b.len())
+    };
+    // Two formats may differ in one digit, but two hashes or keys differ nearly everywhere.
+    is_well_formed && (bits(lines[0]) > 1 || bits(lines[1]) + bits(lines[2]) > 32)
 }
 
 impl Label {
@@ -166,6 +208,10 @@ impl Label {
             }
         }
         Ok(earlier.is_some())
+    }
+
+    fn text(&self) -> String {
+        self.lines().concat()
     }
 
     fn lines(&self) -> [String; 3] {

@@ -11,12 +11,14 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use crate::error::EIO;
+use crate::file::PIECE;
 
 pub(crate) const SECTOR_BYTES: u64 = 512;
 /// If more of a file's sectors than this fail, it is the disk that has failed, and it may come back.
@@ -36,8 +38,19 @@ impl BadSectors {
         self.read_with(|bytes, at| file.read_exact_at(bytes, at), size, offset..end)
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+    /// Whether a few sectors of a file keep failing, while any around them are read.
+    pub fn are_in(path: &Path) -> bool {
+        let look = || {
+            let (file, bad) = (File::open(path)?, Self::default());
+            let size = file.metadata()?.len();
+            for at in (0..size).step_by(PIECE as usize) {
+                if !works(bad.read(&file, at, PIECE.min(size - at) as usize).map(drop))? {
+                    return Ok(size <= 2 * SECTOR_BYTES * MOST_BAD as u64);
+                }
+            }
+            io::Result::Ok(!bad.0.lock().is_empty())
+        };
+        look().unwrap_or(false)
     }
 
     fn read_with(

@@ -99,6 +99,11 @@ impl Stamp {
         Self { file, companion }
     }
 
+    /// Where it is.
+    pub fn file(&self) -> &Path {
+        &self.file
+    }
+
     /// What the stamp shows.
     pub fn provenance(&self) -> Result<Provenance> {
         Ok(match self.text()?.as_str() {

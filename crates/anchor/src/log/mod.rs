@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tidemark_http::Library;
-use tidemark_store::{Archive, Folder};
+use tidemark_store::{Continued, Folder};
 use tidemark_types::api::AnchorState;
 use tidemark_types::{Epoch, Genesis, Hash, Invalid, MissingAmendments};
 use tokio::sync::watch;
@@ -76,7 +76,7 @@ pub struct Log {
     eras: Eras,
     pub batches: Batches,
     bridge: Mutex<Bridge>,
-    rivals: Archive,
+    rivals: Continued,
     /// The amendments that the batches name.
     pub library: Library,
     awaited: Mutex<Awaited>,

@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 use tidemark_http::Library;
-use tidemark_store::{Archive, Folder, Label};
+use tidemark_store::{Continued, Folder, Label};
 use tidemark_types::{Epoch, Genesis, Hash};
 use tokio::sync::watch;
 
@@ -91,7 +91,7 @@ impl Log {
             grew_at: Mutex::default(),
             batches,
             bridge: Mutex::default(),
-            rivals: Archive::open(&folder, "rivals")?,
+            rivals: Continued::open(&folder, "rivals")?,
             writer: Mutex::default(),
             folder,
         };
@@ -103,11 +103,7 @@ impl Log {
             false => log.batches.lost_tip(),
         };
         log.recall_replaced()?;
-        let rivals = log
-            .rivals()?
-            .iter()
-            .map(|rival| rival.rejected.header.hash())
-            .collect();
+        let rivals = log.rival_hashes()?;
         *log.writer.get_mut() = Some(LogWriter {
             tip,
             rivals,

@@ -1,7 +1,9 @@
 //! Records the *rivals*: headers that a quorum has signed, and that contradict the log.
 
+use std::collections::HashSet;
+
 use tidemark_types::api::Rival;
-use tidemark_types::{SignedHeader, decode, encode};
+use tidemark_types::{Hash, SignedHeader, decode, encode};
 
 use super::{Log, LogWriter, Rejection};
 use crate::batches::OURS;
@@ -21,6 +23,13 @@ impl Log {
         records
             .map(|record| Ok(decode(&record?).expect(OURS)))
             .collect()
+    }
+
+    /// The hashes of the rejected headers. One whose record is lost can be recorded again.
+    pub(super) fn rival_hashes(&self) -> tidemark_store::Result<HashSet<Hash>> {
+        let hash = |it: &[u8]| decode::<Rival>(it).expect(OURS).rejected.header.hash();
+        let records = self.rivals.sound_records();
+        records.map(|it| Ok(hash(&it?.1))).collect()
     }
 
     /// Rejects a header that contradicts the log. If a quorum really signed it, records both

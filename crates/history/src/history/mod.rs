@@ -141,9 +141,9 @@ impl History {
         let handovers = Handovers::open_sound_part(folder, genesis)?;
         let eras = handovers.genesis();
         let mut patched = BTreeMap::new();
-        for number in 0..patches.count() {
-            let header = in_two_tries(|| patches.read(number)).and_then(|it| header_of(&it));
-            let standing = header.filter(|it| eras.replaced_from(it).is_none());
+        for record in patches.sound_records() {
+            let (number, batch) = record?;
+            let standing = header_of(&batch).filter(|it| eras.replaced_from(it).is_none());
             patched.extend(standing.map(|it| (it.epoch, number)));
         }
         let outlines = Outlines::open(folder, &eras)?;

@@ -1,17 +1,47 @@
 //! Opens an archive although the disk fails some reads. They may work tomorrow, so no record is cut off.
 
+use std::fs;
+use std::io::{ErrorKind, Read};
 use std::path::Path;
 
 use super::{Archive, Index, STRIDE};
-use crate::error::Result;
+use crate::error::{EIO, Result, failed};
 use crate::file::{self, File};
 use crate::frame;
 use crate::sectors::SECTOR_BYTES;
 
 impl Archive {
+    /// The records in a small archive's file, up to the first that is not sound or cannot be read. This
+    /// writes nothing, so another process may have the folder open.
+    pub fn peek(path: &Path) -> Result<Vec<Vec<u8>>> {
+        let mut bytes = Vec::new();
+        let read = fs::File::open(path).and_then(|file| {
+            while (&file).take(SECTOR_BYTES).read_to_end(&mut bytes)? > 0 {}
+            Ok(())
+        });
+        if let Err(cause) = read
+            && cause.kind() != ErrorKind::NotFound
+            && cause.raw_os_error() != Some(EIO)
+        {
+            return Err(failed("read", path)(cause));
+        }
+        let (mut rest, mut records) = (&bytes[..], Vec::new());
+        while let Some(record) = frame::parse(rest, records.len() as u64) {
+            rest = &rest[frame::HEADER + record.len()..];
+            records.push(record.to_vec());
+        }
+        Ok(records)
+    }
+
+    /// The same for each file that has been [set aside](crate::set_aside) from this path.
+    pub fn peek_aside(path: &Path) -> impl Iterator<Item = Result<Vec<Vec<u8>>>> {
+        let asides = file::asides(path, "unreadable").take_while(|it| it.exists());
+        asides.map(|it| Self::peek(&it))
+    }
+
     /// The records before the first that cannot be read. It must never be written.
     pub(crate) fn readable_part(dir: &Path, name: &str) -> Result<Self> {
-        let mut archive = Self::unindexed(dir, name, None)?;
+        let mut archive = Self::unindexed(dir, name, None, false)?;
         let (mut index, size) = (Index::default(), archive.records.size()?);
         while let Ok(Some(record)) = archive.record(index.count, index.end, size) {
             index.push(frame::HEADER + record.len());

@@ -87,3 +87,32 @@ fn an_upgrade_keeps_the_files_and_shuts_out_the_earlier_program() {
     let earlier = Folder::open(dir.path(), LABEL);
     assert!(matches!(earlier, Err(Error::UnknownFormat(_))));
 }
+
+#[test]
+fn no_damage_to_the_label_or_its_spare_shuts_its_owner_out_or_lets_another_in() {
+    let (dir, folder) = scratch();
+    drop(folder);
+    let stranger = Label {
+        genesis: [9; 32],
+        ..LABEL
+    };
+    for file in ["LABEL", "LABEL.spare"].map(|it| dir.path().join(it)) {
+        let sound = fs::read(&file).unwrap();
+        let flipped = (0..8 * sound.len()).map(|bit| {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        });
+        let cut = (0..sound.len()).map(|it| sound[..it].to_vec());
+        for (turn, damaged) in flipped.chain(cut).chain([vec![0; sound.len()]]).enumerate() {
+            fs::write(&file, &damaged).unwrap();
+            Folder::check(dir.path(), LABEL, &[]).unwrap();
+            Folder::check(dir.path(), stranger, &[]).unwrap_err();
+            if turn % 100 == 0 {
+                Folder::open(dir.path(), LABEL).unwrap();
+                assert_eq!(fs::read(&file).unwrap(), sound);
+            }
+        }
+        fs::write(&file, &sound).unwrap();
+    }
+}

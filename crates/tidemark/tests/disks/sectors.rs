@@ -14,7 +14,7 @@ use crate::away::compile;
 use crate::rig::{PROGRAM, Rig, VALIDATORS, assert_succeeds, until};
 
 /// Fails every read of the byte `BAD_BYTE` of the file `BAD_FILE`.
-const BAD_SECTOR: &str = r#"
+pub const BAD_SECTOR: &str = r#"
 #include <errno.h>
 #include <stdlib.h>
 #include <sys/stat.h>
@@ -228,9 +228,7 @@ async fn an_index_that_is_rebuilt_keeps_its_seal() {
     assert_eq!(after.unwrap(), before);
 }
 
-/// An open bug: see journal/bugs/disks/unreadable-sector-stops-the-start.md.
 #[tokio::test]
-#[should_panic(expected = "it cannot start")]
 async fn a_bad_sector_among_the_handovers_stops_no_start() {
     let (rig, node) = (Rig::start().await, VALIDATORS[0]);
     rig.until_final(0, change_the_coin(&rig).await).await;
@@ -246,4 +244,38 @@ async fn a_bad_sector_among_the_handovers_stops_no_start() {
         until("it to start or stop", starts).await,
         "it cannot start"
     );
+}
+
+/// Nor does its tally fit the file, as after a power cut.
+#[tokio::test]
+async fn a_log_that_cannot_read_its_only_batch_starts_and_is_given_it_again() {
+    let rig = Rig::start().await;
+    rig.save().await;
+    let first = rig.anchored().await[0];
+    rig.mesh.kill(&[Node::Anchor]);
+    let file = rig.mesh.network.disk(Node::Anchor).join("batches.records");
+    let size = tidemark_store::frame::claimed_size(&fs::read(&file).unwrap()).unwrap();
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.set_len(size as u64).unwrap();
+
+    restart_unable_to_read(&rig, Node::Anchor, "batches.records");
+    until_it_passes(&rig, Node::Anchor).await;
+    let log = rig.client.anchor();
+    let header = until("the batch", async || log.header(Epoch(0)).await.ok()?).await;
+    assert_eq!(header.hash, first);
+}
+
+/// A power cut can take an archive's seal, which is not synced.
+#[tokio::test]
+async fn a_validator_that_has_lost_its_seal_and_cannot_read_its_last_batch_starts() {
+    let (rig, node) = (Rig::start().await, VALIDATORS[0]);
+    let receipt = rig.save().await;
+    rig.until_final(0, Epoch(3)).await;
+    rig.mesh.kill(&[node]);
+    fs::write(rig.mesh.network.disk(node).join("batches.marks"), []).unwrap();
+    let before = restart_unable_to_read(&rig, node, "batches.records");
+    rig.until_ready(node).await;
+    (rig.assert_has_history_until(&rig.server(0), receipt.deadline())).await;
+    let after = fs::read(rig.mesh.network.disk(node).join("batches.records"));
+    assert!(after.unwrap().starts_with(&before));
 }
