@@ -15,7 +15,7 @@ use tidemark_protocol::Recipe;
 use tidemark_store::{Error, failed};
 use tidemark_types::api::Offer;
 use tidemark_types::files::{folder_of, sync_folder_of, write_whole};
-use tidemark_types::{AmendmentLog, Epoch, Genesis, Hash, SignedAmendment};
+use tidemark_types::{AmendmentLog, BatchHeader, Epoch, Genesis, Hash, SignedAmendment};
 use tracing::warn;
 
 use super::items::{Index, Item, Kind, Name};
@@ -58,6 +58,13 @@ impl HeldBatches {
         }
         (self.version, self.index) = (version, index);
         Ok(())
+    }
+
+    /// The epochs whose batches are here, and lead up to this header without a break.
+    pub(super) fn run_before(&self, header: &BatchHeader) -> Range<u64> {
+        let back = |it: &Hash| self.index.previous.get(it).copied();
+        let run = std::iter::successors(back(&header.previous), back);
+        header.epoch.0 - run.count() as u64..header.epoch.0
     }
 
     /// Where the file is.

@@ -52,6 +52,8 @@ pub struct Index {
     pub places: BTreeMap<Name, Range<u64>>,
     /// Where the next frame goes.
     pub end: u64,
+    /// For the hash of each batch here, the hash of the one before it.
+    pub previous: BTreeMap<Hash, Hash>,
     /// The hashes of the amendments here.
     amendments: BTreeSet<Hash>,
     /// The amendments that a batch here names, and that are not here.
@@ -63,6 +65,7 @@ impl Index {
         let name @ (_, epoch, hash) = item.name();
         match item {
             Item::Batch(offer) => {
+                self.previous.insert(hash, offer.batch.header.previous);
                 let terms = offer.batch.header.schedule.open.last().into_iter();
                 let named = terms.flat_map(|it| AmendmentKind::ALL.map(|of| it.editions.of(of)));
                 for edition in named.filter(|it| !self.amendments.contains(&it.hash)) {

@@ -57,8 +57,8 @@ impl Holding {
 
     fn of(held: HeldBatches, history: &History) -> Result<Self, Error> {
         let mut this = Self {
+            lacking: lacking(&held, history),
             held,
-            lacking: before(history.next()),
             has_room: false,
             anchored_before: Epoch(0),
             leaves_some_out: false,
@@ -129,7 +129,7 @@ impl Holding {
             };
             let last = Deposit::last_anchored(&history.genesis(), anchored_before);
             if !self.held.sweep(last)? {
-                self.lacking = before(history.next());
+                self.lacking = lacking(&self.held, history);
             }
         }
         // A validator that has been told of no room signs nothing, so its last batch can wait.
@@ -148,7 +148,7 @@ impl Holding {
             warn!(file = %self.held.path().display(), "someone else has changed this file, so any batches that it has lost are copied again");
             self.held.read_again()?;
             self.held.sync_again()?;
-            self.lacking = before(history.next());
+            self.lacking = lacking(&self.held, history);
             if self.has_room {
                 self.copy_last(history)?;
             }
@@ -200,6 +200,13 @@ impl Holding {
         self.lacking = without(std::mem::take(&mut self.lacking), read);
         Ok(missed)
     }
+}
+
+/// The epochs whose batches the copy may lack. Each of those has to be read whole from the archive.
+fn lacking(held: &HeldBatches, history: &History) -> Vec<Range<u64>> {
+    let last = history.recent(history.next().minus(1));
+    let run = last.map(|it| held.run_before(it.header()));
+    without(before(history.next()), Vec::from_iter(run))
 }
 
 fn before(end: Epoch) -> Vec<Range<u64>> {

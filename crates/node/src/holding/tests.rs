@@ -320,6 +320,19 @@ fn a_start_copies_the_unanchored_batches_that_only_the_archive_has() {
     assert_eq!(folders.file().len(), size);
 }
 
+/// The first batch is damaged in the archive, so a start that wanted it would still lack it.
+#[test]
+fn a_start_reads_no_batch_that_the_copy_has_already() {
+    let folders = Folders::with_chain_of(40);
+    folders.finalize(&mut folders.open(u64::MAX), 0..40);
+    let archive = folders._held.0.path().join("batches.records");
+    let mut bytes = fs::read(&archive).unwrap();
+    bytes[60] ^= 1;
+    fs::write(archive, bytes).unwrap();
+    assert_eq!(folders.open(u64::MAX).lacking, []);
+    assert_eq!(folders.held(), Vec::from_iter(0..40));
+}
+
 #[test]
 fn a_backup_that_is_copied_over_the_file_costs_no_batch() {
     let folders = Folders::with_chain_of(30);
