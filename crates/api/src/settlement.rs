@@ -49,7 +49,12 @@ pub(super) async fn settled_within(
 pub(super) fn settlement_of(validator: &dyn Backend, epoch: Epoch) -> Option<Settlement> {
     let history = validator.history();
     let last = history.recent(history.next().minus(1));
-    let later = last.filter(|it| it.epoch() > epoch && validator.may_show(it.epoch()));
+    // A server that may have missed a rescue shows only anchored batches.
+    let last = last.filter(|it| validator.may_show(it.epoch()));
+    let last = last
+        .map(|it| it.signed.clone())
+        .or_else(|| history.last_standing());
+    let later = last.filter(|it| it.header.epoch > epoch);
     let attested = history
         .attestations
         .newest
@@ -58,7 +63,7 @@ pub(super) fn settlement_of(validator: &dyn Backend, epoch: Epoch) -> Option<Set
         .filter(|it| it.0 == epoch);
     let stated = (*history.outcomes.settling.borrow()).filter(|it| it.statement.epoch == epoch);
     later
-        .map(|it| Settlement::Followed(it.signed.clone()))
+        .map(Settlement::Followed)
         .or(attested.map(|it| Settlement::Attested(it.1)))
         .or(stated.map(Settlement::Stated))
 }

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use tidemark_client::Server;
 use tidemark_types::api::AnchorState;
-use tidemark_types::{Epoch, Hash, decode};
+use tidemark_types::{Epoch, Hash, SignedHeader, decode};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -59,25 +59,45 @@ impl History {
         (self.standing.started_in).store(genesis.newest().number(), SeqCst);
         let saved = fs::read(&self.standing.file).ok();
         let mark = saved.and_then(|bytes| decode(&bytes).ok());
-        if let Some((epoch, _)) = mark.filter(|it| self.is_ours(*it)) {
-            self.standing.before.fetch_max(epoch.next().0, SeqCst);
+        if let Some(last) = mark.and_then(|it| self.ours(it)) {
+            self.raise_standing(last);
+            // Only its attestation settles that batch, for as long as no later one may be shown.
+            let epochs = self.anchored_before().minus(1).0..self.anchored_before().0;
+            for (epoch, slot) in self
+                .attestations
+                .read(&genesis, epochs)
+                .into_iter()
+                .flatten()
+            {
+                let whole = slot.and_then(|it| it.whole());
+                whole.inspect(|it| self.attestations.newest.note_whole((epoch, *it)));
+            }
         }
     }
 
-    fn is_ours(&self, (epoch, hash): (Epoch, Hash)) -> bool {
-        let ours = self.outline(epoch);
-        ours.is_some_and(|it| it.batch.header.hash() == hash)
+    /// The header of the last batch that is known to be anchored. It settles all before it.
+    pub fn last_standing(&self) -> Option<Arc<SignedHeader>> {
+        self.standing.last.lock().clone()
+    }
+
+    fn ours(&self, (epoch, hash): (Epoch, Hash)) -> Option<SignedHeader> {
+        Some(self.outline(epoch)?.batch).filter(|it| it.header.hash() == hash)
+    }
+
+    fn raise_standing(&self, last: SignedHeader) {
+        let before = last.header.epoch.next().0;
+        if self.standing.before.fetch_max(before, SeqCst) <= before {
+            *self.standing.last.lock() = Some(last.into());
+        }
+        self.standing.risen.send_replace(());
     }
 
     /// Notes that the log has this batch, if it is the one that we have. The batch stands only once
     /// the mark is synced, so no power cut can take that back. It blocks.
     pub fn note_anchored(&self, epoch: Epoch, hash: Hash) {
-        if self.is_ours((epoch, hash)) {
+        if let Some(last) = self.ours((epoch, hash)) {
             match self.standing.save((epoch, hash)) {
-                Ok(()) => {
-                    self.standing.before.fetch_max(epoch.next().0, SeqCst);
-                    self.standing.risen.send_replace(());
-                }
+                Ok(()) => self.raise_standing(last),
                 Err(error) => self.stop_for(error),
             }
         }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
@@ -10,11 +11,13 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tidemark_store::{Error, failed};
 use tidemark_types::files::sync_folder_of;
-use tidemark_types::{Epoch, Hash, encode};
+use tidemark_types::{Epoch, Hash, SignedHeader, encode};
 use tokio::sync::watch;
 
 pub(super) struct Standing {
     pub before: AtomicU64,
+    /// The header of the last batch that was seen in the log.
+    pub last: Mutex<Option<Arc<SignedHeader>>>,
     /// Tells of each rise of `before`.
     pub risen: watch::Sender<()>,
     /// The newest era that was known at the start.
@@ -30,6 +33,7 @@ impl Standing {
     pub fn new(folder: &Path) -> Self {
         Self {
             before: AtomicU64::new(0),
+            last: Mutex::default(),
             risen: watch::Sender::default(),
             started_in: AtomicU64::new(0),
             file: folder.join("anchored"),
