@@ -9,11 +9,12 @@
 //! sealed original is copied again. It guards against mistakes, and is no secret.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use rustix::fs::syncfs;
 use tidemark_store::{Folder, Provenance, Stamp, failed};
-use tidemark_types::files::{erase_secret, write_whole};
+use tidemark_types::files::{erase_secret, folder_of, write_whole};
 use tidemark_types::{Hash, encode};
 
 use crate::Config;
@@ -29,6 +30,8 @@ pub struct Move {
     stamps: Stamps,
     /// The hash of all that they remember of what the key has signed.
     contents: Hash,
+    /// Something on each file system that the validator needs at its start.
+    places: Vec<PathBuf>,
 }
 
 impl Move {
@@ -61,7 +64,11 @@ impl Move {
             history.next(),
             history.genesis().newest().number(),
         );
+        let places = [&config.data_dir, &config.key, &config.genesis].into_iter();
+        let places = places.chain(&config.directory).cloned();
+        let folders = [folder_of(&config.coin_share), Path::new(".")].map(Into::into);
         Ok(Self {
+            places: places.chain(folders).filter(|it| it.exists()).collect(),
             contents: Hash::tagged("tidemark/move", &(key, beside_key, data)),
             folder,
             stamps,
@@ -70,6 +77,11 @@ impl Move {
 
     /// The copy's first step. It gives the same ticket for as long as the copy stays the same.
     pub fn ticket(&self) -> Result<String> {
+        // No tool syncs the copy that it makes, and this ticket lets the original be sealed for good.
+        for place in &self.places {
+            let sync = || Ok(syncfs(fs::File::open(place)?)?);
+            sync().map_err(failed("sync", place))?;
+        }
         let place = self.place();
         if place.provenance()? != Provenance::Own {
             place.renew()?;

@@ -127,6 +127,9 @@ impl Stamp {
         if live == [true; 2] {
             // The last renewal was cut short, so either line may be only in the kernel's cache.
             self.write(&text)?;
+        } else if live == [false; 2] {
+            // No tool syncs the copy that it makes.
+            file::sync_all_in(file::parent(&self.file), self.companion.is_some().into())?;
         }
         let (new, old) = (usize::from(live[0]), usize::from(!live[0]));
         remake(&tokens[new])?;

@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::time::SystemTime;
 
 use tidemark_lab::mesh::Node;
 use tidemark_types::api::{AnchorState, State, Status};
 use tokio::time::sleep;
 
+use crate::platter::Platter;
 use crate::rig::{EPOCH, PROGRAM, Rig, VALIDATORS, assert_fails_saying, assert_succeeds, until};
 
 fn everyone() -> Vec<Node> {
@@ -377,4 +379,25 @@ async fn a_network_that_is_restored_whole_goes_on_only_if_its_operators_give_up_
     assert_succeeds(rig.submit_rescue(&VALIDATORS, &[]));
     rig.launch(&VALIDATORS);
     rig.save().await;
+}
+
+/// No tool syncs the copy that it makes, and a power cut would empty its files.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_syncs_a_copy_before_it_builds_on_it() {
+    let rig = Rig::start().await;
+    rig.save().await;
+    for node in [VALIDATORS[0], Node::Anchor] {
+        back_up(&rig, &[node]);
+        put_back(&rig, &[node]);
+        let (platter, copied_at) = (Platter::under(&rig, node), SystemTime::now());
+        platter.sync_nothing();
+        platter.launch(None);
+        rig.until_ready(node).await;
+        rig.mesh.set_paused(node, true).unwrap();
+        assert_eq!(
+            platter.unsynced_from_before(copied_at),
+            Vec::<PathBuf>::new()
+        );
+        rig.mesh.set_paused(node, false).unwrap();
+    }
 }

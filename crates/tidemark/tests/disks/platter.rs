@@ -9,6 +9,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::SystemTime;
 
 use rustix::io::Errno;
 use tidemark_lab::mesh::Node;
@@ -83,6 +84,24 @@ impl<'a> Platter<'a> {
         for file in files(&self.data) {
             fs::copy(&file, self.twin(&file)).unwrap();
         }
+    }
+
+    /// Makes the disk hold none of the folder, as just after a copy.
+    pub fn sync_nothing(&self) {
+        fs::remove_dir_all(&self.twins).unwrap();
+        fs::create_dir(&self.twins).unwrap();
+    }
+
+    /// The files that were last written before this time, and that the process has not synced.
+    pub fn unsynced_from_before(&self, time: SystemTime) -> Vec<PathBuf> {
+        let is_old = |it: &PathBuf| it.metadata().unwrap().modified().unwrap() < time;
+        let is_unsynced = |it: &PathBuf| !self.twin(it).exists();
+        Vec::from_iter(
+            files(&self.data)
+                .into_iter()
+                .filter(is_old)
+                .filter(is_unsynced),
+        )
     }
 
     /// Kills the process, and makes the folder hold just what the disk does.
