@@ -8,36 +8,23 @@ back and list every receipt. With --control the operator runs `sync` after the c
 Other copies are not synced either: --log moves the anchor log, and --rescue rescues copied disks.
 """
 
-import fcntl
 import json
 import os
 import signal
-import struct
-import subprocess
 import sys
 from pathlib import Path
 
-if not os.environ.get("OWN_MOUNTS"):
-    os.environ["OWN_MOUNTS"] = "1"
-    os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv])
-
 from rigs.drill import CONTROL, Mesh, main, need
+from rigs.power import Disk, own_mounts, shell
 
 ALL = [0, 1, 2, 3]
 IS_WHOLE, IS_LOG, IS_RESCUE = (it in sys.argv for it in ("--whole", "--log", "--rescue"))
 MOVERS = ["anchor"] if IS_LOG else ALL[:1] if "--one" in sys.argv else ALL
-MKFS = "mkfs.xfs" if "--xfs" in sys.argv else "mkfs.ext4"
-# The file system stops at once, and writes nothing more.
-SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 
-def shell(*words: str) -> None:
-    subprocess.run(words, check=True)
-
-
-def move(m: Mesh, i: int | str, disk: str) -> str:
+def move(m: Mesh, i: int | str, disk: Disk) -> str:
     """Moves a server's folders to the disk, and gives its new data folder."""
-    copy = f"{disk}/{m.name(i)}"
+    copy = f"{disk.path}/{m.name(i)}"
     if IS_WHOLE:
         shell("cp", "-a", m.home(i), copy)
         data = f"{copy}/data"
@@ -47,7 +34,7 @@ def move(m: Mesh, i: int | str, disk: str) -> str:
         data, m.flags[i] = copy, []
     m.flags[i] += ["--data-dir", data]
     if CONTROL:
-        shell("sync", "--file-system", disk)
+        disk.sync()
     if IS_RESCUE:
         m.wipe(i)
         os.symlink(data, m.home(i, "data"))
@@ -59,26 +46,9 @@ def move(m: Mesh, i: int | str, disk: str) -> str:
     return data
 
 
-def cut_the_power(m: Mesh, image: str, disk: str) -> None:
-    m.signal(signal.SIGSTOP, *MOVERS)
-    folder = os.open(disk, os.O_RDONLY)
-    fcntl.ioctl(folder, SHUTDOWN, WITHOUT_FLUSHING)
-    os.close(folder)
-    m.kill(*MOVERS)
-    shell("umount", disk)
-    shell("mount", "-o", "loop", image, disk)
-
-
 def play() -> tuple[bool, str]:
-    # `eatmydata` would keep the validators from syncing anything.
-    os.environ.pop("LD_PRELOAD", None)
     m = Mesh()
-    image, disk = m.file("image"), m.file("disk")
-    os.mkdir(disk)
-    shell("truncate", "--size=1G", image)
-    shell(MKFS, "-q", image)
-    shell("mount", "-o", "loop", image, disk)
-    try:
+    with Disk(m.file("disk"), "xfs" if "--xfs" in sys.argv else "ext4") as disk:
         m.up()
         m.traffic(0.05)
         m.wait(3)
@@ -92,7 +62,10 @@ def play() -> tuple[bool, str]:
         m.wait(2)
         need(len(m.receipts) > before, "the moved validators gave no receipt")
         m.say(f"the moved servers are ready, and {len(m.receipts) - before} more receipts came")
-        cut_the_power(m, image, disk)
+        m.signal(signal.SIGSTOP, *MOVERS)
+        disk.power_off()
+        m.kill(*MOVERS)
+        disk.power_on()
         files = [it for it in Path(folders[0]).rglob("*") if it.is_file()]
         m.say("empty now:", *sorted(it.name for it in files if not it.stat().st_size))
         m.start(*MOVERS)
@@ -103,9 +76,7 @@ def play() -> tuple[bool, str]:
             return True, f"{len(dead)} servers do not start after the power cut: {reason}"
         wrong = m.audit(ALL)
         return bool(wrong), f"{len(wrong)} things went wrong: {wrong[:3]}"
-    finally:
-        m.kill(*MOVERS)
-        subprocess.run(["umount", "--lazy", disk])
 
 
+own_mounts()
 main(play)

@@ -401,3 +401,13 @@ async fn a_server_syncs_a_copy_before_it_builds_on_it() {
         rig.mesh.set_paused(node, false).unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_gives_the_same_ticket_after_a_power_cut() {
+    let (rig, node) = (Rig::start().await, VALIDATORS[0]);
+    let (platter, mut command) = (Platter::under(&rig, node), Command::new(PROGRAM));
+    command.arg("move").current_dir(home(&rig, node));
+    let ticket = platter.run(&mut command).stdout;
+    platter.cut_power();
+    assert!(!ticket.is_empty() && platter.run(&mut command).stdout == ticket);
+}

@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::SystemTime;
 
 use rustix::io::Errno;
@@ -110,6 +110,15 @@ impl<'a> Platter<'a> {
         for file in files(&self.data) {
             fs::write(&file, self.durable(&file)).unwrap();
         }
+    }
+
+    /// Runs a command beside the stopped process, on the same disk.
+    pub fn run(&self, command: &mut Command) -> Output {
+        command
+            .env("LD_PRELOAD", &self.library)
+            .env("PLATTER", &self.twins);
+        command.env("PLATTER_HOME", self.data.parent().unwrap());
+        command.env("PLATTER_FAULT", "").output().unwrap()
     }
 
     /// Starts the process, on a disk that works unless there is a fault.
