@@ -1,13 +1,14 @@
-# A newcomer that loses its disk before its era stays `recovering`
+# A newcomer that lost its disk before its era stayed `recovering`
 
-**Status:** open.  **Found by:** an independent test of the core.
+**Status:** fixed.  **Found by:** an independent test of the core.
 
 **How it shows.** A newcomer loses its data folder between the ceremony and `amend submit`. It follows every batch, but is still `recovering` twenty epochs later, and `amend submit` refuses.
-That command now names the way round: run `init` again, on an empty data folder.
 
 **Cause.** Only a seat can sit out, and a newcomer has none.
 
-**What could cure it.** Not the lack of a `voted` record, since the key folder may be a backup. A key that is in no committee, by what a quorum has just confirmed, has forgotten nothing,
-and could write the mark of `init` itself. We have not built that.
+**Fix.** A key that is in no committee at work asks the validators whether its next batch is final. Once f + 1 deny that, no handover that it has missed can be final, so it has acted in no later era. It then writes the mark of `init` itself.
+The lack of a `voted` record would not have done, since the key folder may be a backup.
 
-**Test.** `a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself`, in `crates/protocol/tests/eras/copies.rs`, is expected to fail.
+**Cost.** None.
+
+**Test.** `a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself`, in `crates/protocol/tests/eras/copies.rs`.

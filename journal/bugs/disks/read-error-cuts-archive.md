@@ -10,7 +10,7 @@ off the archive, and their entries were lost everywhere. The same fault at the r
 **Fix.** Only a record that was read and fails its checks counts as damaged. Any other error stops the start, and changes nothing.
 
 **Cost.** A validator with a sector that can never be read, among its last few batches, does not start until its disk is replaced.
-[That is still open](unreadable-sector-stops-the-start.md).
+[That was fixed later](unreadable-sector-stops-the-start.md).
 
 **Test.** `a_read_that_fails_at_a_start_cuts_nothing_off`, in `crates/history/src/history/tests.rs`.
 On real processes: `a_read_that_fails_once_as_the_archive_is_opened_deletes_no_batch`, in `crates/tidemark/tests/disks/away.rs`.

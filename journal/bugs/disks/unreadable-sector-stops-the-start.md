@@ -1,6 +1,6 @@
 # One unreadable sector kept a server from starting
 
-**Status:** partly fixed: for the batches, the write-ahead log, and all that can be recomputed.  **Found by:** a review, and then a tester on real processes.
+**Status:** fixed, in two steps.  **Found by:** a review, and then a tester on real processes.
 
 **How it showed.** Reads of 512 bytes in a recent batch failed with `EIO`. A validator, and the anchor log, each failed
 three starts of three, although every other server had that batch.
@@ -19,10 +19,19 @@ damage.
 - An index is built again, in a new file, from the records whose marks were lost. That is done only if each damaged one leads to a sound one, since a mark may be the only way past it.
 - Patches, checks, refills, landmarks and stamps go on in a second file, such as `patches.2.records`. Each start tries the first again. Lost notes are taken at their worst: a validator reads its archive back, and the log waits for a quorum.
 
-**Cost.** One small write for each of the log's appends. A validator needs a `directory`. The server still stops if nobody has a copy, if the log can read none of its last 32 batches, if a crash came just before the count was noted,
-or if an index is lost together with the last record, or the length of one. A disk may also refuse to append to a page that it cannot read.
+That left the amendments, the handovers, the log's rivals and rescues, the stamps and the label. An independent test of the core found that one flipped bit in the label was enough. The second step:
 
-**What remains.** A bad sector still stops a start if it is among the amendments, the handovers, or the log's records of rivals and rescues. A server that went on without those would have forgotten
-who is in office. It would have to fetch them first, and there was no time to build that.
+- The label has a spare. It is used if the label cannot be read, is malformed, or is too like the spare to have been written for another owner.
+- A file of handovers is renamed, and its sound part copied. The rest is learned again and verified, as after damage, and each start tries the old file too. The log has its spare handovers for that.
+- Amendments, rivals and the count of rescues go on in a second file. A missing amendment is fetched by its hash.
+- A stamp of the key folder or of the log is renamed, and its folder doubted. The data folder's stamp, and the key folder's batches, are renamed only while a quorum votes without this validator.
+- A last batch that cannot be read is counted by its length, so it needs neither the seal nor the count that a power cut may have taken. A log of 32 batches or fewer no longer takes that for a disk that is away.
 
-**Test.** Those in `crates/tidemark/tests/disks/sectors.rs`. `a_bad_sector_among_the_handovers_stops_no_start`, there, is expected to fail.
+We weighed a checksum in the label, which cannot stand in for a sector that is gone, and taking any label that is one bit from the right one, which would open the next release's folders.
+
+**Cost.** One small write for each of the log's appends, and one more read of the key folder's batches at a start. A validator needs a `directory`.
+
+**What remains.** A server stops, and names the file, if that is its key, its genesis, its settings, its record of an upgrade, or the log's note that a rescue replaced its batches. So does a log that has no spare handovers and cannot read its own,
+since it cannot know whom to ask. Two faults together can still stop a start: a power cut, and then a bad sector on the length of one of the last batches. A disk may also refuse to append to a page that it cannot read.
+
+**Test.** Those in `crates/tidemark/tests/disks/sectors.rs`. Those in `every_file.rs`, beside it, damage each file of each kind of folder in turn.

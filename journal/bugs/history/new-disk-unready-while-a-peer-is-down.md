@@ -13,6 +13,6 @@ says `recovering` again.
 **What was weighed.** Basing `/readyz` on receipts alone would undo [the fix for disks replaced in
 turn](disks-replaced-in-turn.md).
 
-**Cost.** A liar that claims batches which nobody has [can still keep such a disk `recovering`](liar-keeps-a-disk-recovering.md).
+**Cost.** A liar that claims batches which nobody has could still keep such a disk `recovering`, until [a later fix](liar-keeps-a-disk-recovering.md).
 
 **Test.** `a_new_disk_stops_waiting_for_a_silent_peer_until_it_is_back`, in `crates/protocol/tests/eras/histories.rs`.

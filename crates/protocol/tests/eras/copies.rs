@@ -179,3 +179,21 @@ fn a_disk_that_is_replaced_just_before_a_handover_sits_out_no_longer_for_that() 
     assert_eq!(world.log.genesis.newest().number(), 1);
     assert!(world.agreements(0) <= agreements + 4);
 }
+
+/// An open bug: see journal/bugs/disks/new-disk-sits-out-a-handover.md.
+#[test]
+#[should_panic(expected = "it sat out for longer")]
+fn nor_does_one_that_is_replaced_during_it() {
+    let mut world = World::new();
+    world.run_for(3);
+    world.amend(&FOUNDERS);
+    world.run_until(|it| it.log.genesis.newest().number() == 1);
+    let agreements = world.agreements(0);
+    world.wipe(&[3]);
+    world.start(&[3]);
+    world.run_until(|it| it.phase(3) == Some(Phase::Serving));
+    assert!(
+        world.agreements(0) <= agreements + 5,
+        "it sat out for longer"
+    );
+}
