@@ -6,7 +6,7 @@
 
 **Cause.** Only a seat can sit out, and a newcomer has none.
 
-**Fix.** A key that is in no committee at work asks the validators whether its next batch is final. Once f + 1 deny that, no handover that it has missed can be final, so it has acted in no later era. It then writes the mark of `init` itself.
+**Fix.** A key that is in no committee at work waits until f + 1 validators confirm its end of the chain, over an epoch after its start. No handover that it has missed was final by that start, so it has acted in no later era. It then writes the mark of `init` itself.
 The lack of a `voted` record would not have done, since the key folder may be a backup.
 
 **Cost.** None.

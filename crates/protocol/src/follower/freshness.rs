@@ -144,6 +144,16 @@ impl Follower {
         Some(by_clock_ms.max(asked_ms))
     }
 
+    /// Whether our next batch was surely not final when this process started. Those who confirm that may
+    /// themselves go by a confirmation that is an epoch and [`Freshness::LASTS_MS`] old.
+    pub fn lacks_nothing_from_before_the_start(&self) -> bool {
+        let (next, (era, count)) = (self.ledger.next_epoch(), self.confirmers());
+        let asked_at = self.answers.ends.agreed_at(era, next, count, |at| at);
+        let age_ms = u64::from(self.genesis.charter().epoch_ms) + FRESH_MS;
+        let due_at = self.timers.log_wait.map(|it| it + age_ms);
+        self.knows_every_ended_era() && due_at.is_some() && asked_at >= due_at
+    }
+
     pub(super) fn is_confirmed(&self, now: Now) -> bool {
         is_good(self.confirmed_ms(now, 0), now.unix_ms)
     }

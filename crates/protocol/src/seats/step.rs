@@ -23,7 +23,7 @@ impl<M: Machine> Seats<M> {
                 .step(now, &seating, &self.seat_records.amendments);
             self.follow(now);
             self.erase();
-            self.recover_without_a_seat(now);
+            self.recover_without_a_seat();
         }
         let fetched = self.follower.out.old_batches.iter().flatten();
         for old in fetched.filter(|it| self.follower.ledger().is_just_before_rescue(it.epoch())) {

@@ -28,24 +28,21 @@ impl<M: Machine> Seats<M> {
         }
     }
 
-    /// A key with no seat cannot sit out a lost disk, and need not: once the committee has denied the next
-    /// batch, no later era can have begun, so the key has acted in none. It then writes the mark of `init`.
-    pub(super) fn recover_without_a_seat(&mut self, now: Now) {
-        let (genesis, follower) = (self.genesis().clone(), &mut self.follower);
+    /// A key with no seat cannot sit out a lost disk, and need not. If no later era had begun when this
+    /// process started, the key has acted in none, so it writes the mark of `init`.
+    pub(super) fn recover_without_a_seat(&mut self) {
+        let (genesis, follower) = (self.follower.genesis(), &self.follower);
         let (newest, oldest) = (genesis.newest().number(), follower.oldest_at_work());
         let mut at_work = genesis.eras().iter().filter(|it| it.number() >= oldest);
         let agreements = follower.ledger().schedule().agreements;
-        if self.setup.key.is_none()
-            || !self.seats.is_empty()
-            || at_work.any(|era| self.setup.place_in(era).is_some())
-            || !self.seat_records.has_forgotten(&genesis, agreements)
-            || self.seat_records.knows_beyond(newest)
+        if self.setup.key.is_some()
+            && self.seats.is_empty()
+            && !at_work.any(|era| self.setup.place_in(era).is_some())
+            && self.seat_records.has_forgotten(genesis, agreements)
+            && !self.seat_records.knows_beyond(newest)
+            && follower.lacks_nothing_from_before_the_start()
         {
-            return;
-        }
-        match follower.freshness(now, None, false).not_final_before {
-            Some(_) => self.write(newest, Record::first_start()),
-            None => follower.on_read_waiting(now),
+            self.write(newest, Record::first_start());
         }
     }
 

@@ -167,33 +167,38 @@ fn a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself() {
     assert!(!world.has_forgotten(4), "it is still recovering");
 }
 
-#[test]
-fn a_disk_that_is_replaced_just_before_a_handover_sits_out_no_longer_for_that() {
-    let mut world = World::new();
-    world.run_for(3);
+/// For how many agreements a validator sits out if its disk is replaced now.
+fn sitting_out(mut world: World, meanwhile: impl FnOnce(&mut World)) -> u64 {
     world.wipe(&[3]);
     world.start(&[3]);
     let agreements = world.agreements(0);
-    world.amend(&FOUNDERS);
+    meanwhile(&mut world);
     world.run_until(|it| it.phase(3) == Some(Phase::Serving));
-    assert_eq!(world.log.genesis.newest().number(), 1);
-    assert!(world.agreements(0) <= agreements + 4);
+    world.agreements(0) - agreements
+}
+
+fn just_after_a_batch() -> World {
+    let mut world = World::new();
+    world.run_until(|it| FOUNDERS.iter().all(|host| it.agreements(*host) == 3));
+    world
+}
+
+#[test]
+fn a_disk_that_is_replaced_just_before_a_handover_sits_out_no_longer_for_that() {
+    let took = sitting_out(just_after_a_batch(), |it| {
+        it.amend(&FOUNDERS);
+        it.run_until(|it| it.log.genesis.newest().number() == 1);
+    });
+    assert_eq!(took, sitting_out(just_after_a_batch(), |_| {}));
 }
 
 /// An open bug: see journal/bugs/disks/new-disk-sits-out-a-handover.md.
 #[test]
 #[should_panic(expected = "it sat out for longer")]
 fn nor_does_one_that_is_replaced_during_it() {
-    let mut world = World::new();
-    world.run_for(3);
+    let mut world = just_after_a_batch();
     world.amend(&FOUNDERS);
     world.run_until(|it| it.log.genesis.newest().number() == 1);
-    let agreements = world.agreements(0);
-    world.wipe(&[3]);
-    world.start(&[3]);
-    world.run_until(|it| it.phase(3) == Some(Phase::Serving));
-    assert!(
-        world.agreements(0) <= agreements + 5,
-        "it sat out for longer"
-    );
+    let usual = sitting_out(just_after_a_batch(), |_| {});
+    assert!(sitting_out(world, |_| {}) <= usual, "it sat out for longer");
 }

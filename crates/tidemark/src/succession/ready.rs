@@ -3,7 +3,6 @@
 
 use std::net::Ipv4Addr;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,7 +12,7 @@ use tidemark_client::{Client, Server};
 use tidemark_node::Config;
 use tidemark_node::readiness::{Obstacle, commonest, is_out_of_touch, lack, obstacle, peer_format};
 use tidemark_types::api::{State, Status};
-use tidemark_types::{Committee, Council, Era, Member, Membership, SecretKey, SignedAmendment};
+use tidemark_types::{Committee, Council, Member, Membership, SecretKey, SignedAmendment};
 use tokio::time::{Instant, sleep};
 
 use super::councils::council_of;
@@ -79,17 +78,7 @@ pub async fn check(
             Some(why) => bail!("your validator {why}: upgrade it"),
         }
     };
-    // A validator on an empty disk may not know that it has had a seat, so its status cannot say.
-    let had_a_seat = |era: &Arc<Era>| era.membership.validator_with(&key.public()).is_some();
     match status.voting_state() {
-        State::Recovering if !client.eras().eras().iter().any(had_a_seat) => bail!(
-            "a newcomer must begin with `tidemark init`: stop it, delete its data folder, run \
-             `tidemark init` and start it again, with no files of another key's beside its own"
-        ),
-        State::Recovering if !client.eras().eras().last().is_some_and(had_a_seat) => bail!(
-            "this key has left the committee, and its disk is new, so it would count as faulty: \
-             enrol as a newcomer, with a new name and a new key"
-        ),
         state if state == State::Recovering || is_out_of_touch(&status) => {
             bail!("your validator is not ready: see `tidemark status`")
         }
