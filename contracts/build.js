@@ -1,5 +1,5 @@
 // Compiles the contracts, and writes each one's ABI and bytecode to out/NAME.json. A warning is a failure.
-// With --relay, it also renews the copy of the bytecode that `tidemark relay --deploy` uses.
+// With --relay, it also renews the copies of the bytecode that `tidemark relay` uses.
 
 import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
@@ -25,6 +25,8 @@ for (const [name, { abi, evm }] of Object.values(contracts).flatMap(Object.entri
 }
 
 if (process.argv.includes("--relay")) {
-  const { bytecode } = JSON.parse(readFileSync("out/Tidemark.json", "utf8"));
-  writeFileSync("../crates/relay/src/Tidemark.hex", `${bytecode}\n`);
+  for (const name of ["Tidemark", "Survey"]) {
+    const { bytecode } = JSON.parse(readFileSync(`out/${name}.json`, "utf8"));
+    writeFileSync(`../crates/relay/src/${name}.hex`, `${bytecode}\n`);
+  }
 }

@@ -82,6 +82,11 @@ test("the relay's copy of the bytecode is what the source compiles to", () => {
   assert.ok(copy === compiled("Tidemark").bytecode, "run: node build.js --relay");
 });
 
+test("so is its copy of the survey's", () => {
+  const copy = readFileSync(path("crates/relay/src/Survey.hex"), "utf8").trim();
+  assert.ok(copy === compiled("Survey").bytecode, "run: node build.js --relay");
+});
+
 test("after a crash it posts what it missed, and nothing twice", async (context) => {
   const { contract, relay, reverted } = await setUp(context);
   const first = relay();
@@ -435,6 +440,27 @@ test("it notices a reorganisation although a node still gives the old blocks by 
   await client.mine({ blocks: height + 30 });
   running.signal("SIGCONT");
   await untilPosted(contract, epochs);
+});
+
+test("it keeps up with a chain that makes eight blocks for each call, and keeps the state of 128", async (context) => {
+  const { client, url, contract, relay } = await setUp(context);
+  let isQuick = false;
+  const proxy = await startProxy(url, ({ id, method, params }, response) => {
+    const answer = async () => {
+      await client.mine({ blocks: 8 });
+      const blockHash = params?.[1]?.blockHash;
+      const [then, now] = [await client.getBlock({ blockHash }), await client.getBlock()];
+      if (now.number - then.number > 128n) throw new Error("historical state is not available");
+      return { result: await client.request({ method, params }) };
+    };
+    const refusal = ({ message }) => ({ error: { code: -32000, message } });
+    const send = (reply) => response.end(JSON.stringify({ jsonrpc: "2.0", id, ...reply }));
+    return isQuick && answer().catch(refusal).then(send);
+  });
+  relay("", ash, proxy);
+  await untilPosted(contract, await devnet.agreedThrough(Math.max(devnet.now(), 30)));
+  isQuick = true;
+  await untilPosted(contract, await devnet.agreedThrough(devnet.now() + 10));
 });
 
 test("it fails for as long as no block takes its transactions", async (context) => {

@@ -1,13 +1,12 @@
-//! The calls of `contracts/src/Tidemark.sol`, and a cache of which epochs it holds.
+//! The calls of `contracts/src/Tidemark.sol`.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use alloy::primitives::{Address, B256, Bytes, TxKind, hex, keccak256};
+use alloy::primitives::{Address, Bytes, TxKind, hex, keccak256};
 use alloy::sol_types::{SolCall, SolValue};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidemark_types::attestation::{Attestation, Attesters};
+use tidemark_types::attestation::{self, Attestation, Attesters};
 use tidemark_types::{Epoch, Genesis};
 use tracing::warn;
 
@@ -17,12 +16,11 @@ use crate::wallet::Call;
 
 /// What `contracts/build.js` compiles. It is committed, so that building the relay needs no `solc`.
 const BYTECODE: &str = include_str!("Tidemark.hex");
+const SURVEY: &str = include_str!("Survey.hex");
 /// The compiler ends the code with a note of its version and the source's hash, which is never run.
 const METADATA_BYTES: usize = 53;
-/// The most posted epochs that are remembered. Forgetting them costs only a call for each.
-const MOST_REMEMBERED: usize = 1 << 20;
-/// The most blocks to go back through for an ancestor. That is about as many calls as it can save.
-const MOST_STEPS: u64 = 256;
+/// The most epochs in one survey. That takes under two million gas, which any endpoint allows a call.
+pub const MOST_SURVEYED: usize = 500;
 
 alloy::sol! {
     struct Statement {
@@ -36,7 +34,6 @@ alloy::sol! {
 
     function GENESIS() returns (bytes32);
     function FIRST_KEY() returns (bytes32);
-    function isPosted(uint64 epoch) returns (bool);
     function post(Statement statement, bytes key, bytes signature);
 }
 
@@ -65,18 +62,12 @@ fn is_same_but_for(note: Range<usize>, one: &[u8], other: &[u8]) -> bool {
         && one[note.end..] == other[note.end..]
 }
 
-/// A contract as it is in one block.
+/// A contract that is known to be genuine.
 pub struct Contract<'a> {
     endpoint: &'a Endpoint,
     address: Address,
-    block: Block,
     /// The first epoch of the key with which it was deployed.
     first: Epoch,
-    /// Epochs that it holds in `newest`, which is `block` or descends from it.
-    posted: BTreeSet<Epoch>,
-    newest: Block,
-    /// The blocks of a search for an ancestor that a failed call has interrupted.
-    searched: BTreeMap<B256, Block>,
 }
 
 impl<'a> Contract<'a> {
@@ -89,19 +80,15 @@ impl<'a> Contract<'a> {
     ) -> Result<Self> {
         let block = endpoint.latest_block().await?;
         let mut contract = Self {
-            block,
-            newest: block,
-            searched: BTreeMap::new(),
             first: Epoch(0),
-            posted: BTreeSet::new(),
             endpoint,
             address,
         };
         ensure!(
-            contract.read(GENESISCall {}).await? == eras.hash().0,
+            contract.read(&block, GENESISCall {}).await? == eras.hash().0,
             "the contract at {address} is another network's"
         );
-        let key = contract.read(FIRST_KEYCall {}).await?;
+        let key = contract.read(&block, FIRST_KEYCall {}).await?;
         let era = eras.eras().iter().find(|era| {
             Attesters::of(&era.membership).is_ok_and(|it| keccak256(it.key().0) == key)
         });
@@ -110,7 +97,7 @@ impl<'a> Contract<'a> {
         let era = era.with_context(foreign)?;
         contract.first = era.first_epoch;
 
-        let block = contract.block.by_hash();
+        let (latest, block) = (block.number.to(), block.by_hash());
         let code: Bytes = endpoint
             .call("eth_getCode", (address, block.clone()))
             .await?;
@@ -132,8 +119,14 @@ impl<'a> Contract<'a> {
         );
         let note = note_in(&bytecode);
         match origin.creation {
-            Creation::Somewhere => contract.check_creation(None, &deployment, note).await?,
-            Creation::InBlock(it) => contract.check_creation(Some(it), &deployment, note).await?,
+            Creation::Somewhere => {
+                let block = first_block_with_code(endpoint, address, latest).await;
+                contract.check_creation(block, &deployment, note).await?;
+                warn!(
+                    "give relays --created-in {block}, since most endpoints cannot find an old contract's block"
+                );
+            }
+            Creation::InBlock(it) => contract.check_creation(it, &deployment, note).await?,
             Creation::ByFactory(factory, salt) => ensure!(
                 factory.create2_from_code(salt, &deployment) == address,
                 "that factory and salt do not give {address} with our constructor, and another may \
@@ -144,17 +137,8 @@ impl<'a> Contract<'a> {
     }
 
     /// Checks that the transaction which created it is our deployment, but for the compiler's note.
-    async fn check_creation(
-        &self,
-        given: Option<u64>,
-        ours: &[u8],
-        note: Range<usize>,
-    ) -> Result<()> {
+    async fn check_creation(&self, block: u64, ours: &[u8], note: Range<usize>) -> Result<()> {
         let (endpoint, address) = (self.endpoint, self.address);
-        let block = match given {
-            Some(block) => block,
-            None => first_block_with_code(endpoint, address, self.block.number.to()).await,
-        };
         let input = creating_input(endpoint, address, block).await?.with_context(|| {
             format!(
                 "cannot find the transaction that created {address}, which is not in block {block}: \
@@ -167,64 +151,31 @@ impl<'a> Contract<'a> {
             "the contract at {address} was created by another constructor than ours, which may have \
              stored a key that forges batches: check the address"
         );
-        if given.is_none() {
-            warn!(
-                "give relays --created-in {block}, since most endpoints cannot find an old contract's block"
+        Ok(())
+    }
+
+    /// Those of the batches that it lacks in this block, and could have.
+    pub async fn lacking(
+        &self,
+        block: &Block,
+        statements: impl Iterator<Item = attestation::Statement>,
+    ) -> Result<Vec<attestation::Statement>> {
+        let statements = Vec::from_iter(statements.filter(|it| it.epoch >= self.first));
+        let mut lacking = Vec::new();
+        for some in statements.chunks(MOST_SURVEYED) {
+            let epochs = Vec::from_iter(some.iter().map(|it| it.epoch.0));
+            let arguments = (self.address, epochs).abi_encode_params();
+            let survey = Bytes::from([hex::decode(SURVEY.trim())?, arguments].concat());
+            let trial = (json!({ "data": survey }), block.by_hash());
+            let posted: Bytes = self.endpoint.call("eth_call", trial).await?;
+            ensure!(
+                posted.len() == some.len(),
+                "the endpoint does not say which epochs are posted"
             );
+            let answers = some.iter().zip(posted);
+            lacking.extend(answers.filter(|it| it.1 == 0).map(|it| it.0.clone()));
         }
-        Ok(())
-    }
-
-    /// Forgets what was posted, unless this block is on the same fork. It may be an earlier one, from a
-    /// node that lags.
-    pub async fn move_to(&mut self, block: &Block) -> Result<()> {
-        let mut both = [self.newest, *block];
-        both.sort_by_key(|it| it.number);
-        let [older, newer] = both;
-        if self.posted.len() <= MOST_REMEMBERED && self.is_ancestor(&older, &newer).await? {
-            self.newest = newer;
-        } else {
-            self.posted.clear();
-            self.newest = *block;
-        }
-        self.searched.clear();
-        self.block = *block;
-        Ok(())
-    }
-
-    /// Whether the parents' hashes show that `older` is `newer` or one of its ancestors. Numbers
-    /// cannot show that, since two nodes behind one endpoint may be on different forks.
-    async fn is_ancestor(&mut self, older: &Block, newer: &Block) -> Result<bool> {
-        let (steps, mut block) = (
-            newer.number.saturating_sub(older.number).to::<u64>(),
-            *newer,
-        );
-        if steps > MOST_STEPS {
-            return Ok(false);
-        }
-        for _ in 1..steps {
-            let hash = block.parent_hash;
-            let parent = match self.searched.get(&hash) {
-                Some(known) => Some(*known),
-                None => self.endpoint.block(hash).await?,
-            };
-            let Some(parent) = parent else {
-                return Ok(false);
-            };
-            self.searched.insert(hash, parent);
-            block = parent;
-        }
-        Ok([block.hash, block.parent_hash].contains(&older.hash))
-    }
-
-    /// Whether it has no batch for this epoch, and could have one.
-    pub async fn lacks(&mut self, epoch: Epoch) -> Result<bool> {
-        if epoch < self.first || self.posted.contains(&epoch) {
-            return Ok(false);
-        }
-        let is_posted = self.read(isPostedCall { epoch: epoch.0 }).await?;
-        self.posted.extend(is_posted.then_some(epoch));
-        Ok(!is_posted)
+        Ok(lacking)
     }
 
     /// The transaction that posts a batch.
@@ -251,9 +202,9 @@ impl<'a> Contract<'a> {
         }
     }
 
-    async fn read<C: SolCall>(&self, call: C) -> Result<C::Return> {
+    async fn read<C: SolCall>(&self, block: &Block, call: C) -> Result<C::Return> {
         let call = json!({ "to": self.address, "data": Bytes::from(call.abi_encode()) });
-        let output: Bytes = (self.endpoint.call("eth_call", (call, self.block.by_hash()))).await?;
+        let output: Bytes = (self.endpoint.call("eth_call", (call, block.by_hash()))).await?;
         let output = C::abi_decode_returns(&output).ok();
         output.with_context(|| format!("this chain has no Tidemark contract at {}", self.address))
     }

@@ -35,7 +35,6 @@ const LONG_WORD: usize = 8;
 pub struct Block {
     pub number: U64,
     pub hash: B256,
-    pub parent_hash: B256,
     pub base_fee_per_gas: U64,
 }
 
@@ -85,10 +84,6 @@ impl Endpoint {
 
     pub async fn latest_block(&self) -> Result<Block> {
         self.call("eth_getBlockByNumber", ("latest", false)).await
-    }
-
-    pub async fn block(&self, hash: B256) -> Result<Option<Block>> {
-        self.call("eth_getBlockByHash", (hash, false)).await
     }
 
     /// The least tip at a percentile of gas, in the blocks up to `last`. It is zero if the endpoint will

@@ -29,8 +29,8 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use self::backlog::Backlog;
-use self::contract::Contract;
-use self::endpoint::{Block, Endpoint};
+use self::contract::{Contract, MOST_SURVEYED};
+use self::endpoint::Endpoint;
 use self::metrics::Metrics;
 pub use self::origin::{Creation, Origin};
 pub use self::wallet::Chain;
@@ -99,6 +99,7 @@ pub async fn run(
         wallet: Wallet::open(endpoint, chain, &eras).await?,
         contract: Contract::at(endpoint, address, origin, &eras).await?,
         backlog: Backlog::default(),
+        sweep: Sweep::default(),
         client,
         endpoint,
         choice,
@@ -131,41 +132,43 @@ struct Relay<'a> {
     choice: &'a Choice,
     metrics: &'a Metrics,
     backlog: Backlog,
+    sweep: Sweep,
     contract: Contract<'a>,
     wallet: Wallet<'a>,
 }
 
 impl Relay<'_> {
-    /// Sends what the contract lacks, as far as the wallet has room. All that it reads of the chain
-    /// is of one block. A batch that has no attestation holds up no other.
+    /// Sends what the contract lacks, as far as the wallet has room. It takes a few calls to find out,
+    /// however long the backlog and however quick the chain. A batch that has no attestation holds up no other.
     async fn post(&mut self) -> Result<()> {
         let block = self.endpoint.latest_block().await?;
-        self.contract.move_to(&block).await?;
         self.wallet.tend(&block).await?;
         let (eras, now) = (self.client.eras(), self.client.current_epoch());
         let is_due = |it: &Statement| self.choice.is_due(it.epoch, now);
 
         // Nothing under a key can be posted before the handover to that key is in a block.
-        let mut handover = None;
-        for statement in backlog::changes_of_key(&eras) {
-            if self.contract.lacks(statement.epoch).await? {
-                handover = Some(statement);
-                break;
-            }
-        }
+        let handovers = self
+            .contract
+            .lacking(&block, backlog::changes_of_key(&eras));
+        let handover = handovers.await?.into_iter().next();
         let successor = handover.as_ref().and_then(|it| it.successor.as_ref());
         let batches = self.backlog.statements(self.choice.catch_up).filter(|it| {
             it.successor.is_none()
                 && it.epoch.0 % self.choice.every == 0
                 && successor.is_none_or(|next| it.epoch < next.first_epoch)
         });
-        let batches = Vec::from_iter(batches.filter(|it| is_due(it)).cloned());
+        let batches = Vec::from_iter(batches.filter(|it| is_due(it)));
+        let surveyed = self.sweep.choose(&batches).map(|&it| it.clone());
+        let batches = self.contract.lacking(&block, surveyed).await?;
         let handover = Vec::from_iter(handover.filter(is_due));
 
         let mut overdue = None;
         for statements in handover.chunks(1).chain(batches.chunks(wallet::IN_FLIGHT)) {
-            let unattested = self.send(&block, statements).await?;
+            let unattested = self.send(statements).await?;
             overdue = overdue.or(unattested.filter(|it| it.0 + USUAL_EPOCHS < now.0));
+        }
+        if !self.wallet.is_full() {
+            self.sweep.move_on();
         }
         let epoch_ms = u64::from(eras.charter().epoch_ms);
         ensure!(
@@ -181,19 +184,17 @@ impl Relay<'_> {
     }
 
     /// Returns the first epoch that it left out for want of an attestation.
-    async fn send(&mut self, block: &Block, statements: &[Statement]) -> Result<Option<Epoch>> {
-        let (mut wanted, mut unattested) = (Vec::new(), None);
-        for statement @ &Statement { epoch, .. } in statements {
-            if self.wallet.has_room_for(epoch) && self.contract.lacks(epoch).await? {
-                wanted.push(statement.clone());
-            }
-        }
+    async fn send(&mut self, statements: &[Statement]) -> Result<Option<Epoch>> {
+        let (mut wanted, mut unattested) = (statements.to_vec(), None);
+        wanted.retain(|it| self.wallet.has_room_for(it.epoch));
         let attestations = self.client.attestations(&wanted).await;
         for (Statement { epoch, .. }, attestation) in wanted.into_iter().zip(attestations) {
             match attestation {
                 Some(attestation) if self.wallet.has_room_for(epoch) => {
                     let posting = self.contract.posting(&attestation);
-                    let sent = self.wallet.send(block, posting).await;
+                    // By now the endpoint may have dropped the state of the round's first block.
+                    let block = self.endpoint.latest_block().await?;
+                    let sent = self.wallet.send(&block, posting).await;
                     sent.with_context(|| format!("cannot post epoch {epoch} yet"))?;
                     self.metrics.relay_postings.inc();
                 }
@@ -202,6 +203,28 @@ impl Relay<'_> {
             }
         }
         Ok(unattested)
+    }
+}
+
+/// Chooses which batches a round asks the contract about: the newest, and a share of the older ones in turn.
+#[derive(Default)]
+struct Sweep {
+    /// Where in the backlog that share begins.
+    place: usize,
+}
+
+impl Sweep {
+    fn choose<'a, T>(&mut self, backlog: &'a [T]) -> impl Iterator<Item = &'a T> + use<'a, T> {
+        let (older, newest) = backlog.split_at(backlog.len().saturating_sub(MOST_SURVEYED));
+        if self.place >= older.len() {
+            self.place = 0;
+        }
+        older[self.place..].iter().take(MOST_SURVEYED).chain(newest)
+    }
+
+    /// The shares overlap, since batches slide towards the start as new ones come.
+    fn move_on(&mut self) {
+        self.place += MOST_SURVEYED / 2;
     }
 }
 
@@ -227,6 +250,22 @@ impl Trouble {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_round_asks_about_the_newest_batches_and_a_few_rounds_ask_about_all() {
+        for length in [0, 1, 500, 501, 1000, 1001, 5000] {
+            let (backlog, mut sweep) = (Vec::from_iter(0..length), Sweep::default());
+            let mut asked = std::collections::BTreeSet::<usize>::new();
+            for _ in 0..=length / 250 {
+                let round = Vec::from_iter(sweep.choose(&backlog).copied());
+                assert!(round.len() <= 2 * MOST_SURVEYED && round.is_sorted_by(|a, b| a < b));
+                assert_eq!(round.last(), backlog.last());
+                asked.extend(round);
+                sweep.move_on();
+            }
+            assert_eq!(asked.len(), length);
+        }
+    }
 
     #[test]
     fn a_standby_leaves_a_batch_alone_for_its_whole_delay() {

@@ -9,6 +9,8 @@
 **Fix.** It follows the parents' hashes, for up to 256 blocks, and forgets what was posted unless they join the two blocks. It remembers the newest block, so a node that merely lags costs it nothing.
 Our first version began that search anew after a failed call, and an endpoint that lost every 29th reply could hold it up for minutes. It now goes on from where it was.
 
+That search [was too slow for a quick chain](relay-falls-behind-a-quick-chain.md), and is gone: the relay now remembers nothing.
+
 **Cost.** One call for each block but the first that the chain has grown in a round, where it made at most one. On Ethereum that is nearly always none.
 
 **Test.** "it notices a reorganisation although a node still gives the old blocks by their numbers", in `contracts/test/relay.test.js`.
