@@ -24,8 +24,6 @@ contract Tidemark {
     struct Term {
         uint64 first;
         uint64 end;
-        // Once it has handed over, it signs only for the epochs from this one on.
-        uint64 signsFrom;
     }
 
     /// @dev The `end` of a key that has not handed over.
@@ -77,7 +75,7 @@ contract Tidemark {
         require(Bls.isKey(key), BadKey());
         GENESIS = genesis;
         FIRST_KEY = keccak256(key);
-        terms[FIRST_KEY] = Term(0, OPEN, 0);
+        terms[FIRST_KEY] = Term(0, OPEN);
     }
 
     /// @notice Takes a batch. Batches may come in any order or not at all, but the handover that names a key
@@ -93,7 +91,7 @@ contract Tidemark {
 
         Term storage term = terms[keccak256(key)];
         require(term.end != 0, UnknownKey());
-        require(term.signsFrom <= epoch && epoch < term.end, WrongEra(term.signsFrom, term.end));
+        require(term.first <= epoch && epoch < term.end, WrongEra(term.first, term.end));
         require(Bls.verify(key, _message(statement), signature), BadSignature());
 
         records[epoch] = record;
@@ -101,26 +99,10 @@ contract Tidemark {
         if (statement.nextKey.length != 0) {
             require(term.end == OPEN, AlreadyHandedOver());
             bytes32 keyHash = keccak256(statement.nextKey);
-            (term.signsFrom, term.end) = (epoch + 1, statement.nextEpoch);
-            terms[keyHash] = Term(statement.nextEpoch, OPEN, statement.nextEpoch);
+            term.end = statement.nextEpoch;
+            terms[keyHash] = Term(statement.nextEpoch, OPEN);
             emit HandedOver(statement.nextEpoch, keyHash);
         }
-    }
-
-    /// @notice Takes a batch that a posted one follows. It needs no signature, so it serves for a retired key's epochs.
-    /// @param epoch The posted batch's epoch.
-    /// @param headers Its header, and then each one before it, down to the batch that is to be taken.
-    function postEarlier(uint64 epoch, bytes[] calldata headers) external {
-        bytes32 batch = _hashOf(headers[0]);
-        require(records[epoch] == _recordOf(batch, headers[0]), NotPosted(epoch));
-        for (uint256 i = 1; i < headers.length; ++i) {
-            batch = _hashOf(headers[i]);
-            require(batch == bytes32(headers[i - 1][8:40]), Results.BadProof());
-        }
-        epoch -= uint64(headers.length - 1);
-        require(records[epoch] == 0, EpochTaken(epoch));
-        records[epoch] = _recordOf(batch, headers[headers.length - 1]);
-        emit Posted(epoch, batch);
     }
 
     /// @notice Whether an epoch's batch has been posted.
@@ -150,14 +132,6 @@ contract Tidemark {
         if (found.outcome == Outcome.Agreed && found.backers < leastBackers) {
             (found.outcome, found.hash) = (Outcome.TooFewBackers, 0);
         }
-    }
-
-    function _hashOf(bytes calldata header) private pure returns (bytes32) {
-        return sha256(bytes.concat("\x18tidemark/v1/batch-header", header));
-    }
-
-    function _recordOf(bytes32 batch, bytes calldata header) private pure returns (bytes32) {
-        return _record(batch, Borsh.readU32(bytes4(header[40:44])), bytes32(header[44:76]));
     }
 
     function _record(bytes32 batch, uint32 count, bytes32 root) private pure returns (bytes32) {

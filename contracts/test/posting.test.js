@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { encodeAbiParameters, keccak256, sha256, toHex } from "viem";
+import { keccak256 } from "viem";
 import { constructorArguments } from "../calls.js";
 import { expectedToFail, reverts, startChain, writtenByRust } from "./chain.js";
 
@@ -119,26 +119,3 @@ for (const { size, genesis, batches } of committees) {
     }
   });
 }
-
-test("a retired key signs for no epoch before its handover, which is linked to a posted batch instead", async (t) => {
-  await reverts((await having(10)).post(batches[3]), "WrongEra");
-  const words = (...values) => encodeAbiParameters(Array(values.length).fill({ type: "uint256" }), values.map(BigInt));
-  const hashOf = (header) => sha256(Buffer.concat([Buffer.from("\x18tidemark/v1/batch-header"), header]));
-  for (const steps of [1, 10, 25]) {
-    // A header of 25 validators has about 610 bytes, of which half are zeros.
-    const headers = [Buffer.alloc(610).fill(1, 305)];
-    while (headers.length <= steps) {
-      headers.unshift(Buffer.from(headers[0]).fill(Buffer.from(hashOf(headers[0]).slice(2), "hex"), 8, 40));
-    }
-    const contract = await having();
-    const [index, value] = [words(100, 1), words(hashOf(headers[0]), 0, 0)].map((it) => keccak256(it));
-    await chain.client.setStorageAt({ address: contract.address, index, value });
-    const { gas } = await contract.send(
-      "postEarlier",
-      100n,
-      headers.map((it) => toHex(it)),
-    );
-    assert.ok(await contract.read("isPosted", 100 - steps));
-    t.diagnostic(`${steps} epochs back: ${gas} gas`);
-  }
-});
