@@ -182,6 +182,17 @@ test.each([
   expect((await client.fate(claim)).fate).toBe(fate);
 });
 
+test.each([
+  [[3, 0, 0, 0], "redeemable"],
+  [[2, 0, 0, 0], "absent"],
+])("long after a rescue's first epoch, a vote whose header states %j is %s", async (trouble, fate) => {
+  const history = new History(charter({ now: 9 })).agree(HASH).rescue({ redeemable: true }).agree(HASH, HASH, HASH);
+  Object.assign(history, { trouble }).agree(HASH);
+  Object.assign(history, { trouble: [] }).agree(HASH, HASH);
+  const client = new Client({ genesis: history.network.genesis, servers: urls(await serveAll(telling(history))) });
+  expect((await client.fate({ project: 1, epoch: 4, submitter: 0, hash: OTHER })).fate).toBe(fate);
+});
+
 test("retired keys give no receipt for a vote of a later epoch", async () => {
   const history = await handedOver();
   const claim = { project: 1, epoch: 6, submitter: 0, hash: HASH };

@@ -58,6 +58,9 @@ export class History {
     this.#registry = { number: 0, hash: this.network.hash };
   }
 
+  /** The numbers that the next headers state. */
+  trouble: number[] = [];
+
   /** Adds a batch for each hash, in which submitter 0 alone backs it for project 1. */
   agree(...hashes: string[]): this {
     for (const hash of hashes) this.add([{ project: 1, hash, backers: 1, submitters: 1 }]);
@@ -87,7 +90,7 @@ export class History {
       entries: { count: entries.length, root: pagedRoot(F.entry, entries) },
       totals: { late: 0, conflict: 0, no_consensus: 0 },
       digests: reopens ? [] : [0, 1, 2],
-      schedule: { agreements: epoch, floor: 0, open, order: [], handicaps_ms: [], bars: [] },
+      schedule: { agreements: epoch, floor: 0, open, order: [], handicaps_ms: this.trouble, bars: [] },
       handover,
     };
     const hash = F.batchHash(header);
