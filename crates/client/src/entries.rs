@@ -14,15 +14,8 @@ impl Client {
     pub(crate) async fn whole_batch(&self, epoch: Epoch) -> Result<Option<FinalBatch>, Error> {
         // The header comes first, since it bounds what a liar can make us read.
         let ask = |server: Server| async move { self.header_from(&server, epoch).await };
-        let read = || async {
-            self.only_if(
-                Needs::Settled,
-                self.ask_about(Some(epoch), ask).await?,
-                |it| it,
-            )
-            .await
-        };
-        let Some(signed) = &self.despite_hearsay(read, || epoch).await? else {
+        let read = self.read_about(Some(epoch), Needs::Settled, ask, |it| it);
+        let Some(signed) = &read.await? else {
             return Ok(None);
         };
         if signed.header.entries.count == 0 {

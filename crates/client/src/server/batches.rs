@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use tidemark_types::api::{BatchReply, Offer, RequestCode, Settlement};
 use tidemark_types::attestation::ShortSignature;
-use tidemark_types::{Epoch, Genesis, Invalid, ProjectResult, SignedHeader, encode};
+use tidemark_types::{Epoch, Genesis, Invalid, ProjectResult, RefusalCode, SignedHeader, encode};
 use tokio::task::unconstrained;
 
 use super::pace::Pace;
@@ -120,6 +120,19 @@ impl Server {
     /// The latest batch without its results, if there is one.
     pub async fn latest_header(&self) -> Result<Option<BatchReply>, Error> {
         if_final(self.get_within(LATEST_HEADER, MAX_HEADERS_BYTES).await)
+    }
+
+    /// The same, or else the last header of a server that says that it is recovering, with that refusal.
+    pub(crate) async fn latest_or_last_header(
+        &self,
+    ) -> Result<(Option<SignedHeader>, Option<Error>), Error> {
+        let (reply, doubt) = match self.latest_header().await {
+            Err(Error::Problem(it)) if it.is(RefusalCode::Recovering) => {
+                (self.last_header().await?, Some(it.into()))
+            }
+            latest => (latest?, None),
+        };
+        Ok((reply.map(|it| it.batch), doubt))
     }
 
     /// The same from a server that calls no batch the latest: the last that it holds.

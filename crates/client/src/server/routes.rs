@@ -10,8 +10,8 @@ use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
     Deposit, KEEP_FIRST_HEADER, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL,
-    PREFER_SETTLED, PREFER_SIGNED_REFUSALS, Piece, RedeemReply, RedeemRequest, RequestCode,
-    RollCallAnswer, StatementRequest, Status, WAIT_HEADER, Wanted,
+    PREFER_SETTLED, PREFER_SIGNED_REFUSALS, Piece, RedeemReply, RedeemRequest, RollCallAnswer,
+    StatementRequest, Status, WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::outcome::{OutcomeProof, Row};
@@ -136,12 +136,6 @@ impl Server {
     /// Offers the anchor log a rescue, and returns the epoch that it needs next.
     pub async fn offer_rescue(&self, signed: &SignedRescue) -> Result<Epoch, Error> {
         Ok(parse::<AnchorReply>(&self.post("rescues", encode(signed)).await?)?.next)
-    }
-
-    /// Whether the anchor log says that it has no route for testimonies.
-    pub async fn is_too_old_for_testimonies(&self) -> bool {
-        let reply = self.post("testimonies", Vec::new()).await;
-        matches!(reply, Err(Error::Problem(it)) if it.is(RequestCode::NotFound))
     }
 
     /// Gives the anchor log the testimony of a rescue's signer.

@@ -5,8 +5,8 @@
 //! nobody can meet any more, but they can still be listed as late. So the process hands them to its own
 //! desk, as a client would. The desk checks them, and packs no bundle that batches list in full.
 //!
-//! That works only within their late window, after which they are [redeemed](crate::redeem). But redeeming
-//! covers only the epochs that the rescue reopened, and this also covers those that a replaced batch had opened.
+//! That works only within their late window, after which they are [redeemed](crate::redeem). But this takes
+//! a whole epoch's votes at once, and also covers an epoch that was both cut short and opened afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tidemark_types::{
 
 use crate::ledger::Ledger;
 use crate::timers::ORPHAN_RETRY_MS;
-use crate::{Now, Record, Reply, Request, Ticket};
+use crate::{Now, Reply, Request, Ticket};
 
 /// A request is filled until it has this many submissions, or a parcel more.
 const PER_REQUEST: usize = 1024;
@@ -36,21 +36,12 @@ pub(super) struct Orphans {
 }
 
 impl Orphans {
-    /// Finds the parcels whose epochs a rescue took from their era. There may have been more rescues since.
-    pub fn new(genesis: &Genesis, wal: &[Record]) -> Self {
+    /// Starts from the parcels whose epochs a rescue took from their era.
+    pub fn new<'a>(kept: impl Iterator<Item = &'a Arc<Parcel>>) -> Self {
         let mut orphans = Self::default();
-        let restarts = Vec::from_iter(genesis.eras().iter().filter_map(|it| it.restart.as_ref()));
-        for (era, record) in wal.iter().cloned().map(Record::split_era) {
-            for parcel in record.parcels() {
-                let epoch = parcel.header().epoch;
-                if restarts.iter().any(|it| era < it.era && epoch >= it.epoch) {
-                    orphans
-                        .parcels
-                        .entry(epoch)
-                        .or_default()
-                        .push(parcel.clone());
-                }
-            }
+        for parcel in kept {
+            let of_its_epoch = orphans.parcels.entry(parcel.header().epoch).or_default();
+            of_its_epoch.push(parcel.clone());
         }
         orphans
     }
