@@ -17,6 +17,7 @@ async function loseEveryDisk(s, signers) {
   await s.act('joinToLog', s.mesh.all);
   await s.rescue(s.draw.shuffled(signers), { giveUp: true });
   await s.act('joinToLog', ['observer']);
+  s.listObserver(signers);
   await s.start(signers);
   s.traffic.hushed = false;
   await s.resumed(8);

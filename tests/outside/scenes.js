@@ -868,7 +868,8 @@ for (const [suffix, named] of [['', false], ['-named', true]]) {
     s.traffic.hushed = false;
     await s.wait(5);
     await s.rescue(s.founders, { giveUp: true });
-    // No setting names an observer, so each operator puts it in the place of one validator.
+    if (!named) s.listObserver(s.founders);
+    // Or each operator puts it in the place of one validator.
     for (const i of named ? s.founders : []) {
       const [file, directory] = [s.mesh.file(`mesh-${i}.json`), JSON.parse(fs.readFileSync(s.mesh.file('mesh.json')))];
       fs.writeFileSync(file, JSON.stringify({ ...directory, validators: directory.validators.with((i + 1) % 4, `http://127.0.0.1:${s.mesh.apiPort('observer')}`) }));

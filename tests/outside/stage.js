@@ -37,6 +37,11 @@ class Stage {
     return stage;
   }
 
+  /** Has these validators list the observer, from their next starts on. */
+  listObserver(servers) {
+    for (const i of servers) this.mesh.flags[i] = [...this.mesh.flags[i] ?? [], '--observers', `http://127.0.0.1:${this.mesh.apiPort('observer')}`];
+  }
+
   async #play() {
     const { mesh, net, traffic, reader, client } = this;
     const [draw, pick] = ['enquiries', 'statements'].map((name) => random(`${mesh.opts.seed} ${name}`));

@@ -80,9 +80,6 @@ pub trait Backend: BatchSource {
     /// The newest evidence against each validator that has forked.
     fn evidence(&self) -> BoxFuture<'_, Result<Vec<Evidence>, Refusal>>;
 
-    /// Whether the protocol is taking its turns, and so is neither paused nor stuck.
-    fn is_awake(&self) -> bool;
-
     /// Hands the protocol some news.
     fn tell(&self, news: ShellInput);
 
@@ -94,7 +91,4 @@ pub trait Backend: BatchSource {
 
     /// The batches that the protocol lacks, and has not been able to fetch.
     fn missing(&self) -> Vec<Range<Epoch>>;
-
-    /// How many offers of those the protocol has checked or dropped.
-    fn offers_done(&self) -> u64;
 }

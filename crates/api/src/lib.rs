@@ -13,7 +13,6 @@ mod attestations;
 mod backend;
 mod deposits;
 mod numbers;
-mod offers;
 mod operate;
 mod outcomes;
 mod outlines;
@@ -26,7 +25,6 @@ mod state;
 mod statement;
 mod submit;
 pub mod timers;
-mod uploads;
 mod wanted;
 
 use std::sync::Arc;
@@ -45,7 +43,6 @@ use self::shelf::BatchLender;
 use self::state::Api;
 pub use self::statement::{MOST_AHEAD, read_statement_request};
 pub use self::submit::submit_routes;
-pub use self::uploads::Uploads;
 
 /// Every route of a validator, or of an observer, which has no `intake` and no `key`.
 pub fn router(
@@ -78,7 +75,6 @@ pub fn router(
         addresses,
         reader: reader.clone(),
         reports: Line::new(1),
-        offers: offers::Offers::new(),
         amendments: Pool::new(1),
         redemptions: Pool::new(1),
     };
@@ -91,8 +87,7 @@ pub fn router(
         .routes(routes!(attestations::attestation))
         .routes(routes!(attestations::signature_parts))
         .routes(routes!(settlement::settlement))
-        .routes(routes!(wanted::wanted, wanted::offer))
-        .routes(routes!(wanted::offer_piece))
+        .routes(routes!(wanted::wanted))
         .routes(routes!(operate::directory))
         .routes(routes!(operate::status))
         .routes(routes!(operate::evidence))

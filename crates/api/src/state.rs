@@ -6,7 +6,6 @@ use tidemark_http::{BatchReader, Line, Pool};
 use tidemark_types::api::Addresses;
 
 use super::backend::Backend;
-use super::offers::Offers;
 use super::shelf::BatchLender;
 
 /// What the handlers are given, except those that take submissions.
@@ -17,7 +16,6 @@ pub struct Api {
     pub shelf: BatchLender,
     /// The queue of requests for the status and the metrics.
     pub reports: Line,
-    pub offers: Offers,
     /// The thread that judges amendments. It is separate from the readers' pool, so that no amount
     /// of reading can keep an amendment out.
     pub amendments: Pool,

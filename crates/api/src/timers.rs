@@ -16,18 +16,7 @@ pub fn statement_wait(entries: u32) -> Duration {
     (Duration::from_secs(2) + Duration::from_micros(4) * entries).min(OUTCOME_WAIT / 3)
 }
 
-// Offers of the batches that a validator wants.
-
-/// The least time between two offers that we take. Each costs signature checks.
-pub const OFFER_GAP: Duration = Duration::from_millis(100);
-/// How long the next offer waits at most for the check of the one before.
-pub const LONGEST_OFFER_CHECK: Duration = Duration::from_secs(30);
-/// An upload is dropped once no piece has come for this long.
-pub const UPLOAD_IDLE: Duration = Duration::from_secs(60);
-
 const _: () = {
     // A request for outcomes is answered before its connection would count as idle.
     assert!(tidemark_http::USUAL_IDLE.as_millis() > OUTCOME_WAIT.as_millis());
-    // An upload survives the check of another offer.
-    assert!(UPLOAD_IDLE.as_millis() > LONGEST_OFFER_CHECK.as_millis());
 };

@@ -213,8 +213,9 @@ impl Reads {
         self.traffic.from_clients.inc();
         self.traffic.to_validator.inc();
         let queue = match request.uri().path() {
-            "/v1/numbers" => &self.validator.reads,
-            _ => &self.validator.errands,
+            "/v1/amendments" => &self.validator.amendments,
+            "/v1/redemptions" => &self.validator.redemptions,
+            _ => &self.validator.reads,
         };
         Ok(pass_back(queue.ask(&[account], || request).await?.into()))
     }

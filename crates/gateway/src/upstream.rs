@@ -48,8 +48,10 @@ pub struct Validator {
     pub archive: ReadQueue,
     /// For all other reads.
     pub reads: ReadQueue,
-    /// For what no amount of reading may keep out, such as amendments.
-    pub errands: ReadQueue,
+    /// No amount of reading may keep these out. Each has a queue of its own at the validator, and a flood of one
+    /// would hold the other's turns while it waited there.
+    pub amendments: ReadQueue,
+    pub redemptions: ReadQueue,
     /// For `/readyz` and the status page.
     pub pages: ReadQueue,
     /// For the gateway's own questions.
@@ -85,7 +87,8 @@ impl Validator {
             newest: queue(TURNS)?,
             archive: queue(TURNS)?,
             reads: queue(TURNS)?,
-            errands: queue(TURNS)?,
+            amendments: queue(TURNS)?,
+            redemptions: queue(TURNS)?,
             pages: queue(TURNS)?,
             own: Server::at(url)?,
             contact,

@@ -12,6 +12,6 @@ pub mod timers;
 pub mod urls;
 
 pub use history::slots::{PAGE, Slot, Slots};
-pub use history::{FindCopy, History, NotHeld, first_run, without};
+pub use history::{FindCopy, History, NotHeld, without};
 pub use host::{Host, Shares};
 pub use refill::Refill;

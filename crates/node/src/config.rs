@@ -59,6 +59,9 @@ pub struct Config {
     pub gateways: Vec<PublicKey>,
     /// The anchor log's URL.
     pub anchor: Url,
+    /// The URLs of observers, which are asked for old batches that no validator has.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub observers: Vec<Url>,
     /// A `mesh.json` whose URLs this validator publishes, so that a client needs only this
     /// validator's URL to find the rest.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -87,6 +90,7 @@ impl Default for Config {
             anchor: "http://127.0.0.1:7402".into(),
             tls: None,
             gateways: Vec::new(),
+            observers: Vec::new(),
             directory: None,
             threads: None,
             peers: BTreeMap::new(),

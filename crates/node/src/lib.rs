@@ -37,7 +37,6 @@ mod metrics;
 mod moving;
 mod names;
 mod observer;
-mod offering;
 mod outbox;
 mod outlining;
 mod owner;

@@ -23,6 +23,7 @@ pub fn for_start(config: &Config) -> Result<Checked> {
     let (identity, directory) = (Identity::read(config)?, directory.transpose()?);
     Stamps::new(config, &identity).refuse_a_sealed_folder()?;
     let log = Server::as_validator(&config.anchor, &identity.key, &identity.genesis)?;
+    (config.observers.iter()).try_for_each(|it| Server::at(it).map(drop))?;
     config.tls.as_ref().map(TlsSettings::read).transpose()?;
     disk::check_keep_epochs(config.keep_epochs)?;
     let genesis = Handovers::peek(&config.data_dir, &identity.genesis)

@@ -21,7 +21,6 @@ use tracing::{info, warn};
 
 use crate::driver::{Ending, Exits, drive};
 use crate::keys::KeyFolder;
-use crate::offering::offer_history;
 use crate::outbox::{Outbox, nap};
 use crate::outlining::fetch_outlines;
 use crate::queries::Queries;
@@ -116,14 +115,9 @@ impl Process {
             async { _ = stop_serving.await },
         ));
         network.spawn(crate::names::keep(folder.path()));
-        network.spawn(offer_history(
-            handle.clone(),
-            setup.history.founders.clone(),
-        ));
         network.spawn(reclaim_entries(
             handle.history.clone(),
-            setup.history.founders.clone(),
-            setup.history.preferred.clone(),
+            setup.history.clone(),
         ));
         if let Some(keys) = &self.key_folder {
             network.spawn(crate::recent_entries::keep(

@@ -1,5 +1,5 @@
-//! Asks other servers for the entries that were given up here after a rescue. A validator offers
-//! nothing by itself, so this is how the entries spread from one that comes back with them.
+//! Asks other servers for the entries that were given up here after a rescue. That is how they spread
+//! from an observer or a validator that comes back with them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,20 +8,20 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use tidemark_client::{Error, Server};
 use tidemark_history::History;
-use tidemark_history::urls::validator_urls;
+use tidemark_history::urls::urls_of;
+use tidemark_protocol::HistorySetup;
 use tidemark_types::Epoch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::debug;
 
-use crate::offering::round;
-use crate::timers::RECLAIMING_TURN;
+use crate::timers::{RECLAIMING_TURN, round};
 
 /// A turn also ends after this many requests that bring nothing, since the entries may be gone for good.
 const MOST_IN_VAIN: usize = 8;
 
 /// Asks one server in each [`round`], while any entries are given up. It never returns.
-pub async fn reclaim_entries(history: Arc<History>, founders: Vec<String>, others: Vec<String>) {
+pub async fn reclaim_entries(history: Arc<History>, setup: HistorySetup) {
     let epoch = Duration::from_millis(history.genesis().charter().epoch_ms.into());
     let mut urls = Vec::new();
     loop {
@@ -31,11 +31,12 @@ pub async fn reclaim_entries(history: Arc<History>, founders: Vec<String>, other
             continue;
         }
         if urls.is_empty() {
-            urls = [
-                validator_urls(&history.genesis(), &founders),
-                others.clone(),
-            ]
-            .concat();
+            let genesis = history.genesis();
+            let eras = genesis.eras().iter();
+            urls.extend(eras.flat_map(|it| urls_of(&genesis, it, &setup.founders)));
+            urls.extend(setup.preferred.iter().chain(&setup.observers).cloned());
+            urls.sort();
+            urls.dedup();
             urls.shuffle(&mut rand::rng());
         }
         runs.shuffle(&mut rand::rng());

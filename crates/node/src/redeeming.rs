@@ -12,9 +12,9 @@ use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use crate::Handle;
-use crate::offering::round;
 use crate::rereading::Rereader;
 use crate::timers::UPKEEP_PAUSE;
+use crate::timers::round;
 
 /// The most parcels that a process with no seat posts in one round.
 const POSTED_AT_ONCE: usize = 64;

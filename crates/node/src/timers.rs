@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use tidemark_api::timers::OFFER_GAP;
 pub use tidemark_api::timers::STALE_STATUS;
 pub use tidemark_history::timers::OUT_OF_REACH;
 
@@ -151,12 +150,15 @@ pub const SALVAGE_RETRY: Duration = Duration::from_millis(500);
 /// other for long.
 pub const RECLAIMING_TURN: Duration = Duration::from_secs(10);
 
-// Offers of the batches that a validator wants.
+// Old batches that a server wants.
 
-/// The pause in our offers to a validator, which checks only one at a time.
+/// The pause before salvaged entries are offered to the protocol again, which checks only one run at a time.
 pub const OFFER_RETRY: Duration = Duration::from_millis(200);
-/// The least time between two rounds of asking validators what they want, however short epochs are.
-pub const SHORTEST_OFFER_ROUND: Duration = Duration::from_secs(1);
+
+/// The time between two rounds of a background task that calls other servers, if epochs are so long.
+pub fn round(epoch: Duration) -> Duration {
+    (epoch / 4).max(Duration::from_secs(1))
+}
 
 /// Whether `long` lasts longer than `short` does so many times over.
 const fn outlasts(long: Duration, times: u32, short: Duration) -> bool {
@@ -181,6 +183,4 @@ const _: () = {
     assert!(outlasts(SURGE_LINGERS, 2, TRAFFIC_SAMPLE));
     // The operator hears of a failing log only after many tries.
     assert!(outlasts(LOG_TOLERANCE, 10, LOG_RETRY));
-    // We offer no faster than a validator takes offers.
-    assert!(outlasts(OFFER_RETRY, 1, OFFER_GAP));
 };

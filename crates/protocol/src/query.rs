@@ -12,6 +12,8 @@ pub struct HistorySetup {
     pub urls_are_hearsay: bool,
     /// The URLs of observers to ask before any validator.
     pub preferred: Vec<String>,
+    /// The URLs of observers that may have old batches. Their word counts for nothing.
+    pub observers: Vec<String>,
     /// How many of the latest epochs' batches to keep, if not all.
     pub keep_epochs: Option<u64>,
     /// How many of its last batches the anchor log may cut off after damage. They are kept too.
@@ -37,7 +39,7 @@ pub(crate) enum Source {
 
 impl Source {
     pub const LOG: Self = Self::Server(Server::Log);
-    /// Whoever offers batches without being asked. It has no URL, so it can never be asked.
+    /// The shell, when it offers batches that it has salvaged. It has no URL, so it can never be asked.
     pub const STRANGER: Self = Self::Server(Server::Url(String::new()));
 }
 

@@ -104,13 +104,6 @@ pub(crate) const BACKFILL_REST_MS: u64 = ANSWER_GAP_MS * 3 / 2;
 /// another too soon would only slow both down.
 pub(crate) const BACKFILL_TIMEOUT_MS: u64 = 4 * BACKFILL_REST_MS;
 
-/// How long one request of an offer may take.
-pub(crate) const SENDING_MS: u64 = 10_000;
-
-/// For how long offers that are under way can put off the giving up of entries, if none brings any.
-/// Anyone can begin an offer. The largest batch takes less than this, at 3 MB a second.
-pub(crate) const LONGEST_OFFER_MS: u64 = 30 * 60_000;
-
 /// For how long the backfill asks a source last because it did not help. Each liar can make one piece
 /// wait out a timeout this often.
 pub(crate) const SILENCE_COUNTS_MS: u64 = 30_000;
@@ -161,5 +154,5 @@ const _: () = {
     assert!(DRIFT_MS < WRONG_CLOCK_MS && WRONG_CLOCK_MS < CLOCK_SLACK_MS);
     // A silent source is passed over for much longer than it has kept us waiting.
     assert!(10 * BACKFILL_TIMEOUT_MS <= SILENCE_COUNTS_MS);
-    assert!(SENDING_MS < LONGEST_OFFER_MS && SIGNED_COPY_TURN_MS < SIGNED_COPY_REST_MS);
+    assert!(SIGNED_COPY_TURN_MS < SIGNED_COPY_REST_MS);
 };

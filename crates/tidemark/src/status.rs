@@ -105,7 +105,8 @@ impl StatusCommand {
         ));
         if voting > 0 {
             lines.push(format!(
-                "{voting} more vote and count toward those, but lack old batches. Replace no disk until they are ready."
+                "{voting} more vote and count toward those, but lack old batches. Replace no disk until they are ready. \
+                 If only an observer has those batches, each must list its URL under `observers`."
             ));
         }
         let (recovering, faults) = (count(State::Recovering), roster.committee().faults());

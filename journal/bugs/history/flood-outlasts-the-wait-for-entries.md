@@ -17,3 +17,5 @@ honest observers that all offer at once. Batches and receipts go on. The operato
 **Test.** `no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`, in `crates/protocol/src/follower/tests/holes.rs`;
 `an_offer_waits_until_the_one_before_it_has_been_checked` and `an_upload_that_is_dropped_to_make_room_counts_as_turned_away`, in
 `crates/node/src/api/tests/wanted.rs`.
+
+Offers, and their tests, were [later removed](one-stranger-holds-validators-at-voting.md).

@@ -15,3 +15,5 @@ That matters only if 64 newer holes cannot be filled at all, as in `no_entries_a
 
 **Test.** `an_offer_waits_until_the_one_before_it_has_been_checked`, in `crates/node/src/api/tests/wanted.rs`, and
 `an_offer_that_is_under_way_puts_off_the_giving_up_of_entries_but_not_for_ever`, in `crates/protocol/src/follower/tests/holes.rs`.
+
+Offers, and their tests, were [later removed](one-stranger-holds-validators-at-voting.md).

@@ -10,7 +10,7 @@ use hyper::{Method, Request};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorHeadersReply, AnchorReply, AnchorStatus, BINARY, CROWD_HEADER,
     Deposit, KEEP_FIRST_HEADER, NumbersReply, NumbersRequest, Offer, PREFER_MINIMAL,
-    PREFER_SETTLED, PREFER_SIGNED_REFUSALS, Piece, RedeemReply, RedeemRequest, RollCallAnswer,
+    PREFER_SETTLED, PREFER_SIGNED_REFUSALS, RedeemReply, RedeemRequest, RollCallAnswer,
     StatementRequest, Status, WAIT_HEADER, Wanted,
 };
 use tidemark_types::attestation::SignaturePart;
@@ -156,18 +156,6 @@ impl Server {
         let (from, count) = (epochs.start, epochs.count());
         let route = format!("signature-parts?from={from}&count={count}");
         self.get_within(&route, (count + 1) * MAX_PART_BYTES).await
-    }
-
-    /// Offers a validator consecutive batches that it wants, in their compact form.
-    pub async fn offer_wanted(&self, batches: &[Vec<u8>]) -> Result<(), Error> {
-        let request = self.post_request("wanted", encode(&batches))?;
-        self.fetch(request, MAX_HEADERS_BYTES).await.map(drop)
-    }
-
-    /// Offers a validator the next piece of a large batch that it wants.
-    pub async fn offer_piece(&self, piece: &Piece) -> Result<(), Error> {
-        let request = self.post_request("wanted/pieces", encode(piece))?;
-        self.fetch(request, MAX_HEADERS_BYTES).await.map(drop)
     }
 
     /// Gives the anchor log the start of a lane, or the parcels after some that it has, to keep for a rescue.

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::BoxFuture;
 use tidemark_api::{Backend, Deposit, Intake};
@@ -97,10 +96,6 @@ impl Backend for Handle {
         Box::pin(self.evidence())
     }
 
-    fn is_awake(&self) -> bool {
-        self.report.is_awake()
-    }
-
     fn tell(&self, news: ShellInput) {
         self.inbox.news(news);
     }
@@ -115,9 +110,5 @@ impl Backend for Handle {
 
     fn missing(&self) -> Vec<Range<Epoch>> {
         self.report.wanted.lock().clone()
-    }
-
-    fn offers_done(&self) -> u64 {
-        self.report.offers_done.load(SeqCst)
     }
 }

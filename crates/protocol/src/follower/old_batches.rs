@@ -1,5 +1,5 @@
-//! Passes old batches to the archive, whether the backfill asked for them, a seat needs them, or a
-//! stranger has offered them.
+//! Passes old batches to the archive, whether the backfill asked for them, a seat needs them, or the
+//! shell has salvaged them.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use super::exchange::Seating;
 use super::sources::Search;
 use crate::job::{Job, Work};
 use crate::query::Source;
-use crate::{Mark, Now, OldBatch, Serve};
+use crate::{Mark, OldBatch, Serve};
 
 impl Follower {
     /// Hands the shell as much of a verified answer as belongs in a hole of the archive.
@@ -79,9 +79,8 @@ impl Follower {
         self.backfill.wanted()
     }
 
-    /// Takes in a stranger's copies of [wanted](Self::wanted) batches. One offer is checked at a time.
+    /// Takes in unverified copies of [wanted](Self::wanted) batches. One offer is checked at a time.
     pub fn on_offer(&mut self, run: Vec<Vec<u8>>) {
-        self.offers += 1;
         let first = run.first().and_then(|it| FinalBatch::epoch_of(it));
         if let Some(first) = first.filter(|it| self.backfill.wants(*it) && Serve::fits(&run))
             && !std::mem::replace(&mut self.is_checking_offer, true)
@@ -89,21 +88,5 @@ impl Follower {
             let work = Work::CheckOldBatches(Source::STRANGER, first, run);
             self.out.jobs.push(Job::new(self.genesis.clone(), work));
         }
-    }
-
-    /// How many offers have been checked or dropped.
-    pub fn offers_done(&self) -> u64 {
-        self.offers - u64::from(self.is_checking_offer)
-    }
-
-    /// Notes that someone may have wanted batches, and needs more time to offer them.
-    pub fn on_offer_under_way(&mut self, now: Now) {
-        self.backfill.offered_at = Some(now.steady_ms);
-    }
-
-    /// Notes that an offer was crowded out. Its sender has had no chance, so the wait begins again.
-    pub fn on_offer_turned_away(&mut self, now: Now) {
-        self.on_offer_under_way(now);
-        self.backfill.quiet_since = None;
     }
 }

@@ -34,13 +34,9 @@ pub enum ShellInput {
     Batches(Server, Epoch, Vec<Vec<u8>>),
     /// A server lacks the first of these epochs, and says that the second is the next that it has.
     NoBatches(Server, Epoch, Epoch),
-    /// Consecutive compact batches that anyone has offered, because they are
+    /// Consecutive compact batches that the shell has salvaged, because they are
     /// [wanted](crate::ProcessStatus::wanted).
     Offer(Vec<Vec<u8>>),
-    /// Someone is sending such batches, or says so.
-    OfferUnderWay,
-    /// An offer of such batches found no turn or no room, and nobody knows whether it was real.
-    OfferTurnedAway,
     /// A server's answer to [`Query::Amendments`](crate::Query::Amendments).
     Amendments(Vec<Arc<SignedAmendment>>),
     /// Who is ready for the change of committee with this hash.
@@ -177,8 +173,6 @@ impl<M: Machine> Seats<M> {
                     .on_refusal(Source::Server(from), epoch, Some(next))
             }
             ShellInput::Offer(run) => self.follower.on_offer(run),
-            ShellInput::OfferUnderWay => self.follower.on_offer_under_way(now),
-            ShellInput::OfferTurnedAway => self.follower.on_offer_turned_away(now),
             ShellInput::Amendments(answer) => self.on_amendments(now, answer),
             ShellInput::Survey(hash, survey) => {
                 self.give_all(now, || Input::Survey(hash, survey.clone()))

@@ -37,8 +37,6 @@ pub struct ProcessStatus {
     pub is_refilling: bool,
     /// Some of the holes in the archive that no source has been able to fill.
     pub wanted: Vec<Range<Epoch>>,
-    /// How many [offers](crate::ShellInput::Offer) have been checked or dropped.
-    pub offers_done: u64,
     /// A seat that it cannot take, and why.
     pub obstacle: Option<(u64, SeatObstacle)>,
     /// The archive may delete the batches before this epoch, and no others.
@@ -113,7 +111,6 @@ impl<M: Machine> Seats<M> {
             plentiful_from: (has_sat_out || is_rescued).then(|| self.follower.plentiful_from()),
             is_refilling: self.follower.is_refilling,
             wanted: self.follower.wanted(),
-            offers_done: self.follower.offers_done(),
             obstacle: self.obstacle.or(no_room),
             keep_from: self.follower.keep_from(),
             kept_from: self.follower.kept_from(),

@@ -98,7 +98,7 @@ async fn a_signer_leaves_two_million_entries_with_the_log_which_takes_no_false_p
     assert!(left.as_ref() == Some(&batch.entries), "the log lacks them");
 }
 
-/// No validator knows the observer's URL, and each is ready to do without the entries.
+/// Each validator is ready to do without the entries.
 #[tokio::test]
 async fn a_batch_of_several_mib_that_only_an_observer_has_comes_back_after_every_disk_is_lost() {
     let rig = Rig::start().await;
@@ -108,6 +108,7 @@ async fn a_batch_of_several_mib_that_only_an_observer_has_comes_back_after_every
     let copy = async || observer.server.batch_bytes(Epoch(0)).await.ok();
     until("the observer's copy", copy).await;
     rig.save().await;
+    observer.list(&rig);
     rig.wipe(&VALIDATORS);
     rig.rescue(&VALIDATORS);
     rig.launch_without_entries(&VALIDATORS);

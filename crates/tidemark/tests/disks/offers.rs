@@ -8,7 +8,6 @@ use tidemark_types::api::State;
 use crate::observer::Observer;
 use crate::rig::{PROGRAM, Rig, VALIDATORS, until};
 
-/// No validator knows the observer's URL.
 #[tokio::test]
 async fn entries_that_only_an_observer_has_come_back_after_every_disk_is_lost() {
     let rig = Rig::start().await;
@@ -16,6 +15,7 @@ async fn entries_that_only_an_observer_has_come_back_after_every_disk_is_lost() 
     let observer = Observer::start(&rig, "observer", &[]).await;
     let copy = async || observer.server.batch_bytes(listed).await.ok();
     until("the observer's copy", copy).await;
+    observer.list(&rig);
     rig.wipe(&VALIDATORS);
     rig.rescue(&VALIDATORS);
     rig.launch(&VALIDATORS);

@@ -31,8 +31,8 @@ pub use outcomes::{
 pub use problem::{Code, Problem, RequestCode};
 pub use projects::{ListedProject, ProjectsReply};
 pub use read::{
-    AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, Piece, ResultReply,
-    Rival, Wanted,
+    AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
+    Wanted,
 };
 pub use redeem::{RedeemReply, RedeemRequest};
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};

@@ -152,16 +152,3 @@ fn a_batch_that_is_stored_whole_after_all_is_not_wanted() {
     shelf.open(None).restore(&shelf.copies(0..10)).unwrap();
     assert_eq!(given_up(&shelf.open(None)), []);
 }
-
-/// The validators go on wanting them, so they would be sent for ever.
-#[test]
-fn hollow_batches_are_not_offered() {
-    let shelf = rescued(1);
-    let history = shelf.give_up();
-    let offer = |from| {
-        let (from, to) = (Epoch(from), Epoch(20));
-        first_run(&history, api::Wanted { from, to }, 1000 << 10)
-    };
-    assert_eq!(offer(0), (shelf.whole(0..2), Epoch(2)));
-    assert_eq!(offer(2), (Vec::new(), Epoch(10)));
-}

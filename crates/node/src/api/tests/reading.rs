@@ -260,24 +260,6 @@ async fn a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_rou
     assert!(api.request("/readyz").await.status().is_success());
 }
 
-#[tokio::test]
-async fn a_batch_of_any_size_is_offered_to_a_validator_that_wants_it() {
-    let api = Fixture::start();
-    let entry = |number: u32| {
-        let mut claim = claim(0, 0, 0);
-        claim.hash.0[..4].copy_from_slice(&number.to_be_bytes());
-        (claim, Listing::Conflict)
-    };
-    api.archive(api.batch(&Vec::from_iter((0..40_000).map(entry)), &[]));
-    let wanted = tidemark_types::api::Wanted {
-        from: Epoch(0),
-        to: Epoch(0),
-    };
-    let (run, _) =
-        tidemark_history::first_run(&api.handle.history, wanted, crate::offering::MOST_BYTES);
-    assert!(!run.is_empty(), "a large batch is never offered");
-}
-
 /// Has 150 readers ask for the stream, each on a connection that it keeps, and then makes two large
 /// batches. Returns how many were admitted, all of which must get both.
 async fn streams_admitted(client: fn(reqwest::ClientBuilder) -> reqwest::ClientBuilder) -> usize {
