@@ -40,3 +40,67 @@ it said. Two things came out simpler than planned:
   would wait for it, and none would vote. Only the batch before it is sure to be had.
 - *Damage in the archive is a kind of forgetting.* Rot gathers unseen, so one reader of old history could make more
   than f validators forget at once. See [early.md](bugs/early.md).
+
+## Slow agreements: a schedule that widens
+
+With three open epochs, agreements of over two epochs [cost most votes](bugs/stalls/slow-agreements-starve-epochs.md). The agreements already ran side by side. What was short was the list of open epochs.
+
+| option | verdict |
+|---|---|
+| Skip ahead to an epoch that will begin after the agreement | It was the rule until now. It gave two fifths of the epochs, and its gaps [outlasted the spell](bugs/stalls/gaps-outlast-a-slow-spell.md). It remains for what 32 epochs cannot cover. |
+| A larger `window` for good | A running network cannot change it. Every amendment, new disk and rescue would wait for it too. Not built. |
+| Keep a vote at the desk until its epoch opens | [Tried before](bugs/load/epoch-opens-too-late.md). It gives no receipt meanwhile, and the lanes close so late that the epoch is stopped. |
+| Open epochs by the clock, before any header lists them | Designed and not built: see below. |
+| One agreement for several epochs | It helps only if signing a batch takes longer than an epoch. Each batch would still need its own signatures, in order. Not built. |
+| **Each batch lists as many epochs as its digests ask for** | Chosen. Terms, gaps, handovers and rescues are all read from the header as before, by released readers too. |
+
+**Why not by the clock.** It alone would save the first epochs of a spell. A quorum could promise not to skip or amend an epoch, and an honest digest could wait for the opposite promise before it asks for either.
+That keeps one batch for each epoch, with no change to how batches are made. But one digest's evidence can bar a lane from the epoch that opens next, and nobody can promise against that.
+And a rescue reopens only what the last header lists, as every released reader knows. So it would lose the receipts of an epoch that no header had listed, and call them absent.
+
+### Why it is safe
+
+- **One batch.** The new schedule is a function of the agreed digests and the last header. The width is the (f + 1)-th highest, so it is between two honest ones.
+- **One batch in an upgrade.** A width takes a flag that `428e5a6f` cannot decode, [as a cause does](troubled-epochs.md#the-switch), and a validator that can go back ignores such a digest.
+  A digest without one asks for as many epochs as were open. So a set that both releases can read opens exactly one, in both, even from a wide header.
+- **Receipts.** Nobody acts in an epoch that no final header lists, and a listed epoch is never a gap.
+- **Handovers.** Only the last epoch that a batch opens has its amendment, so the new era still begins after the second-last.
+- **Lost disks.** This needed care. Peers are sure to hold only the batch *before* our last, which does not show how wide the last was. Sitting out 33 agreements would always be safe, and six times too long.
+  So a validator acts beyond the window only in an epoch within a quorum's *reach*. Each peer can work out its reach from its disk, and one honest member of that quorum answers at the next start.
+  A reach is at most `window` past the peer's last closed lane, so the sit-out hardly grows. A liar can stretch it to the end of a signed header's list, and no further.
+  No such epoch is opened before the last era is over, since its committee knows nothing of the next one's reach.
+- **Memory.** A further epoch opens only while those that are held have fewer submissions than `window` − 1 full ones, and at most `window` ahead of the closed lanes. So the worst case is about twice what it was.
+  A mesh that is slow because liars fill their lanes does not go on widening.
+
+`tidemark-sim --slow` plays each seed's liars and faults on links that take a third to three quarters of an epoch. Of the first 200 seeds, 197 acted beyond the window, 69 handovers and 25 rescues took place, and no rule of safety broke.
+Two runs passed an outage of 3 to 6 s for calm. On such links a silence takes two round trips to notice, as it did before, so the test overlooks that one rule.
+
+### What it gains
+
+These are scripted runs, with one vote in the middle of each epoch. The figures are the epochs in which it counted.
+
+| | before | after |
+|---|---|---|
+| every agreement ends 45 s after its cutoff | 14 of 30 | 30 of 30 |
+| the 22 epochs from two after such a spell | 15 | 22 |
+| epochs of 200 ms, 2 of 7 validators down, links of 100 ms | 90 of 200 | 200 of 200 |
+| every message takes three quarters of an epoch | | 56 of 56 |
+| every agreement takes 20 epochs | | 60 of 60 |
+| every agreement takes 50 epochs | | 97 of 200 |
+| each batch takes 1.2 epochs to sign, so that 83% is the most possible | | 379 of 590 |
+| one agreement stalls for a minute | 12 of 15 | 12 of 15 |
+
+On four real validators with epochs of 2 s and links of 1.5 s, 49 of 50 epochs counted votes.
+
+### What it costs
+
+- The epochs that pass before the first wide batch are still lost: about twice the lag, and three times if that is over four epochs.
+- An amendment or a handover takes effect after the epochs that are open. So does the first receipt after a rescue. That is up to 32 epochs in a slow spell, and up to 7 after a single stall.
+- A handover in a slow spell loses about as many epochs as the lag.
+- A header grows by 104 bytes for each further epoch, and a heartbeat by 8 bytes and what it says of the further epochs.
+
+### Wrong guesses
+
+- *An agreement that has outlasted the last is half done.* With uneven lags that asked for 17 epochs where 7 were enough. Only the excess is now doubled.
+- *A lag is a lag.* One stall of five epochs opened 16, and the next two handovers waited for them, in one of 900 chosen seeds. More than 7 now take two slow rounds.
+- *One figure can serve both the width and the gaps.* The width wants a maximum that fades slowly. Gaps that were chosen by it lay far in the future after a single long stall.

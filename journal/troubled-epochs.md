@@ -83,6 +83,15 @@ It does not catch liars that close one lane in time and delay their digests, whi
 
 None of those was built. The bytes of an honest late lane and of a backdated one are the same, so only a second round of acks can tell them apart, and that would double each receipt's time.
 
+A second look gave two more designs, which were not built either.
+
+- *Mark a pick that was made late, and have a validator whose own pick was late echo no unmarked one.* The agreement stays live, and delayed digests then stop their epoch. But liars can send digests in time, hold back their echoes instead, and bring the late votes in a pick of their own.
+- *Run one more binary agreement, on whether the chosen parcels were known in time.* Its first vote could go with the echo, and its second with the signature, so a healthy epoch would lose no time. We see no way round it.
+  It changes the common subset, its proof and its records, and needs [the switch](#the-switch) too.
+
+Neither closes the first 3.6 s, and nothing can. Clocks may be 2 s apart and a message may take 1.5 s, so an honest lane can close that late in an epoch that must keep its results.
+Liars have seen every honest vote well within that time. So the second design would bound how late their votes can be, and would leave them their power over a close result.
+
 ## What it costs
 
 - 18 bytes in each heartbeat for each open epoch, of which few change, and one more heartbeat in each epoch. Two records of the write-ahead log for each epoch are gone.

@@ -1,6 +1,6 @@
 # Overdue votes and void epochs
 
-[Troubled epochs](troubled-epochs.md) have since replaced attendance, void epochs and their switch. The rules for overdue votes and for looking ahead stand.
+[Troubled epochs](troubled-epochs.md) have since replaced attendance, void epochs and their switch. The rule for overdue votes stands. [A wider schedule](open-epochs.md#slow-agreements-a-schedule-that-widens) has replaced most of the looking ahead.
 
 ## The problem
 

@@ -25,6 +25,9 @@ All those copies are then packed at once, and use up leads that the epoch's late
 | 2 s | 99.99% | 86.1% |
 | 1 s | 75.1% | 89.1% |
 
+[A wider schedule](../../open-epochs.md#slow-agreements-a-schedule-that-widens) does not help here, since this epoch opens with the first batch after the outage. The same holds for the first epochs of any slow spell, and for a single long stall.
+That page says why we open no epoch by the clock. The test now counts 91.5% of the votes.
+
 A network that expects such links can raise `window` in its genesis.
 
 **Test.** `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted`, in `crates/sim/tests/sim/slow_links.rs`, is an expected failure.

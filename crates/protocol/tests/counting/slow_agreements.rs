@@ -165,3 +165,13 @@ fn no_more_epochs_are_opened_while_the_mesh_can_go_back_to_the_last_release() {
     mesh.complete_upgrade(0..3);
     assert_eq!(vote_in(&mut mesh, 90..110), Vec::from_iter(90..110));
 }
+
+// Open bug: journal/bugs/load/epoch-opens-too-late.md
+#[test]
+#[should_panic(expected = "the open epochs ran out")]
+fn every_timely_vote_counts_although_one_agreement_stalls_for_a_minute() {
+    let mut mesh = Mesh::new(4, 12_000);
+    hold_ballots(&mut mesh, |epoch| if epoch == 1 { 84_000 } else { 0 });
+    let counted = vote_in(&mut mesh, 1..9);
+    assert_eq!(counted, Vec::from_iter(1..9), "the open epochs ran out");
+}
