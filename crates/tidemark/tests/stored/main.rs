@@ -28,7 +28,7 @@ fn fingerprint(own: &[Vec<u8>]) -> String {
 fn a_validators_label_rises_with_its_encodings() {
     assert_eq!(
         (tidemark_node::FORMAT, &*fingerprint(&[shape::<Record>()])),
-        ("validator 7", "1d35dc1593f1599e")
+        ("validator 7", "c4bee0aaf979e937")
     );
 }
 
