@@ -108,6 +108,17 @@ impl BorshDeserialize for Digest {
     }
 }
 
+/// What our next digest should ask of the schedule that its batch will carry.
+#[derive(Clone, Copy)]
+pub(crate) struct Wishes {
+    /// See [`Digest::clock`].
+    pub clock: Epoch,
+    /// See [`Digest::width`].
+    pub width: Option<u8>,
+    /// Whether the peers can all read a width or a cause.
+    pub is_switched: bool,
+}
+
 /// The last parcel of a chain of parcels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Tip {

@@ -7,23 +7,13 @@
 //! If not even [the most](Schedule::MOST_OPEN) are enough, every epoch would open after its end. Only then do
 //! we ask for gaps, up to an epoch that will begin after the agreement. See journal/open-epochs.md.
 
-use tidemark_types::{Epoch, Schedule};
+use tidemark_types::Schedule;
 
 use crate::context::Context;
+use crate::digest::Wishes;
 
 /// How many signatures on gaps a validator checks and stores in a millisecond. Busy machines managed 40.
 const GAP_SIGNATURES_PER_MS: u64 = 25;
-
-/// What a digest asks of the schedule that its batch will carry.
-#[derive(Clone, Copy)]
-pub(crate) struct Wishes {
-    /// See [`Digest::clock`](crate::Digest::clock).
-    pub clock: Epoch,
-    /// See [`Digest::width`](crate::Digest::width).
-    pub width: Option<u8>,
-    /// Whether the [switch](super::switch) is made, so that the peers can all read a width or a cause.
-    pub is_switched: bool,
-}
 
 /// An agreement's *lag* is the time from closing our lane to holding the final batch.
 #[derive(Default)]

@@ -54,14 +54,14 @@ fn a_new_disk_sits_out_every_epoch_in_which_the_old_one_acted_and_hardly_more() 
     let mut world = slow_world();
     receipt_beyond_the_window(&mut world);
     let acted = world.hosts[0].data.wal.iter().filter_map(|it| it.epoch());
-    let (acted, lost_in) = (acted.max().unwrap(), world.epoch());
+    let acted = acted.max().unwrap();
     world.wipe(&[0]);
     world.start(&[0]);
-    world.run_for(1);
-    quicken(&mut world);
-    world.run_until(|it| it.phase(0) == Some(Phase::Serving));
+    while world.phase(0) != Some(Phase::Serving) {
+        assert!(world.log.next() <= acted.plus(4));
+        run_slowly(&mut world, 1);
+    }
     assert!(world.hosts[0].data.next() > acted);
-    assert!(world.epoch() <= lost_in.plus(5));
 }
 
 #[test]
