@@ -44,7 +44,7 @@ impl Validator {
                 // must be written first.
                 self.witness.write_moved(cx);
                 // Until our lanes are restored, we cannot tell which we have closed.
-                let reach = match self.opening.unrestored.is_empty() {
+                let reach = match self.unrestored.is_empty() {
                     true => self.reach(),
                     false => self.ledger.schedule().opened(),
                 };
@@ -116,7 +116,7 @@ impl Validator {
         if self.shared.peers.on_heartbeat(&self.cx, from, &heartbeat) {
             self.repeat_to(from);
         }
-        self.opening.reaches.insert(from, heartbeat.reach);
+        self.reaches.insert(from, heartbeat.reach);
         let heard = self.shared.peers.heard(&self.cx);
         (self.switch).hear(&self.cx, from, heartbeat.is_on_trial, heard);
         for attended in heartbeat.attendance {

@@ -10,56 +10,44 @@
 //!   closed, if that is less. Its disk shows that, so its reach never falls. Should we lose our disk, one of the
 //!   quorum that then [answers us](crate::recovery) tells us a reach that covers every epoch in which we acted.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use tidemark_types::{Epoch, Registry, Terms, ValidatorId};
+use tidemark_types::{Epoch, Terms};
 
 use super::Validator;
+use crate::Mark;
 use crate::epoch::OpenEpoch;
-use crate::{Mark, Record};
-
-#[derive(Default)]
-pub(super) struct Opening {
-    /// The write-ahead log's records of epochs that cannot be opened until their registry is known.
-    pub unrestored: Vec<Record>,
-    /// The registries of the listed epochs in which we take no part yet.
-    pub waiting: BTreeMap<Epoch, Arc<Registry>>,
-    /// The reach that each peer has last reported.
-    pub reaches: BTreeMap<ValidatorId, u64>,
-}
 
 impl Validator {
     /// Opens the listed epochs that are due, in order. It stops at the first whose registry is not known yet.
     pub(super) fn open_epochs(&mut self) {
         let next = self.ledger.next_epoch();
-        (self.opening.unrestored).retain(|record| record.epoch() >= Some(next));
-        self.opening.waiting.retain(|epoch, _| *epoch >= next);
+        self.unrestored
+            .retain(|record| record.epoch() >= Some(next));
+        self.undue.retain(|epoch, _| *epoch >= next);
         for place in 0..self.ledger.schedule().open.len() {
             let terms = self.ledger.schedule().open[place];
             if terms.era() != self.cx.era() || self.epochs.contains_key(&terms.epoch) {
                 continue;
             }
             // Registries are found in order, so each is kept until its epoch is due.
-            let Some(registry) = (self.opening.waiting.remove(&terms.epoch))
+            let Some(registry) = (self.undue.remove(&terms.epoch))
                 .or_else(|| self.shared.amendments.registry_for(&mut self.cx, &terms))
             else {
                 return;
             };
             if !self.is_due(place, terms.epoch) {
-                self.opening.waiting.insert(terms.epoch, registry);
+                self.undue.insert(terms.epoch, registry);
                 continue;
             }
             if place >= self.cx.limits().window as usize {
                 self.cx.mark(Mark::Widened);
             }
             let mut open = OpenEpoch::new(&self.cx, terms, registry, self.coin.clone());
-            let records = &mut self.opening.unrestored;
+            let records = &mut self.unrestored;
             let records = records.extract_if(.., |it| it.epoch() == Some(terms.epoch));
             records.for_each(|record| open.restore(&self.cx, record));
             self.epochs.insert(terms.epoch, open);
         }
-        self.opening.unrestored.clear();
+        self.unrestored.clear();
     }
 
     /// Whether we may take part in the epoch that has this place in the schedule. We may if we already have.
@@ -67,7 +55,7 @@ impl Validator {
         let (committee, limits) = (self.cx.committee(), self.cx.limits());
         let number = self.ledger.schedule().agreements + place as u64 + 1;
         let is_reached = || {
-            let peers = self.opening.reaches.values().filter(|it| **it >= number);
+            let peers = self.reaches.values().filter(|it| **it >= number);
             peers.count() + 1 >= committee.quorum() && self.reach() >= number
         };
         let has_room = || {
@@ -76,7 +64,7 @@ impl Validator {
             held < u64::from(limits.window - 1) * full
         };
         place < limits.window as usize
-            || (self.opening.unrestored.iter()).any(|it| it.epoch() >= Some(epoch))
+            || (self.unrestored.iter()).any(|it| it.epoch() >= Some(epoch))
             || self.ledger.schedule().open[0].era() == self.cx.era() && is_reached() && has_room()
     }
 
@@ -97,6 +85,6 @@ impl Validator {
         let newest = self.ledger.schedule().newest();
         newest.era() != self.cx.era()
             || self.epochs.contains_key(&newest.epoch)
-            || self.opening.waiting.contains_key(&newest.epoch)
+            || self.undue.contains_key(&newest.epoch)
     }
 }
