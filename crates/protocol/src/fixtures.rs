@@ -255,6 +255,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
                     holdup_ms: 0,
                     reach: 0,
                     is_on_trial: false,
+                    reaches_all: false,
                     sync_ms: 0,
                     attendance: Vec::new(),
                     holdings: Vec::new(),

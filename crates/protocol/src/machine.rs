@@ -497,6 +497,8 @@ pub struct MachineStatus {
     /// Whether it is [on trial](crate::Tuning::is_on_trial), although more than f peers say that they
     /// are not. It should then complete its upgrade, since no quorum could go back.
     pub is_left_on_trial: bool,
+    /// Whether each peer last said that it is in contact with every member.
+    pub peers_reach_all: bool,
     /// Whether its lane is closed in every open epoch, so that it must refuse new submissions.
     pub is_shut: bool,
     /// The first epoch that is not final here.

@@ -34,6 +34,8 @@ pub struct Contact {
     pub is_copy: bool,
     /// Whether more than f peers have said that they can no longer go back.
     pub is_left_on_trial: bool,
+    /// Whether each peer says that it, too, is linked with every member.
+    pub peers_reach_all: bool,
     began_ms: u64,
     /// The time of the first look. Until then, the process is starting.
     pub up_ms: Option<u64>,
@@ -48,6 +50,8 @@ pub struct Contact {
     pub last_growth: Option<Look>,
     /// Since when every member has been linked, with no break and no pause of our own.
     all_since: Option<Look>,
+    /// Since when, within that time, each has said that it sees the same.
+    shared_since: Option<Look>,
 }
 
 impl Contact {
@@ -78,6 +82,8 @@ impl Contact {
             self.last_growth = Some(look);
         }
         self.all_since = (reach == Reach::All).then(|| self.all_since.unwrap_or(look));
+        let is_shared = reach == Reach::All && self.peers_reach_all;
+        self.shared_since = is_shared.then(|| self.shared_since.unwrap_or(look));
     }
 
     /// For how long it has been able to tell who is linked, since its start or its last pause.
@@ -110,10 +116,10 @@ impl Contact {
         self.batches_since(self.all_since, first)
     }
 
-    /// Whether every member has certainly spoken this run's format during it.
-    pub fn is_sure_of_all(&self) -> bool {
-        let looks = self.all_since.zip(self.last);
-        looks.is_some_and(|(since, last)| last.ms >= since.ms + SURE_MS)
+    /// The same, while every member was certainly linked with every other.
+    pub fn batches_seen_by_all(&self, first: Epoch) -> u64 {
+        let is_sure = |since: &Look| self.last.is_some_and(|it| it.ms >= since.ms + SURE_MS);
+        self.batches_since(self.shared_since.filter(is_sure), first)
     }
 
     fn batches_since(&self, since: Option<Look>, first: Epoch) -> u64 {

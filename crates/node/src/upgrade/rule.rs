@@ -7,6 +7,8 @@
 //! Only one step cannot be: to *settle* on a program, which ends the plan. That takes links with every
 //! member. Two honest validators cannot settle differently, since the later would need a link with
 //! the earlier. And if any has settled, all the honest can run that program, and meet it in its turn.
+//! Each member must say that it has those links too, so all the honest know to go on trying that program,
+//! even if liars give them a quorum in the other.
 //!
 //! But the next program keeps the current one's rules of counting until it settles, and a liar need only stay
 //! away. So it also settles once it has worked for [long](LONGEST_TRIAL), or more than f peers have. Nobody can
@@ -105,7 +107,7 @@ impl Trial<'_> {
         if !self.programs.are_alike() {
             let has_waited = contact.batches_with_quorum(plan.epoch) >= LONGEST_TRIAL;
             return self.side == Side::Next && (has_waited || contact.is_left_on_trial)
-                || contact.batches_with_all(plan.epoch) >= SETTLING && contact.is_sure_of_all();
+                || contact.batches_seen_by_all(plan.epoch) >= SETTLING;
         }
         // Programs that can talk to each other cannot split the mesh. But then a batch does not show what
         // the others run, and a crash may have spoilt the first try, so the next program gets another.

@@ -148,7 +148,8 @@ impl Upgrader {
             } else {
                 Reach::Few
             };
-            contact.is_left_on_trial |= report.is_left_on_trial();
+            contact.is_left_on_trial |= report.of_seat(|it| it.is_left_on_trial);
+            contact.peers_reach_all = report.of_seat(|it| it.peers_reach_all);
             contact.note(Look {
                 ms: unix_ms(),
                 reach,

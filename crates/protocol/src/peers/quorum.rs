@@ -157,6 +157,7 @@ mod tests {
             holdup_ms: 0,
             reach: 0,
             is_on_trial: false,
+            reaches_all: false,
             sync_ms,
             attendance: Vec::new(),
             holdings: Vec::new(),

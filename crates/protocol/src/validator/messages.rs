@@ -118,7 +118,7 @@ impl Validator {
         }
         self.reaches.insert(from, heartbeat.reach);
         let heard = self.shared.peers.heard(&self.cx);
-        (self.switch).hear(&self.cx, from, heartbeat.is_on_trial, heard);
+        (self.switch).hear(&self.cx, from, &heartbeat, heard);
         for attended in heartbeat.attendance {
             if let Some(open) = self.epochs.get_mut(&attended.epoch) {
                 open.on_attended(from, attended);

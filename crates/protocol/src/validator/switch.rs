@@ -12,10 +12,13 @@
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use crate::context::Context;
+use crate::message::Heartbeat;
 
 #[derive(Default)]
 pub(super) struct Switch {
     on_trial: ValidatorSet,
+    /// The peers that last said that they reach every member.
+    pub reaching_all: ValidatorSet,
     /// Whether more than f peers were on trial when we last heard a quorum.
     is_held_back: bool,
 }
@@ -26,12 +29,17 @@ impl Switch {
         &mut self,
         cx: &Context,
         from: ValidatorId,
-        is_on_trial: bool,
+        heartbeat: &Heartbeat,
         heard: ValidatorSet,
     ) {
-        self.on_trial.remove(from);
-        if is_on_trial {
-            self.on_trial.insert(from);
+        for (set, is_in) in [
+            (&mut self.on_trial, heartbeat.is_on_trial),
+            (&mut self.reaching_all, heartbeat.reaches_all),
+        ] {
+            set.remove(from);
+            if is_in {
+                set.insert(from);
+            }
         }
         if heard.len() + 1 >= cx.committee().quorum() {
             self.is_held_back = (self.on_trial & heard).len() > cx.committee().faults();

@@ -170,3 +170,17 @@ fn a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore() {
         "the mesh has halted"
     );
 }
+
+/// Validator 3 links with validator 0 alone, as a liar could.
+#[test]
+fn a_validator_that_reaches_everyone_knows_whether_its_peers_do() {
+    for lies in [false, true] {
+        let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+        mesh.network =
+            Box::new(move |now, (from, to), _| (!lies || from != 3 || to == 0).then_some(now));
+        mesh.run_to(1, 0);
+        let status = mesh.status(0);
+        assert!(status.peers.iter().all(|it| it.reachable));
+        assert_eq!(status.peers_reach_all, !lies);
+    }
+}

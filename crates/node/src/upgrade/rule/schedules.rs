@@ -145,6 +145,7 @@ impl Mesh {
             }
         }
         let members = self.honest.len() + self.liars;
+        let are_all_courted = self.liars == 0 || self.honest.iter().all(|it| it.is_courted);
         for it in self.honest.iter_mut().filter(|it| it.is_awake(now)) {
             let alike = awake[usize::from(it.island)][usize::from(it.is_new)];
             let can_vote = alike + self.liars * usize::from(self.liars_vote) >= self.quorum;
@@ -158,6 +159,7 @@ impl Mesh {
                 linked if linked >= self.quorum => Reach::Quorum,
                 _ => Reach::Few,
             };
+            it.contact.peers_reach_all = reach == Reach::All && are_all_courted;
             it.act(Look {
                 ms: now,
                 reach,
@@ -303,10 +305,23 @@ fn with_no_fault_all_adopt_the_next_program() {
     }
 }
 
-/// The liars have linked with one validator alone, which has adopted. After a power cut, they vote with
-/// the others in the old format.
+/// Whoever has adopted is not left out, although the liars would give the rest a quorum in the old format.
 #[test]
-#[should_panic(expected = "it waits in the new format")]
+fn the_honest_join_one_that_has_adopted_although_the_liars_vote_on() {
+    for seed in 0..SEEDS {
+        let mut mesh = Mesh::new(seed, true, true);
+        mesh.suffer();
+        if mesh.honest.iter().any(Validator::has_adopted) {
+            mesh.liars_vote = true;
+            (0..200 * EPOCH / TICK).for_each(|_| mesh.tick());
+            assert!(mesh.honest.iter().all(|it| it.is_new), "seed {seed}");
+        }
+    }
+}
+
+/// The liars have linked with one validator alone. After a power cut, they vote with the others in the
+/// old format.
+#[test]
 fn one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back() {
     let mut mesh = Mesh::new(0, true, true);
     let victim = &mut mesh.honest[0];

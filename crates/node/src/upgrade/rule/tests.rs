@@ -76,6 +76,7 @@ fn run(
     sees: impl Fn(u64) -> Option<(Reach, u64)>,
 ) -> Option<(u64, Step)> {
     let mut contact = Contact::new(false, from_ms);
+    contact.peers_reach_all = true;
     (from_ms..from_ms + 100 * EPOCH)
         .step_by(500)
         .find_map(|ms| {
@@ -331,6 +332,7 @@ fn the_next_program_settles_at_once_if_more_than_f_peers_have() {
 #[test]
 fn a_clock_that_is_ahead_does_not_call_the_upgrade_off() {
     let mut contact = Contact::new(false, SWITCH + EPOCH);
+    contact.peers_reach_all = true;
     for ms in (SWITCH + EPOCH..SWITCH + 4 * EPOCH).step_by(500) {
         let epoch = Epoch(ms / EPOCH - 6);
         contact.note(Look {
@@ -377,6 +379,7 @@ fn a_trial_whose_plan_is_no_longer_ready_goes_back_whatever_it_has_seen() {
                 },
                 Contact::new(is_copy, 0),
             );
+            contact.peers_reach_all = true;
             for now_ms in (SWITCH - EPOCH..SWITCH + 8 * EPOCH).step_by(500) {
                 contact.note(look(
                     now_ms,
