@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Once, mpsc};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -30,14 +30,17 @@ use crate::signals::holding_hangups;
 use crate::timers::{FILE_POLL, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::{Config, Handle};
 
+/// For how many epochs a check at a switch counts.
+const PASS_EPOCHS: u32 = 12;
+
 /// Carries out the plan in one run of a validator.
 pub struct Upgrader {
     shelf: Shelf,
     keeps_program: bool,
     /// What the run had seen when it began.
     unlinked: Contact,
-    /// When the next program last failed its check at a switch.
-    failed_check: Mutex<Option<Instant>>,
+    /// When the next program was last checked at a switch, and whether it passed.
+    last_check: Mutex<Option<(Instant, bool)>>,
     /// Whether the operator has been told that there is no copy to go back to.
     warned: Once,
 }
@@ -51,7 +54,7 @@ impl Upgrader {
             unlinked: Contact::new(shelf.runs_copy(), began_ms),
             shelf,
             keeps_program: config.keep_program,
-            failed_check: Mutex::default(),
+            last_check: Mutex::default(),
             warned: Once::new(),
         };
         let (shelf, me) = (&this.shelf, this_release());
@@ -173,10 +176,7 @@ impl Upgrader {
                         handle.inbox.news(ShellInput::UpgradeComplete);
                     }
                     let mut shown = programs.status(&me);
-                    if let Some(shown) = shown
-                        .as_mut()
-                        .filter(|_| this.failed_check.lock().is_some())
-                    {
+                    if let (Some(shown), Some((_, false))) = (&mut shown, *this.last_check.lock()) {
                         shown.stage = UpgradeStage::WentBack;
                     }
                     report.upgrading(shown);
@@ -226,10 +226,10 @@ impl Upgrader {
             self.renew_next(&programs)?;
         }
         if !programs.is_due_at(unix_ms()) {
-            *self.failed_check.lock() = None;
+            *self.last_check.lock() = None;
         }
         match due(&programs) {
-            Step::Run(next) if programs.is_current(&me) && !self.passes_check(&next) => {
+            Step::Run(next) if programs.is_current(&me) && !self.has_passed(&next, &programs) => {
                 return Ok(Some(programs));
             }
             Step::Run(current) if shelf.lacks_way_back(&current, &programs, &me) => {
@@ -257,17 +257,23 @@ impl Upgrader {
         })
     }
 
-    /// The first check may be months old, and the settings may have broken since. A failure may pass,
-    /// so it ends no plan.
-    fn passes_check(&self, next: &Program) -> bool {
-        let failed = *self.failed_check.lock();
-        if failed.is_some_and(|it| it.elapsed() < FILE_POLL) {
-            return false;
+    /// Whether the next program has lately passed a check. If not, this makes one, since the first may be
+    /// months old, and the settings may have broken since. A failure may pass, so it ends no plan.
+    ///
+    /// A check may be slow, so only a later decision acts on it. To the rule it may look like a pause,
+    /// so a pass must outlast the turns that the rule then waits.
+    fn has_passed(&self, next: &Program, programs: &Programs) -> bool {
+        let epoch_ms = programs.next.as_ref().map_or(0, |it| it.epoch_ms);
+        let lasts = LONGEST_UPGRADE_CHECK + PASS_EPOCHS * Duration::from_millis(epoch_ms.into());
+        let last = *self.last_check.lock();
+        match last {
+            Some((at, true)) if at.elapsed() < lasts => return true,
+            Some((at, false)) if at.elapsed() < FILE_POLL => return false,
+            _ => {}
         }
-        let Err(why) = self.shelf.copy_of(next).and_then(run_check) else {
-            return true;
-        };
-        if self.failed_check.lock().replace(Instant::now()).is_none() {
+        let outcome = self.shelf.copy_of(next).and_then(run_check);
+        *self.last_check.lock() = Some((Instant::now(), outcome.is_ok()));
+        if let (Err(why), None | Some((_, true))) = (outcome, last) {
             warn!(program = %next.release, "cannot switch to the next program: {why:#}");
         }
         false
@@ -377,9 +383,7 @@ mod tests {
         (upgrader, Program { release, hash })
     }
 
-    // Open bug: journal/bugs/operating/slow-check-leaves-a-working-program.md
     #[test]
-    #[should_panic(expected = "it left without deciding again")]
     fn it_decides_again_after_a_slow_check_and_does_not_repeat_that() {
         let folder = tempfile::tempdir().unwrap();
         let (upgrader, next) = with_script(folder.path(), "#!/bin/sh\nsleep 1.1; mkdir $0.once");
