@@ -60,7 +60,7 @@ A set of digests must never give one batch in this release and another in the la
 
 - **A digest with a cause has flag bits that the last release cannot decode.** A set with such a digest is counted by the new rule, and any other exactly as before. So safety needs no switch at all.
 - A validator that may yet go back ignores such digests, and says "missed" in the old way. So an epoch whose last call was not clear is void meanwhile, which is safe but calls timely votes late.
-- **The default is the new rule.** A validator keeps to the old one only while more than f of the peers that it hears are on trial. The earlier switch waited for a quorum to say that it was ready, which f liars and one absentee could prevent in a new network.
+- **The default is the new rule.** A validator keeps to the old one only while more than f peers last said that they are on trial. The earlier switch waited for a quorum to say that it was ready, which f liars and one absentee could prevent in a new network.
 - A trial used to end only when every member had run the new program, so one liar could have kept the old rule for ever. It now also ends after 50 epochs with a quorum, or once f + 1 peers have ended theirs.
 
 **That last step has a price.** A mesh of 17 honest validators with 8 liars absent looks the same as one of 9 honest and 8 liars, whose other 8 never installed the release.
@@ -69,7 +69,8 @@ If the liars then leave, the second halts until those 8 upgrade. We prefer that 
 One narrow halt is new, and open. A validator that cannot go back, such as one with a new disk, hears f liars say that they cannot either, and only f of the honest rest, who are on trial.
 In an outage it then names a cause, the rest ignore its digest, and the liars fall silent. That lasts until a liar takes part, or the rest complete their upgrades by hand.
 Ending a trial on any digest with a cause would cure it, but would let one liar take every validator's way back.
-`a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore` is expected to fail.
+A validator now also counts the word of peers that have since gone silent, as in an outage: see `a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore`.
+That leaves one that has not heard them since it started. To it the mesh looks like a new one with a liar and an absentee, which must use the new rule. `nor_if_the_new_disk_has_never_heard_one_of_them` is expected to fail.
 
 ### Votes that liars backdate
 

@@ -16,6 +16,7 @@ use crate::message::Heartbeat;
 
 #[derive(Default)]
 pub(super) struct Switch {
+    /// The peers that last said so, however long ago. One that has gone silent may come back on trial.
     on_trial: ValidatorSet,
     /// The peers that last said that they reach every member.
     pub reaching_all: ValidatorSet,
@@ -42,7 +43,7 @@ impl Switch {
             }
         }
         if heard.len() + 1 >= cx.committee().quorum() {
-            self.is_held_back = (self.on_trial & heard).len() > cx.committee().faults();
+            self.is_held_back = self.on_trial.len() > cx.committee().faults();
         }
     }
 

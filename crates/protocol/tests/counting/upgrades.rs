@@ -149,16 +149,36 @@ fn votes_that_were_taken_before_an_upgrade_was_complete_count_after_a_power_cut(
     assert_withheld(&mesh, vote);
 }
 
-/// Open bug: journal/troubled-epochs.md, "The switch". Validator 0 has a new disk, and so cannot go back.
+/// Validator 0 has a new disk, and so cannot go back.
 /// Validator 3 lies: it tells only that one that it cannot either, and then leaves.
 #[test]
-#[should_panic(expected = "the mesh has halted")]
 fn a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore() {
     let mut mesh = Mesh::on_trial(4, EPOCH_MS);
     mesh.network = Box::new(|now, (from, to), _| (from != 3 || to == 0).then_some(now));
     mesh.complete_upgrade([0, 3]);
     mesh.run_to(1, 0);
     mesh.stop([2]);
+    mesh.run_to(1, 30);
+    mesh.stop([3]);
+    mesh.run_to(3, 0);
+    mesh.start([2]);
+    mesh.run_to(6, 0);
+    let will_end = [1, 2].map(|it| mesh.status(it).is_left_on_trial) == [true; 2];
+    assert!(
+        will_end || mesh.has_results(3).is_some(),
+        "the mesh has halted"
+    );
+}
+
+/// Open bug: journal/troubled-epochs.md, "The switch".
+#[test]
+#[should_panic(expected = "the mesh has halted")]
+fn nor_if_the_new_disk_has_never_heard_one_of_them() {
+    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+    mesh.network = Box::new(|now, (from, to), _| (from != 3 || to == 0).then_some(now));
+    mesh.complete_upgrade([0, 3]);
+    mesh.stop([2]);
+    mesh.run_to(1, 0);
     mesh.run_to(1, 30);
     mesh.stop([3]);
     mesh.run_to(3, 0);
