@@ -313,7 +313,10 @@ fn the_honest_join_one_that_has_adopted_although_the_liars_vote_on() {
         mesh.suffer();
         if mesh.honest.iter().any(Validator::has_adopted) {
             mesh.liars_vote = true;
-            (0..200 * EPOCH / TICK).for_each(|_| mesh.tick());
+            for _ in 0..200 * EPOCH / TICK {
+                mesh.tick();
+                (mesh.honest.iter_mut()).for_each(|it| it.is_courted = !it.is_new);
+            }
             assert!(mesh.honest.iter().all(|it| it.is_new), "seed {seed}");
         }
     }
