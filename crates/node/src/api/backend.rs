@@ -21,7 +21,7 @@ impl Intake for Handle {
     }
 
     fn queues(&self) -> Queues {
-        *self.report.queues.lock()
+        self.report.of_seat(|it| it.queues)
     }
 
     fn submit(
@@ -44,7 +44,7 @@ impl Intake for Handle {
     }
 
     fn signed_refusals(&self) -> Vec<SignedRefusal> {
-        self.report.refusals.lock().clone()
+        self.report.of_seat(|it| it.refusals.clone())
     }
 
     fn count_refusal(&self, code: RefusalCode, submissions: usize) {

@@ -1,7 +1,6 @@
 //! Gives the API the batches, and says what it may claim about the latest.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -83,7 +82,7 @@ impl BatchSource for Handle {
             // One that is behind refuses at once. One that falls behind meanwhile has time to catch up.
             self.vouch_roughly()?;
             let tell = || self.inbox.news(ShellInput::ReadWaiting);
-            let round_trip = Duration::from_millis(self.report.patience_ms.load(SeqCst));
+            let round_trip = Duration::from_millis(self.report.of_seat(|it| it.patience_ms));
             let waited = timeout(
                 LONGEST_CONFIRMATION.max(2 * round_trip),
                 self.report.until_it_may_deny(tell),
