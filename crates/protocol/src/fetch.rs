@@ -7,7 +7,10 @@
 //!    as there is one.
 //! 2. If the holder does not deliver within its timeout, make it a suspect, and ask more holders.
 //!
-//! No peer can delay our asking another, and every answer that was asked for is read, however late
+//! Parcels can fill a link. So they are asked only of holders that are [free](Peers::free), and while
+//! answers are [queueing](Peers::queue_ms), of one at a time and with longer timeouts.
+//!
+//! No f peers can delay our asking another, and every answer that was asked for is read, however late
 //! it comes. The fetcher only chooses whom to ask. Its caller sends the requests, and drops a key
 //! once it has the thing.
 
@@ -37,6 +40,7 @@ pub(crate) struct Fetcher<K> {
     wants: BTreeMap<K, Want>,
     /// The peer that was last asked for anything.
     last_asked: Option<ValidatorId>,
+    is_for_parcels: bool,
 }
 
 #[derive(Default)]
@@ -58,11 +62,19 @@ impl<K> Default for Fetcher<K> {
         Self {
             wants: BTreeMap::new(),
             last_asked: None,
+            is_for_parcels: false,
         }
     }
 }
 
 impl<K: Ord> Fetcher<K> {
+    pub fn for_parcels() -> Self {
+        Self {
+            is_for_parcels: true,
+            ..Self::default()
+        }
+    }
+
     /// Notes that `key` is still wanted, and returns the holders that the caller should ask for it
     /// now.
     pub fn want(
@@ -74,12 +86,16 @@ impl<K: Ord> Fetcher<K> {
         urgency: Urgency,
     ) -> ValidatorSet {
         let holders = holders & peers.heard(cx);
+        let (free, queue_ms) = match self.is_for_parcels {
+            true => (peers.free(cx, holders), peers.queue_ms(cx)),
+            false => (holders, 0),
+        };
         let want = self.wants.entry(key).or_default();
-        if want.is_overdue(cx, peers, urgency) {
+        if want.is_overdue(cx, peers, urgency, queue_ms) {
             want.time_out(cx, peers, holders);
         }
 
-        let mut candidates = Vec::from(holders - want.wave - want.tried);
+        let mut candidates = Vec::from(free - want.wave - want.tried);
         let (suspects, turn) = (peers.suspects(), self.last_asked.unwrap_or(cx.me));
         candidates.sort_by_key(|&peer| {
             let distance = peers
@@ -92,7 +108,12 @@ impl<K: Ord> Fetcher<K> {
                 peer,
             )
         });
-        let mut more = want.width(cx, urgency).saturating_sub(want.wave.len());
+        let width = if queue_ms > 0 {
+            1
+        } else {
+            want.width(cx, urgency)
+        };
+        let mut more = width.saturating_sub(want.wave.len());
         if want.wave.is_subset(suspects)
             && candidates.first().is_some_and(|it| !suspects.contains(*it))
         {
@@ -104,7 +125,7 @@ impl<K: Ord> Fetcher<K> {
             && want.wave.is_subset(suspects)
         {
             want.pacer = Some((first, cx.now));
-            want.is_overdue(cx, peers, urgency);
+            want.is_overdue(cx, peers, urgency, queue_ms);
         }
         self.last_asked = candidates.last().copied().or(self.last_asked);
         let ask: ValidatorSet = candidates.into_iter().collect();
@@ -171,9 +192,9 @@ impl Want {
             .iter()
             .for_each(|peer| peers.suspect(cx, peer));
         self.timeouts = self.timeouts.saturating_add(1);
-        self.tried = self.tried | std::mem::take(&mut self.wave);
+        (self.tried, self.pacer) = (self.tried | std::mem::take(&mut self.wave), None);
         if holders.is_subset(self.tried) {
-            (self.tried, self.pacer) = (ValidatorSet::EMPTY, None);
+            self.tried = ValidatorSet::EMPTY;
         }
     }
 
@@ -189,13 +210,13 @@ impl Want {
     /// Whether the current wave has timed out. If not, this schedules a step for when it will. The
     /// timeout is computed afresh on each call, so that a long one from during an outage does not
     /// outlast the outage.
-    fn is_overdue(&self, cx: &mut Context, peers: &Peers, urgency: Urgency) -> bool {
+    fn is_overdue(&self, cx: &mut Context, peers: &Peers, urgency: Urgency, queue_ms: u64) -> bool {
         let doublings = match urgency {
             Urgency::Urgent => self.timeouts.min(MOST_DOUBLINGS),
             Urgency::Background => self.timeouts.saturating_add(1).min(MOST_DOUBLINGS),
         };
         self.pacer.is_some_and(|(peer, asked_at)| {
-            cx.due(asked_at + (peers.timeout_ms(cx, peer) << doublings))
+            cx.due(asked_at + (peers.timeout_ms(cx, peer) << doublings) + queue_ms)
         })
     }
 }

@@ -60,9 +60,6 @@ const USUAL: Tuning = Tuning {
     is_on_trial: false,
 };
 
-/// How long a full answer takes on a link of half the speed that operators are told to provide.
-pub(crate) const HAUL_ANSWER_MS: u64 = 100;
-
 /// The longest wait for a peer's pick. A longer one would help a distant honest favourite, but a
 /// lying one could stall that long too.
 pub(crate) const LONGEST_PICK_WAIT_MS: u64 = 1300;

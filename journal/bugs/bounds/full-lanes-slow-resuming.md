@@ -27,6 +27,6 @@ answer ended, took 62 s once work was charged for, and 175 s when liars answered
 Short lanes have no certificate, and were slow because each copy was checked, as was each answer that did not connect. Neither is now.
 
 **Cost.** A heartbeat grows by four bytes for each lane and open epoch, and there is one new message. The time still grows with
-`lane_submissions`, and on a slower link. The liars [can now fill only half as much](flooded-links-slow-resuming.md). A genesis with `lead_parcels` over 256 [gets no hauls](long-leads-get-no-hauls.md).
+`lane_submissions`, and on a slower link. The liars [can now fill only half as much](flooded-links-slow-resuming.md). A genesis with `lead_parcels` over 256 [got no hauls](long-leads-get-no-hauls.md).
 
 **Test.** Those in `crates/protocol/tests/stalls/full_lanes.rs`, `trickles.rs` and `hauls.rs`.

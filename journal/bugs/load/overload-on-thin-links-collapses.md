@@ -29,6 +29,6 @@ Slow disks do not need it, because heartbeats show their delay: with syncs of 10
 
 **Wrong guesses.** That votes were packed again without limit, or that the pulls were the cause. Both only follow once flights take seconds. And that one seed was enough: the square alone passed the test.
 
-**What remains.** A holder of parcels still assumes that its uplink carries 50 Mbit/s when it decides whether to answer a pull again. On links far thinner than that, anything that makes flights last many seconds could start the same storm.
+**Since then.** A holder still assumed 50 Mbit/s when it decided whether to answer a pull again, so anything that made flights last many seconds could start the same storm. Now [no holder is asked again while its answer is on its way](../../debts.md), which `a_holder_is_not_asked_again_while_its_answer_is_on_its_way_however_long_that_takes` tests. We did not find a run of these seven validators that starts the storm.
 
 **Tests.** `an_overload_is_counted_to_capacity_and_ends_when_it_ends`, in `crates/sim/tests/sim/intake.rs`, and `a_mesh_that_cannot_carry_that_share_keeps_no_room_for_it`.

@@ -5,7 +5,7 @@
 //! because its own link is full, and each copy would make the others slower. So in a haul:
 //!
 //! - each lane waits for one answer, and each holder owes at most one, over all the epochs;
-//! - the timeout allows for the answers that share our link;
+//! - the timeout grows while the links are [full](Peers::queue_ms);
 //! - the holders take turns. That spreads the work over their allowances, and gives liars only their
 //!   share of the requests;
 //! - each answer starts where the part of the lane that has certificates ends here, and is taken only
@@ -24,9 +24,8 @@ use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
 use crate::lane::Lane;
-use crate::message::{Holding, Message, Pull};
+use crate::message::{Holding, Pull};
 use crate::peers::Peers;
-use crate::timers::HAUL_ANSWER_MS;
 
 /// A haul starts when we lack more of a lane than this many submissions. Less can go missing in an
 /// epoch's last moment, when a quick answer is worth some copies.
@@ -41,9 +40,8 @@ pub(crate) struct Haulers {
 struct HaulRequest {
     pull: Pull,
     stretch: Stretch,
+    /// When it was made, or answered.
     at: u64,
-    /// The most answers that have been on their way at once since then.
-    sharing: u64,
     stage: HaulStage,
 }
 
@@ -77,29 +75,31 @@ pub(super) struct Hauls {
 }
 
 struct Haul {
-    /// How many submissions certificates cover here, and when that last grew.
+    /// How many submissions certificates cover here, and when that last grew. Time spent waiting for
+    /// room on a full link is added to that.
     covered: u32,
     grew_at: u64,
+    seen_at: u64,
     /// Whether the last stretch has been asked for.
     is_ending: bool,
+}
+
+impl HaulRequest {
+    fn is_live(&self) -> bool {
+        matches!(self.stage, HaulStage::Awaited | HaulStage::Checking)
+    }
 }
 
 impl Haulers {
     /// Ends the waits that have timed out.
     fn expire(&mut self, cx: &mut Context, peers: &mut Peers) {
-        let is_awaited = |it: &&HaulRequest| it.stage == HaulStage::Awaited;
-        let sharing = self.latest.values().filter(is_awaited).count() as u64;
+        let queue_ms = peers.queue_ms(cx);
         for (&holder, request) in &mut self.latest {
-            request.sharing = request.sharing.max(sharing);
-            let timeout_ms = peers.timeout_ms(cx, holder) + request.sharing * HAUL_ANSWER_MS;
+            let timeout_ms = peers.timeout_ms(cx, holder) + queue_ms;
             match request.stage {
                 HaulStage::Awaited if cx.due(request.at + timeout_ms) => {
                     request.stage = HaulStage::Overdue;
                     peers.suspect(cx, holder);
-                }
-                // The request was ignored or lost.
-                HaulStage::Overdue if cx.due(request.at + 2 * timeout_ms) => {
-                    request.stage = HaulStage::Done;
                 }
                 // Its epoch became final during the check.
                 HaulStage::Checking if cx.due(request.at + cx.epoch_ms()) => {
@@ -112,33 +112,41 @@ impl Haulers {
 
     /// The holder whose answer a lane is waiting for.
     pub(super) fn serving(&self, epoch: Epoch, lane: ValidatorId) -> Option<ValidatorId> {
-        let is_live = |it: &HaulRequest| {
-            matches!(it.stage, HaulStage::Awaited | HaulStage::Checking)
-                && (it.pull.epoch, it.pull.lane) == (epoch, lane)
-        };
+        let is_live =
+            |it: &HaulRequest| it.is_live() && (it.pull.epoch, it.pull.lane) == (epoch, lane);
         let found = self.latest.iter().find(|(_, it)| is_live(it));
         found.map(|(holder, _)| *holder)
     }
 
     /// Of the holders that owe no answer, the one that was asked longest ago.
-    fn next(&self, peers: &Peers, holders: ValidatorSet) -> Option<ValidatorId> {
+    fn next(&self, cx: &Context, peers: &Peers, holders: ValidatorSet) -> Option<ValidatorId> {
         let latest = |holder: &ValidatorId| self.latest.get(holder);
-        let is_idle = |it: &ValidatorId| latest(it).is_none_or(|it| it.stage == HaulStage::Done);
+        let is_idle = |it: &ValidatorId| latest(it).is_none_or(|it| !it.is_live());
         let suspects = peers.suspects();
         let turn = |it: &ValidatorId| (suspects.contains(*it), latest(it).map(|it| it.at));
-        holders.iter().filter(is_idle).min_by_key(turn)
+        peers
+            .free(cx, holders)
+            .iter()
+            .filter(is_idle)
+            .min_by_key(turn)
     }
 
-    fn ask(&mut self, cx: &mut Context, holder: ValidatorId, pull: Pull, stretch: Stretch) {
+    fn ask(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        holder: ValidatorId,
+        pull: Pull,
+        stretch: Stretch,
+    ) {
         let request = HaulRequest {
             pull,
             stretch,
             at: cx.now,
-            sharing: 1,
             stage: HaulStage::Awaited,
         };
         self.latest.insert(holder, request);
-        cx.send(holder, Message::Pull(Box::new(pull)));
+        peers.pull(cx, holder, pull, u32::MAX);
     }
 
     /// What we asked for, if this is the pull that a holder has yet to answer.
@@ -148,9 +156,9 @@ impl Haulers {
     }
 
     /// Notes that the [awaited](Self::awaited) answer has come. No other is accepted.
-    pub(super) fn on_answer(&mut self, holder: ValidatorId) {
+    pub(super) fn on_answer(&mut self, cx: &Context, holder: ValidatorId) {
         let request = self.latest.entry(holder);
-        request.and_modify(|it| it.stage = HaulStage::Checking);
+        request.and_modify(|it| (it.stage, it.at) = (HaulStage::Checking, cx.now));
     }
 
     /// Notes that the answer which a holder owed has been checked, or dropped from the check queue.
@@ -167,13 +175,20 @@ impl Hauls {
         self.sizes.insert(from, holding.sizes.clone());
     }
 
+    /// How many submissions of a lane a peer last said that it can supply.
+    pub fn size(&self, holder: ValidatorId, lane: ValidatorId) -> u32 {
+        let sizes = self.sizes.get(&holder);
+        sizes
+            .and_then(|it| it.get(lane.index()))
+            .map_or(0, |it| *it)
+    }
+
     /// Those of the `heard` peers that say they can supply more than `size` submissions of a lane.
     fn ahead(&self, heard: ValidatorSet, lane: ValidatorId, size: u32) -> ValidatorSet {
-        let ahead = self
-            .sizes
+        heard
             .iter()
-            .filter(|(_, it)| it.get(lane.index()) > Some(&size));
-        heard & ahead.map(|(peer, _)| *peer).collect()
+            .filter(|it| self.size(*it, lane) > size)
+            .collect()
     }
 
     /// Whether a lane that we need more of is to be hauled, and not pulled. If so, this asks for its
@@ -194,12 +209,9 @@ impl Hauls {
                 haulers.serving(epoch, lane).is_some()
             }
             Some(_) => exceeds(size),
-            // With more parcels in a lead, the proof of a certificate might not fit in an answer.
             None => {
                 let lead = limits.lead_submissions * u32::from(self.ended.contains(lane));
-                !is_arriving
-                    && limits.lead_parcels as usize <= Pull::MOST_PARCELS
-                    && exceeds(size.saturating_add(lead.max(LEAST_GAP)))
+                !is_arriving && exceeds(size.saturating_add(lead.max(LEAST_GAP)))
             }
         };
         if !goes_on {
@@ -216,6 +228,7 @@ impl Hauls {
         let haul = self.running.entry(lane).or_insert(Haul {
             covered,
             grew_at: cx.now,
+            seen_at: cx.now,
             is_ending: false,
         });
         if covered > haul.covered {
@@ -223,7 +236,7 @@ impl Hauls {
         }
         haulers.expire(cx, peers);
         if haulers.serving(epoch, lane).is_none()
-            && let Some(holder) = haulers.next(peers, holders - ValidatorSet::of(lane))
+            && let Some(holder) = haulers.next(cx, peers, holders - ValidatorSet::of(lane))
         {
             let pull = Pull {
                 epoch,
@@ -231,12 +244,19 @@ impl Hauls {
                 tip: None,
                 from,
             };
-            haulers.ask(cx, holder, pull, stretch);
+            haulers.ask(cx, peers, holder, pull, stretch);
             if stretch == Stretch::Last {
                 haul.is_ending = true;
                 self.ended.insert(lane);
             }
         }
-        cx.now < haul.grew_at + 2 * cx.epoch_ms()
+        let (queue_ms, seen_at) = (
+            peers.queue_ms(cx),
+            std::mem::replace(&mut haul.seen_at, cx.now),
+        );
+        if queue_ms > 0 && haulers.serving(epoch, lane).is_none() {
+            haul.grew_at += cx.now - seen_at;
+        }
+        cx.now < haul.grew_at + 2 * cx.epoch_ms() + queue_ms
     }
 }

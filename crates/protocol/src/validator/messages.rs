@@ -36,7 +36,12 @@ impl Validator {
     fn on_message(&mut self, from: ValidatorId, message: Message) {
         let serving = self.is_serving();
         let cx = &mut self.cx;
+        if let Message::Pulled(pull, _) | Message::Covered(pull, ..) = &message {
+            self.shared.peers.on_pulled(cx, from, pull);
+        }
         match message {
+            Message::Probe(stamp) => cx.send(from, Message::Probed(stamp)),
+            Message::Probed(stamp) => self.shared.peers.on_probed(from, stamp),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, *heartbeat),
             Message::Digest(it) if cx.tuning.is_on_trial && it.digest.needs_switch() => {}
             Message::Recall(nonce) => {

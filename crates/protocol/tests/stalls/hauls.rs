@@ -10,7 +10,7 @@ const FULL: u32 = 200_000;
 
 /// Cuts so many validators off for three epochs, and returns them. Each is given another first parcel
 /// of each liar's lane, so that the long lanes are forks to it. No honest lane has their submissions.
-fn with_forks(mesh: &mut Mesh, away: usize, length: u32) -> ValidatorSet {
+pub fn with_forks(mesh: &mut Mesh, away: usize, length: u32) -> ValidatorSet {
     let away: ValidatorSet = mesh.honest().iter().take(away).collect();
     let began_ms = mesh.now_ms;
     mesh.split(away);
