@@ -17,7 +17,7 @@ A liar can only make a client seem farther than it is, and so leave sooner.
 
 A crowd's own queues also make clients seem far. In the model of 400,000, the first version made 1.58 calls for each client in the first epoch, against 1.31 before and a limit of 1.5.
 It had a new client ping straight after its handshake, and allowed 3 s. Now a new client pings only if it still waits 2.7 s before the cutoff, and the model makes 1.4 calls.
-Lengthening only the calls of the last round was not enough: a first round in vain is taken for an overload. TCP's own round trip would have been free, but a satellite link's proxy answers for TCP.
+Lengthening only the calls of the last round was not enough: a first round in vain is taken for an overload. Timing the ping from the vote that awaited it still lost 3 to 7 votes of 25 on real processes, because two votes can share one ping. The connection now times it. TCP's own round trip would have been free, but a satellite link's proxy answers for TCP.
 
 **Test.** `tests/known/run far-member-cannot-leave-a-holder`, `a_client_whose_handshakes_are_all_slow_still_leaves_a_validator_that_only_gives_signs` and `a_proxy_holds_a_vote_for_three_times_the_last_receipts_wait_at_most`.
 `tests/known/run far-members-later-vote-is-lost` and `a_far_client_leaves_liars_in_time_for_its_vote_to_reach_an_honest_validator` show the second fix.

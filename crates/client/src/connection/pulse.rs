@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tidemark_types::PublicKey;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::handshake::handshake;
 use crate::timers::{POLL, PONG, TIMEOUT};
@@ -67,14 +67,22 @@ struct Pinger {
     pings: PingPong,
     /// If a ping is under way, how many bytes were sent before it.
     behind: Option<usize>,
+    sent_at: Instant,
+    /// How long the last ping took.
+    round_trip: Option<Duration>,
 }
 
 impl Pinger {
+    fn note_pong(&mut self) {
+        (self.behind, self.round_trip) = (None, Some(self.sent_at.elapsed()));
+    }
+
     /// Sends a ping, unless one is under way, and returns how many bytes were sent before that.
     fn ping(&mut self, sent_bytes: usize) -> usize {
         *self.behind.get_or_insert_with(|| {
             // This fails only if the connection has closed, and its task then ends.
             _ = self.pings.send_ping(Ping::opaque());
+            self.sent_at = Instant::now();
             sent_bytes
         })
     }
@@ -87,6 +95,8 @@ impl Pulse {
             Mutex::new(Pinger {
                 pings,
                 behind: None,
+                sent_at: Instant::now(),
+                round_trip: None,
             })
         };
         Self {
@@ -110,6 +120,10 @@ impl Pulse {
             self.has_doubt.notify_one();
         }
         pong
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.pinger.as_ref()?.lock().round_trip
     }
 
     pub fn abandon(&self) {
@@ -146,7 +160,7 @@ impl Pulse {
                 tokio::select! {
                     biased;
                     _ = poll_fn(|it| pinger.lock().pings.poll_pong(it)) => {
-                        pinger.lock().behind = None;
+                        pinger.lock().note_pong();
                         self.has_pong.notify_waiters();
                         self.arrived_bytes.fetch_max(sent, Relaxed);
                     }

@@ -50,6 +50,11 @@ pub trait Errand {
         false
     }
 
+    /// How long its last ping took, if that is known. A request may share a ping that was already under way.
+    fn round_trip(&self, _validator: ValidatorId) -> Option<Duration> {
+        None
+    }
+
     /// Pings a validator on the open connection, and ends when that has answered.
     fn ping(&self, _validator: ValidatorId) -> BoxFuture<'static, ()> {
         Box::pin(std::future::pending())

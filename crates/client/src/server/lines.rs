@@ -76,6 +76,10 @@ impl Lines {
         self.main.iter().any(Connection::is_direct)
     }
 
+    pub fn round_trip(&self) -> Option<std::time::Duration> {
+        self.main.iter().filter_map(Connection::round_trip).min()
+    }
+
     pub fn ping(&self) -> BoxFuture<'static, ()> {
         let pings = self.main.iter().map(|it| Box::pin(it.ping()));
         Box::pin(select_all(pings).map(drop))

@@ -243,6 +243,11 @@ impl Server {
         self.0.lines.is_direct()
     }
 
+    /// How long its last ping took.
+    pub(crate) fn round_trip(&self) -> Option<std::time::Duration> {
+        self.0.lines.round_trip()
+    }
+
     /// Ends when it has answered a ping, on a connection that is open already.
     pub(crate) fn ping(&self) -> BoxFuture<'static, ()> {
         self.0.lines.ping()

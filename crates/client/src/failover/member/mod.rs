@@ -280,7 +280,8 @@ impl<'a, E: Errand> Vote<'a, E> {
 
     fn on_sign(&mut self, place: usize, now: Instant) {
         if let Some(pinged_at) = self.tries[place].pinged_at {
-            self.order().note_pong(now - pinged_at);
+            let took = self.errand.round_trip(self.tries[place].validator);
+            self.order().note_pong(took.unwrap_or(now - pinged_at));
         }
         let most = self.trusted_until(&self.tries[place]);
         let (it, pace) = (&mut self.tries[place], self.round.pace);
