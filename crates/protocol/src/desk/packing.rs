@@ -99,7 +99,7 @@ impl Desk {
     ) {
         self.late.keep_counts_of(&beat.packing);
         let queued: u64 = self.queues.values().map(Queue::total).sum();
-        let is_strained = self.signs.values().any(|at| cx.now < at + LONG_WAIT_MS);
+        let is_strained = self.was_strained_within(cx, LONG_WAIT_MS);
         let spare = (self.window).late_places(self.in_flight + queued, is_strained);
         let mut budget = Budget {
             places: spare.min(beat.places),

@@ -43,6 +43,10 @@ impl Desk {
         (self.signs.get(&Sign::NoGateway)).is_some_and(|at| cx.now <= at + cx.tuning.heartbeat_ms)
     }
 
+    pub(super) fn was_strained_within(&self, cx: &Context, ms: u64) -> bool {
+        self.signs.values().any(|at| cx.now < at + ms)
+    }
+
     fn last_sign(&self, turns_away: bool) -> Option<u64> {
         let signs = self.signs.iter();
         (signs.filter_map(|(sign, at)| (sign.turns_away() == turns_away).then_some(*at))).max()

@@ -90,6 +90,28 @@ fn a_late_vote_is_refused_when_its_wait_is_over_and_that_is_no_sign_of_strain() 
     assert_eq!(scene.desk.turned_away_at(), None);
 }
 
+// Open bug: journal/late-votes.md
+#[test]
+#[should_panic(expected = "no late vote was packed")]
+fn a_validator_that_is_always_slow_and_never_idle_packs_some_late_votes() {
+    let mut scene = scene();
+    let mut packed = Vec::new();
+    for height in 0..8 {
+        scene.offer_request(timely(&scene, 1 + height, WINDOW));
+        scene.pass(80);
+        if height == 2 {
+            scene.offer(0, 1, PATIENT);
+        }
+        scene.pass(900);
+        packed.extend(scene.newly_packed());
+        if height > 0 {
+            packed.extend(scene.land(height - 1));
+        }
+    }
+    assert!(packed.contains(&Ticket(1)));
+    assert!(packed.contains(&Ticket(0)), "no late vote was packed");
+}
+
 #[test]
 fn late_votes_hold_up_no_reply_to_timely_ones() {
     let mut scene = scene();

@@ -1,6 +1,6 @@
 //! Tests of the votes that an outage refuses, and that are packed when it ends.
 
-use tidemark_admission::is_blameless;
+use tidemark_admission::{Sign, is_blameless};
 use tidemark_types::RefusalCode;
 
 use super::*;
@@ -108,4 +108,23 @@ fn a_vote_that_is_refused_just_before_its_epoch_is_packed_in_it() {
     let open = OpenEpoch::new(cx, terms, cx.genesis.registry().clone(), Arc::new(coin));
     scene.epochs = BTreeMap::from([(Epoch(1), open)]);
     assert_eq!(scene.packed_afterwards(), [Ticket(1)]);
+}
+
+#[test]
+fn a_validator_whose_epochs_have_all_ended_says_busy_only_if_it_is_strained() {
+    for (is_strained, code) in [(false, RefusalCode::Recovering), (true, RefusalCode::Busy)] {
+        let mut scene = Scene::idle(Limits::for_submitters(20));
+        scene.pass(12_000);
+        (0..10).for_each(|_| scene.pass(80));
+        if is_strained {
+            let now = scene.cx.now;
+            (scene.desk).note_strain(&mut scene.cx, Sign::Threads, now);
+        }
+        let mut vote = scene.votes(1, 0, None);
+        vote.submissions = scene.network.bundle(&[claim(1, 1, 0)]);
+        assert_eq!(scene.offer_request(vote), None);
+        scene.pass(80);
+        let answer = scene.cx.out.replies.pop().unwrap().answers.remove(0);
+        assert_eq!(answer.unwrap_err().code, code);
+    }
 }
