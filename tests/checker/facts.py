@@ -11,7 +11,7 @@ from math import inf
 from typing import NamedTuple
 
 from encoding import Invalid, Json, decode, require
-from proofs import Claim, Genesis
+from proofs import Claim, Genesis, is_given_up
 from record import ANCHOR, Exchange, Phase, Record
 
 # What reading a reply raises, if it has the wrong shape or fails verification.
@@ -149,6 +149,9 @@ class Facts:
     def anchored(self) -> dict[int, Exchange]:
         """The anchor log's stream, by epoch."""
         return {e.body["epoch"]: e for e in self.replies("stream") if e.server == ANCHOR}
+
+    def is_given_up(self, epoch: int) -> bool:
+        return epoch in self.anchored and is_given_up(self.header(epoch))
 
     def header(self, epoch: int) -> Json:
         return self.anchored[epoch].body["batch"]["header"]

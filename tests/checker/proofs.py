@@ -201,9 +201,9 @@ class Genesis:
             era.signed_by_quorum(lambda signer: valid if signer in checkers else stored, acks)
         return int(header["epoch"])
 
-    def is_redeemable(self, claim: Claim, own_header: Json) -> bool:
+    def is_redeemable(self, claim: Claim, was_given_up: bool) -> bool:
         reopened = (epoch for era in self.eras if era.redeemable for epoch in era.reopened)
-        return is_given_up(own_header) or any(
+        return was_given_up or any(
             0 <= epoch - claim.epoch <= self.late_window for epoch in reopened
         )
 
@@ -219,7 +219,9 @@ class Genesis:
                 winner = result_in(header, proof["results"], claim.project)["hash"]
                 return {claim.hash: "backed", None: "no_consensus"}.get(winner, "outvoted")
             require(epoch <= last, "a proof from after the window does not list the claim")
-            if epoch == last and not self.is_redeemable(claim, proofs[0]["batch"]["header"]):
+            if epoch == last and not self.is_redeemable(
+                claim, is_given_up(proofs[0]["batch"]["header"])
+            ):
                 return "absent"
         return "redeemable" if len(proofs) > self.late_window else "pending"
 

@@ -104,7 +104,7 @@ def late_is_marked_late(facts: Facts) -> Evidence:
         for epoch, listing in listings:
             delay = epoch - claim.epoch
             may_list = delay <= facts.genesis.late_window or facts.genesis.is_redeemable(
-                claim, facts.header(claim.epoch)
+                claim, facts.is_given_up(claim.epoch)
             )
             if delay < 0 or not may_list or (delay > 0) != (listing == "late"):
                 yield f"{claim} is {listing} in epoch {epoch}"

@@ -16,7 +16,7 @@ from counting import (
 )
 from facts import Facts
 from liveness import REFUSAL_BOUND, RESUME_BOUND
-from proofs import Claim, is_given_up
+from proofs import Claim
 from record import ANCHOR, Exchange, Phase
 from safety import CLOCK_SLACK, Evidence
 
@@ -96,7 +96,7 @@ def troubled_headers_add_up(facts: Facts) -> Evidence:
             signatures[Claim(**submission["claim"])].add(submission["signature"])
     for epoch in facts.entries:
         header = facts.header(epoch)
-        if not header["digests"] and epoch and is_given_up(facts.header(epoch - 1)):
+        if not header["digests"] and facts.is_given_up(epoch - 1):
             if extra_numbers(header) != [GIVEN_UP, 0, 0, 0]:
                 yield f"epoch {epoch}: a rescue gave up this gap, which states {extra_numbers(header)}"
             continue
