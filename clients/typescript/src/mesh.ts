@@ -388,9 +388,11 @@ export class Mesh {
     const showsReplaced = async (url: string) => {
       const reply = await getJson(url, LATEST_HEADER, AbortSignal.timeout(QUICK_LOOK_MS));
       const latest = parse(signedHeader, field(reply, "batch"), "header");
-      if (eras.replacedFrom(latest.header) !== undefined) return true;
+      const { epoch, digests } = latest.header;
+      // An honest signer may have been given the first such batch after it signed.
+      if (eras.replacedFrom(latest.header) !== undefined) return epoch > first && digests.length > 0;
       eras.checkFinal(latest);
-      if (this.network.eras === eras) this.noteFinal(latest.header.epoch);
+      if (this.network.eras === eras) this.noteFinal(epoch);
       return false;
     };
     const validators = era.council.validators.filter(({ key }) => last.signatures.some((it) => it.key === key));

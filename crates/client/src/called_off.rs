@@ -3,6 +3,7 @@
 //! Operators may sign a rescue and then call it off, and a lying log can show it all the same. A batch that was
 //! signed after it *proves* it. Its own signers *refute* it, if over f of them go on from a batch that it would
 //! replace: one of those is honest, and signs no rescue that replaces a batch which it holds.
+//! That must be later than the first such batch, which an honest signer may have been given after it signed.
 //! Until either is known, the client refuses what the rescue would replace, and says that it cannot tell.
 
 use std::collections::BTreeSet;
@@ -66,10 +67,10 @@ impl Client {
         let eras = &eras;
         let ask = |server: Server| async move {
             let latest = server.latest_header().await?.ok_or(Error::Behind)?.batch;
-            match latest.header.epoch {
-                epoch if epoch < first => Err(Error::Behind),
-                _ if eras.replaced_from(&latest.header).is_some() => Ok(None),
-                _ => Ok(Some(latest.verify(eras)?)),
+            match (eras.replaced_from(&latest.header), latest.header.epoch) {
+                (None, epoch) if epoch >= first => Ok(Some(latest.verify(eras)?)),
+                (Some(_), epoch) if epoch > first && !latest.header.is_gap() => Ok(None),
+                _ => Err(Error::Behind),
             }
         };
         let (roster, mut places) = (self.roster(), BTreeSet::new());

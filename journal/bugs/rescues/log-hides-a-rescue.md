@@ -26,6 +26,8 @@ So when a check fails while the last rescue is unproved, the client asks those s
 If instead over f of them give one that it would replace, the client forgets the rescue, checks again, and from then on wants proof from the log too. Rust, and so Python and the command, and TypeScript all do this.
 
 We first meant to ask any f + 1 validators. But the f who did not sign and the f liars among those who did may all give replaced batches after a real rescue.
+And we first let any such batch refute it. Python's `test_a_new_client_is_not_fooled_by_validators_that_keep_quiet_about_a_rescue` then failed, and rightly: even an ordinary rescue may lose one last batch, or a last run of gaps,
+and an honest signer that is started out of the log's reach can be given that. So only a later batch counts, which costs a misled reader one epoch at most.
 We also thought of holding every rescue back until it is proved. But a rescue that undoes a handover must be believed first, or the client cannot find the validators who have the proof.
 
 **Cost.** In a network that has had a rescue, a new client's first failed check waits for one more request, unless it has verified a header by then.
