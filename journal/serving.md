@@ -50,7 +50,7 @@ Pings and long bodies count only as far as a frame of headers could keep them. B
 
 The heads of frames are still read as they pass, because `h2` has no limit on `SETTINGS`, each of which visits every open request.
 
-The sum for submitters is 64 KiB a connection and 1 GiB of extra slots, or 3 GB for 30,000. It is a bound as counted: a crafted connection can touch more than its slot.
+The sum for submitters is 64 KiB a connection and 1 GiB of extra slots, or 3 GB for 30,000. It is a bound as counted: a crafted connection can touch more than its slot, so [a small machine now takes fewer](bugs/bounds/crafted-submitters-fill-memory.md).
 With the fifteen attacks of `crates/tidemark/tests/readers`, 140 MiB as counted was at most 218 MB in fact, in one run. It had been 218 to 229.
 The attack with cached headers turned out to keep nothing alive, since `h2` copies ordinary headers. We added one with cached paths, which cost 94 MB.
 

@@ -142,11 +142,15 @@ fn request(parts: &[Part], submissions: &[Submission]) -> Request<Bytes> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_types::{Claim, Epoch, Hash, ProjectId, RefusalCode, Signature, SubmitterId};
+    use tidemark_client::Gatherer;
+    use tidemark_types::api::CompactReply;
+    use tidemark_types::{
+        Claim, Epoch, Hash, ProjectId, RefusalCode, Signature, SubmitterId, decode,
+    };
 
     use super::*;
     use crate::upstream::Validator;
-    use crate::upstream::tests::silent_validator;
+    use crate::upstream::tests::{serving, silent_validator};
 
     /// All of these have one signature, one submitter and one epoch.
     fn part(project: u32, wait_ms: Option<u64>) -> Part {
@@ -205,6 +209,33 @@ mod tests {
             RefusalCode::Busy
         );
         assert!(matches!(strain.last(), [_, Some((_, Sign::Full))]));
+    }
+
+    // Open bug: journal/bugs/gateways/one-vote-holds-up-its-neighbours.md
+    #[tokio::test]
+    #[should_panic(expected = "a vote waits for its neighbour")]
+    async fn a_vote_that_the_validator_is_slow_to_answer_holds_up_no_other() {
+        // Like a real one, this validator replies once it has answered a whole request.
+        let reply = async |body: Bytes| {
+            let SubmitRequest { submissions, .. } = decode(&body).unwrap();
+            if submissions
+                .iter()
+                .any(|it| it.claim.project == ProjectId(1))
+            {
+                std::future::pending::<()>().await;
+            }
+            let answers = vec![Err(RefusalCode::OverQuota.into()); submissions.len()];
+            encode(&CompactReply::new(&submissions, answers))
+        };
+        let server = serving(axum::Router::new().fallback(reply).into());
+        let (validator, strain) = (Validator::at(server.given_url()).unwrap(), Arc::default());
+        let queues = Gatherer::default();
+        let send = |project| queues.send((), part(project, None), || carrier(&validator, &strain));
+        let code = |answers: Option<Vec<Answer>>| answers.unwrap()[0].clone().unwrap_err().code;
+        assert_eq!(code(send(0).await), RefusalCode::OverQuota);
+        let (prompt, _) = tokio::join!(send(0), send(1));
+        let is_answered = code(prompt) == RefusalCode::OverQuota;
+        assert!(is_answered, "a vote waits for its neighbour");
     }
 
     #[tokio::test]

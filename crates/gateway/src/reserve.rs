@@ -3,9 +3,9 @@
 //! A connection needs about ten pages. On a virtual machine, their first use can cost as much as its TLS
 //! handshake, and a crowd needs them all in its busiest seconds. See journal/page-faults.md.
 
-use std::fs::read_to_string;
 use std::hint::black_box;
 
+use tidemark_http::spare_memory;
 use tidemark_types::api::LARGE_CROWD;
 
 /// What a connection allocates, with the unused ends of its buffers.
@@ -17,7 +17,7 @@ const PIECE_BYTES: usize = 1 << 20;
 
 /// The pages stay with the calling thread's heap, which gives them back slowly if nothing uses them.
 pub fn for_a_crowd(submitters: usize, quorum: usize) {
-    let pieces = bytes_for(submitters, quorum, available_bytes().unwrap_or(0)) / PIECE_BYTES;
+    let pieces = bytes_for(submitters, quorum, spare_memory().unwrap_or(0)) / PIECE_BYTES;
     black_box(vec![vec![1_u8; PIECE_BYTES]; pieces]);
 }
 
@@ -31,19 +31,6 @@ fn bytes_for(submitters: usize, quorum: usize, available: usize) -> usize {
     (connections * CONNECTION_BYTES).min(available / 4)
 }
 
-/// What the machine has to spare, or the limit of our container if that is less.
-fn available_bytes() -> Option<usize> {
-    let machine = read_to_string("/proc/meminfo").ok()?;
-    let mut kilobytes = machine.split_once("MemAvailable:")?.1.split_whitespace();
-    let spare = kilobytes.next()?.parse::<usize>().ok()? << 10;
-    let limit = |file| read_to_string(file).ok()?.trim().parse().ok();
-    let files = [
-        "/sys/fs/cgroup/memory.max",
-        "/sys/fs/cgroup/memory/memory.limit_in_bytes",
-    ];
-    files.into_iter().filter_map(limit).chain([spare]).min()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -53,6 +40,6 @@ mod tests {
         assert_eq!(bytes_for(40_000, 3, 16 << 30), 0);
         assert_eq!(bytes_for(400_000, 17, 16 << 30) >> 20, 643);
         assert_eq!(bytes_for(400_000, 17, 1 << 30) >> 20, 256);
-        assert!(available_bytes() > Some(0));
+        assert!(spare_memory() > Some(0));
     }
 }

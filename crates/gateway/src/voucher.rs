@@ -87,6 +87,17 @@ mod tests {
         assert_eq!(voucher.until, 7 + 48 * 3600);
     }
 
+    // Open bug: journal/bugs/gateways/withdrawn-key-outlives-its-withdrawal.md
+    #[tokio::test]
+    #[should_panic(expected = "a withdrawn key still passes")]
+    async fn a_withdrawn_key_stops_passing_for_its_validator_within_an_hour() {
+        let [ours, listed] = [1, 2].map(|it| SecretKey::from_seed([it; 32]));
+        let site = tidemark_http::finish("test", Default::default());
+        let validator = serving(site.vouching(Some(&ours), &[listed.public()], || Some(0)));
+        let last = ask(&validator, &listed).await.flatten().unwrap();
+        assert!(last.until <= 3600, "a withdrawn key still passes");
+    }
+
     #[tokio::test]
     async fn a_validator_that_does_not_know_the_time_neither_gives_a_voucher_nor_takes_one_away() {
         let [ours, listed] = [1, 2].map(|it| SecretKey::from_seed([it; 32]));

@@ -32,6 +32,7 @@ use crate::frames::CountedFrames;
 use crate::handshakes::Handshakes;
 use crate::limits::{MAX_STREAMS, ServerLimits};
 use crate::lobbies::Lobbies;
+use crate::machine::Capacity;
 use crate::ports::{Newcomer, Ports};
 use crate::slots::{Slot, TLS_BYTES};
 use crate::timers::PARTING;
@@ -64,10 +65,12 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) {
     let mut ports = ports.into();
-    let room = limits.connections.min(room_for_sockets());
+    let mut capacity = Capacity::here();
+    capacity.connections = capacity.connections.min(limits.connections);
+    let room = capacity.connections;
     let site: Site = site.into();
     let strain = site.strain.clone().unwrap_or_default();
-    let clients = ConnectionTable::noting(strain.clone(), room, limits.held_bytes);
+    let clients = ConnectionTable::noting(strain.clone(), capacity, limits.held_bytes);
     let server = Arc::new(ConnectionServer {
         handshakes: Handshakes::noting(strain.clone()),
         lobbies: Lobbies::default(),
@@ -156,16 +159,6 @@ async fn withhold() -> Error {
         RequestCode::NotFound,
         "This route is served only on the port without TLS.",
     ))
-}
-
-/// Raises the limit on open files as far as is allowed, and returns how many of them clients may
-/// have. The rest is left for files on disk, and for our own calls to other servers.
-fn room_for_sockets() -> usize {
-    const USUAL_LIMIT: u64 = 1024;
-    /// A validator may have several connections to each of a hundred others.
-    const OWN_FILES: u64 = 512;
-    let files = rlimit::increase_nofile_limit(1 << 20).unwrap_or(USUAL_LIMIT);
-    (files - (files / 4).clamp(OWN_FILES, 2 * OWN_FILES).min(files / 2)) as usize
 }
 
 struct ConnectionServer {

@@ -11,7 +11,7 @@
 And `init` refused a *newcomer* to a network that already had such a founder. Now `genesis` refuses the name until the network's start, only a founder's `init` does, and those places escape it.
 
 A later check found three more places. Errors passed Unicode's own line ends and changes of direction. A ceremony's progress, and the warning of a second process in `status`, printed the name as it was.
-Those now escape it too. We did not check a validator's own log.
+Those now escape it too. We later searched a validator's own log lines for names, and found none that is written as it is: they are strings, which the logger quotes and escapes. No test shows that.
 
 **Why not when a genesis is parsed.** A genesis can never be corrected, since its hash is the network's identity. Refusing it there would lock a running network out of its own data.
 
