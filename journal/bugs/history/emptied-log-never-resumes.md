@@ -17,3 +17,7 @@ already lost a batch that nobody keeps, such a validator stays `voting`.
 
 **Test.** `an_emptied_log_regains_every_batch_although_all_keep_less_and_each_disk_was_replaced`, in
 `crates/tidemark/tests/disks/pruning.rs`, and all of `crates/history/src/history/tests/outlines.rs`.
+
+**What remains.** If one header is lost on every validator and in the log, an emptied log stops before it for good. The log could keep a placeholder, which it would treat as a damaged batch.
+But it could not check the chain across that hole, nor pin a retired committee's batches before it, so it would need its operator's word. We have not built that.
+`an_emptied_log_anchors_again_although_one_header_is_lost_everywhere`, in `crates/tidemark/tests/disks/logs.rs`, is expected to fail.

@@ -351,3 +351,26 @@ async fn a_rescue_lowers_every_record_of_the_final_batches_in_a_key_folder() {
     let are_gone = async || records.iter().all(|it| !it.exists()).then_some(());
     until("both records to go", are_gone).await;
 }
+
+/// An open bug: see journal/bugs/history/emptied-log-never-resumes.md.
+#[tokio::test]
+#[should_panic(expected = "it anchors nothing")]
+async fn an_emptied_log_anchors_again_although_one_header_is_lost_everywhere() {
+    let rig = Rig::start_after_gaps(40).await;
+    let last = rig.save().await.deadline();
+    rig.wipe_data_folders(&[Node::Anchor]);
+    rig.mesh.kill(&VALIDATORS);
+    for node in VALIDATORS {
+        rig.lose_held_batches(node);
+        let archive = rig.mesh.network.disk(node).join("batches.records");
+        let mut bytes = std::fs::read(&archive).unwrap();
+        bytes[60] ^= 1;
+        std::fs::write(archive, bytes).unwrap();
+    }
+    rig.launch(&VALIDATORS);
+    rig.resume_anchor().await;
+    rig.until_final(0, rig.client.current_epoch().plus(20))
+        .await;
+    let next = rig.client.anchor().anchor_status().await.unwrap().next;
+    assert!(next > last, "it anchors nothing");
+}
