@@ -15,12 +15,13 @@ use tidemark_history::attesting::Servers;
 use tidemark_history::urls::validator_urls;
 use tidemark_store::{BadSectors, Error, Folder, Wal, set_aside};
 use tidemark_types::api::{State, Status};
-use tidemark_types::{Epoch, FinalBatch, Genesis, PublicKey, SignedHeader};
+use tidemark_types::{Epoch, Genesis, PublicKey, SignedHeader};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::error;
 
+use crate::rereading::download;
 use crate::timers::OUT_OF_REACH;
 use crate::{Config, disk, salvage};
 
@@ -29,16 +30,10 @@ pub async fn find_copy(history: &History, founders: &[String], epoch: Epoch) -> 
     let eras = &history.genesis();
     let copy_at = async |url: String| {
         let server = Server::unconfirmed(&url).ok()?;
-        let signed = timeout(OUT_OF_REACH, server.header(epoch))
-            .await
-            .ok()?
-            .ok()??
-            .batch;
-        let header = &signed.header;
-        fits(history, epoch, &signed).then_some(())?;
-        let mut batch =
-            FinalBatch::from_untrusted(eras, &server.bytes_of(&signed).await.ok()?).ok()?;
-        (batch.header() == header && !batch.is_hollow()).then_some(())?;
+        let reply = timeout(OUT_OF_REACH, server.header(epoch)).await.ok()?;
+        let signed = Some(reply.ok()??.batch).filter(|it| fits(history, epoch, it))?;
+        let batch = download(&server, &signed).await.ok()?;
+        let mut batch = batch.filter(|it| !it.is_hollow())?;
         batch.signed = signed.into();
         Some(batch.to_bytes())
     };

@@ -49,7 +49,7 @@ impl Move {
             config.data_dir.display()
         );
         let folder = disk::claim(config, genesis, key)?;
-        let history = disk::history_in(&folder, config, genesis)?;
+        let history = disk::history_in(&folder, config.keep_epochs, genesis, &|_, _| None)?;
         let (_, records) = Writer::open(&folder, history.clone())?;
         let stamps = Stamps::new(config, &identity);
         let held_bytes = fs::metadata(&keys.batches).map_or(0, |it| it.len());

@@ -116,7 +116,7 @@ impl Rereader {
 }
 
 /// A server's copy of the batch with this header, unless it gives something else. The copy may be hollow.
-async fn download(server: &Server, ours: &SignedHeader) -> Result<Option<FinalBatch>, Error> {
+pub async fn download(server: &Server, ours: &SignedHeader) -> Result<Option<FinalBatch>, Error> {
     let (bytes, header) = (server.bytes_of(ours).await?, ours.header.clone());
     let check = spawn_blocking(move || {
         // The header comes first, since it limits how many entries are expanded.

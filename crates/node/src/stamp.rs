@@ -60,18 +60,16 @@ struct Findings {
 
 impl Stamps {
     pub fn new(config: &Config, identity: &Identity) -> Self {
-        let (network, key) = (identity.genesis.hash(), identity.key.public());
-        let charter = identity.genesis.charter();
-        let name = format!("network-{network:.8}.stamp");
-        let (beside_key, data) = (|it| config.key.with_file_name(it), &config.data_dir);
-        let own_name = format!("{name}-{:.8}", key.to_string());
+        let (charter, data) = (identity.genesis.charter(), &config.data_dir);
+        let beside_key = |name: &str| identity.key_folder.file(name);
+        let own_name = format!("stamp-{:.8}", identity.key.public().to_string());
         Self {
-            left_behind: beside_key(format!("{own_name}.moved")),
+            left_behind: beside_key(&format!("{own_name}.moved")),
             key_folder: identity.key_folder.clone(),
             idle_until_ms: charter.start_ms.saturating_sub(charter.epoch_ms.into()),
-            beside_key: Stamp::at(beside_key(own_name)),
+            beside_key: Stamp::at(beside_key(&own_name)),
             in_data: Stamp::with_companion(data.join("last-stamp"), Wal::end_mark_in(data)),
-            key_birth: BirthRecord(beside_key(name)),
+            key_birth: BirthRecord(beside_key("stamp")),
             data_birth: BirthRecord(data.join("stamp")),
             seal: data.join("MOVED"),
         }
@@ -83,7 +81,7 @@ impl Stamps {
     }
 
     /// Does without a stamp of the key folder that cannot be read. That folder is then doubted.
-    pub fn spare_those_beside_the_key(&self) -> tidemark_store::Result<()> {
+    fn spare_those_beside_the_key(&self) -> tidemark_store::Result<()> {
         for file in [&self.key_birth.0, self.beside_key.file()] {
             if BadSectors::are_in(file) {
                 warn!(
@@ -142,6 +140,7 @@ impl Stamps {
         history: impl FnOnce() -> Result<Arc<History>>,
     ) -> Result<()> {
         self.refuse_a_sealed_folder()?;
+        self.spare_those_beside_the_key()?;
         let mut found = self.findings()?;
         let is_blank = !self.key_birth.0.exists() && !self.key_folder.has_started();
         if found.has_forgotten || is_blank {
@@ -256,6 +255,6 @@ pub fn settle_for_an_earlier_release(config: &Config) -> Result<()> {
     }
     let identity = Identity::read(config)?;
     let folder = disk::claim(config, &identity.genesis, identity.key.public())?;
-    let history = || disk::history_in(&folder, config, &identity.genesis);
+    let history = || disk::history_in(&folder, config.keep_epochs, &identity.genesis, &|_, _| None);
     Stamps::new(config, &identity).settle(&folder, history)
 }

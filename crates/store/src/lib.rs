@@ -31,7 +31,7 @@ mod wal;
 pub use archive::Archive;
 pub use continued::Continued;
 pub use error::{Error, Result, failed};
-pub use file::set_aside;
+pub use file::{File, set_aside};
 pub use folder::{Folder, Label};
 pub use sectors::BadSectors;
 pub use stamp::{Birth, BirthRecord, Provenance, Stamp};

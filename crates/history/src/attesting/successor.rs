@@ -7,10 +7,10 @@ use tidemark_client::Server;
 use tidemark_types::api::HistoryStatus;
 use tidemark_types::attestation::SignaturePart;
 use tidemark_types::{Epoch, PublicKey};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::PAGE;
+use super::leisure::at_once;
 use crate::history::History;
 use crate::timers::SUCCESSOR_TURN;
 
@@ -44,11 +44,11 @@ impl Successor {
                     .then_some(page.end)?;
             }
             // A history counts as complete without the entries that were given up after a rescue.
-            let (wanted, ours) = (self.server.wanted().await.ok()?, history.clone());
+            let wanted = self.server.wanted().await.ok()?;
             let wanted =
                 (wanted.into_iter()).map(move |it| it.from.0..it.to.0.saturating_add(1).min(end.0));
-            let lacks_entries = spawn_blocking(move || ours.may_have_entries_of(wanted.collect()));
-            (!lacks_entries.await.ok()?).then_some(())?;
+            let lacks_entries = at_once(history, |it| it.may_have_entries_of(wanted.collect()));
+            (!lacks_entries.await).then_some(())?;
             self.whole_history(history, end).await
         };
         timeout(SUCCESSOR_TURN, ask).await.ok()?
@@ -69,9 +69,8 @@ impl Successor {
     /// A statement has only one signature, so it is enough to compare theirs with ours.
     async fn serves(&self, history: &Arc<History>, page: Range<u64>) -> Option<bool> {
         let theirs = self.server.signature_parts(page.clone()).await.ok()?;
-        let history = history.clone();
-        let ours = spawn_blocking(move || history.attestations.read(&history.genesis(), page));
-        let ours = ours.await.ok()??.into_iter().enumerate();
+        let ours = at_once(history, |it| it.attestations.read(&it.genesis(), page));
+        let ours = ours.await?.into_iter().enumerate();
         let mut wholes = ours.filter_map(|(place, (_, slot))| Some((place, slot?.whole()?)));
         Some(wholes.all(|(place, it)| theirs.get(place) == Some(&Some(SignaturePart::whole(it)))))
     }

@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_http::{Handovers, Library};
-use tidemark_store::{Continued, Error, Folder, Volumes};
+use tidemark_store::{Continued, Error, File, Folder, Volumes};
 use tidemark_types::api::Offer;
 use tidemark_types::{BatchHeader, Claim, Epoch, FateProof, FinalBatch, Genesis, Invalid};
 use tokio::sync::{Notify, watch};
@@ -73,6 +73,9 @@ pub struct History {
     window: usize,
     next: watch::Sender<Epoch>,
     standing: Standing,
+    /// It has the epoch and the hash of the last batch that was seen in the log. They fit in one sector, and
+    /// so are written in place.
+    standing_file: File,
     hollows: Hollows,
     listings: StoredListings,
     /// What is left of the batches that the archive lacks.
@@ -159,7 +162,8 @@ impl History {
             recent: RwLock::default(),
             window: genesis.limits().late_window as usize,
             next: watch::Sender::default(),
-            standing: Standing::new(folder.path()),
+            standing: Standing::default(),
+            standing_file: File::open(folder.path().join("anchored"))?,
             hollows: Hollows::open(folder, volume_epochs(keep_epochs))?,
             listings: StoredListings::open(folder.path()),
             outlines,

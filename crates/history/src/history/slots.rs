@@ -7,18 +7,14 @@
 //! attestation. So it passes for unsigned, and gives way only to one that is complete.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io;
+use std::fs;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidemark_store::{BadSectors, Error, Folder, failed, frame};
+use tidemark_store::{BadSectors, Error, File, Folder, failed, frame};
 use tidemark_types::attestation::{ShortSignature, SignaturePart};
-use tidemark_types::files::sync_folder_of;
 use tidemark_types::{Epoch, Genesis, decode, encode};
 use tracing::warn;
 
@@ -71,7 +67,6 @@ impl Slot {
 pub struct Slots {
     /// What is known in memory of the newest anchored batch's attestation.
     pub newest: Newest,
-    path: PathBuf,
     file: File,
     bad: BadSectors,
     writing: Mutex<()>,
@@ -86,20 +81,16 @@ pub struct Slots {
 impl Slots {
     /// Syncs whatever an earlier run wrote just before it crashed.
     pub fn open(folder: &Folder) -> Result<Self, Error> {
-        let (path, mut options) = (folder.path().join("attestations"), File::options());
-        let file = options.read(true).write(true).create(true).open(&path);
-        let file = file.map_err(failed("open", &path))?;
-        let synced = file.sync_data().and_then(|()| sync_folder_of(&path));
-        synced.map_err(failed("sync", &path))?;
+        let file = File::open(folder.path().join("attestations"))?;
+        file.sync()?;
         // A note that is lost or torn only makes us ask again.
-        let note = fs::read_to_string(path.with_extension(SOUGHT)).ok();
-        let note = note.filter(|_| file.metadata().is_ok_and(|it| it.len() > 0));
+        let note = fs::read_to_string(file.path.with_extension(SOUGHT)).ok();
+        let note = note.filter(|_| file.size().is_ok_and(|it| it > 0));
         Ok(Self {
             sought_earlier: AtomicU64::new(note.and_then(|it| it.parse().ok()).unwrap_or(0)),
             file,
             newest: Newest::default(),
             bad: BadSectors::default(),
-            path,
             writing: Mutex::default(),
             unsynced: Mutex::default(),
             sought_before: AtomicU64::new(0),
@@ -125,17 +116,19 @@ impl Slots {
         Some(slots.map(slot).collect())
     }
 
-    fn read_one(&self, eras: &Genesis, epoch: Epoch) -> io::Result<Option<Slot>> {
-        let mut bytes = [0; SLOT_BYTES];
-        let length = self.file.read_at(&mut bytes, offset(epoch))?;
-        Ok(parse(eras, epoch, &bytes[..length]))
+    fn read_one(&self, eras: &Genesis, epoch: Epoch) -> Result<Option<Slot>, Error> {
+        let length = self.at_most(offset(epoch), SLOT_BYTES)?;
+        Ok(parse(eras, epoch, &self.file.read(offset(epoch), length)?))
     }
 
     /// So many bytes, or fewer if the file ends.
-    fn bytes(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let rest = self.file.metadata()?.len().saturating_sub(offset);
-        self.bad
-            .read(&self.file, offset, rest.min(length as u64) as usize)
+    fn bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, Error> {
+        let bytes = (self.bad).read(&*self.file.hold()?, offset, self.at_most(offset, length)?);
+        bytes.map_err(failed("read", &self.file.path))
+    }
+
+    fn at_most(&self, offset: u64, length: usize) -> Result<usize, Error> {
+        Ok(self.file.size()?.saturating_sub(offset).min(length as u64) as usize)
     }
 
     /// Writes and syncs those of these slots that are known to be better than what is there, and returns
@@ -177,10 +170,9 @@ impl Slots {
                 None => bytes.resize(SLOT_BYTES, 0),
             }
             assert!(bytes.len() <= SLOT_BYTES);
-            let written = self.file.write_all_at(&bytes, offset(epoch));
-            written.map_err(failed("write", &self.path))?;
+            self.file.write(offset(epoch), &bytes)?;
         }
-        self.file.sync_data().map_err(failed("sync", &self.path))
+        self.file.sync()
     }
 
     /// Writes the whole file again, and syncs it. A sync alone would pass over the pages that an earlier
@@ -188,16 +180,16 @@ impl Slots {
     pub fn make_durable(&self) -> Result<(), Error> {
         for offset in (0..).step_by(PIECE_BYTES) {
             let _writing = self.writing.lock();
-            let bytes = (self.bytes(offset, PIECE_BYTES)).map_err(failed("read", &self.path))?;
+            let bytes = self.bytes(offset, PIECE_BYTES)?;
             if bytes.is_empty() {
                 break;
             }
             // Zeros may stand for what could not be read.
             let slots = bytes.chunks(SLOT_BYTES).zip((offset..).step_by(SLOT_BYTES));
             for (slot, at) in slots.filter(|(slot, _)| slot.iter().any(|&it| it != 0)) {
-                (self.file.write_all_at(slot, at)).map_err(failed("write", &self.path))?;
+                self.file.write(at, slot)?;
             }
-            self.file.sync_data().map_err(failed("sync", &self.path))?;
+            self.file.sync()?;
         }
         Ok(())
     }
@@ -213,7 +205,7 @@ impl Slots {
 
     /// Spares later starts the wait for these epochs. It blocks.
     pub fn remember_sought(&self, before: Epoch) -> Result<(), Error> {
-        let path = self.path.with_extension(SOUGHT);
+        let path = self.file.path.with_extension(SOUGHT);
         fs::write(&path, before.0.to_string()).map_err(failed("write", &path))
     }
 

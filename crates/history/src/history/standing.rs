@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use tidemark_client::Server;
 use tidemark_types::api::AnchorState;
-use tidemark_types::{Epoch, Hash, SignedHeader, decode};
+use tidemark_types::{Epoch, Hash, SignedHeader, decode, encode};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -57,7 +57,7 @@ impl History {
         let rescued_at = genesis.last_restart().map_or(0, |it| it.epoch.0);
         self.standing.before.store(rescued_at, SeqCst);
         (self.standing.started_in).store(genesis.newest().number(), SeqCst);
-        let saved = fs::read(&self.standing.file).ok();
+        let saved = fs::read(&self.standing_file.path).ok();
         let mark = saved.and_then(|bytes| decode(&bytes).ok());
         if let Some(last) = mark.and_then(|it| self.ours(it)) {
             self.raise_standing(last);
@@ -96,7 +96,11 @@ impl History {
     /// the mark is synced, so no power cut can take that back. It blocks.
     pub fn note_anchored(&self, epoch: Epoch, hash: Hash) {
         if let Some(last) = self.ours((epoch, hash)) {
-            match self.standing.save((epoch, hash)) {
+            let file = &self.standing_file;
+            match file
+                .write(0, &encode(&(epoch, hash)))
+                .and_then(|()| file.sync())
+            {
                 Ok(()) => self.raise_standing(last),
                 Err(error) => self.stop_for(error),
             }
