@@ -17,7 +17,7 @@ The rule is in `crates/node/src/peers/remedy.rs`: send single packets, and then 
 - **ECN** could have been one more remedy, but some paths drop even the handshake that offers it. It is never used. A router that would have marked a packet now drops it.
 - **New ports.** Rebinding the endpoint would move every link, and close the port that peers call. So each try has a socket of its own. Only these tries back off, from 2 s to 6 s with jitter. The usual calls keep their pace, since a healed link must be back within a second.
 
-**Dead neighbours.** Packets that wait for ARP count against the one send buffer. Calls to three dead neighbours held at most 130 kB of it, by `ss` over 15 s, and Linux's default grants 426 kB. So calls to two cannot fill it, but those to about ten would, and the guide's larger buffer has room for all. If it does fill, the links fall silent and should move to new ports, which have buffers of their own. That has not been tested.
+**Dead neighbours.** Packets that wait for ARP count against the one send buffer. Calls to three dead neighbours held at most 130 kB of it, by `ss` over 15 s, and Linux's default grants 426 kB. So calls to two cannot fill it, but those to about ten would, and the guide's larger buffer has room for all. Since then [each peer has a socket of its own](inlets.md), with its own send buffer, so calls to the dead take no room from the living.
 
 ## HTTP clients
 
@@ -33,6 +33,7 @@ The rule is in `crates/client/src/connection/progress.rs`. Reconnecting after ev
 ## What is left
 
 A path that cannot carry 1,200 bytes of UDP, or blocks UDP, is named but not healed. So is one that is slow without losing much.
+QUIC needs 1,200 bytes, so the first two would take a second transport, which we have not tried. `a_path_that_carries_no_packet_of_1200_bytes_gets_a_link` is an expected failure.
 
 ## A halt that was the checker's own
 

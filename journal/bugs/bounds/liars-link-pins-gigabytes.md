@@ -14,7 +14,7 @@ Each can cause only so much copying. A connection ends once that could pass 64 M
 A limit on gaps alone would have to be lower than a lossy link needs. `e00562e1` scaled the count by the pieces that came out of order,
 to spare slow readers. A tester then took 300 MB with a single gap, since short pieces between long ones are never merged.
 
-**Cost.** A validator that leaves many thousands of small messages unread loses that link, and calls again.
+**Cost.** At first, a validator that left 15,000 small messages unread lost that link. [That is fixed](slow-reader-loses-its-link.md).
 By that bound, eight liars may still take 512 MiB together. The attack with 63 pieces in a packet now takes 48 MB.
 
 **Test.** `tests/known/liars-link-pins-gigabytes.js`, which sends 63 pieces in a packet, `tests/known/pieces-in-order-still-pin-memory.js`, and those in `clutter.rs`.

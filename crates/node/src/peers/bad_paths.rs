@@ -110,6 +110,15 @@ async fn packets_shrink_when_a_path_begins_to_drop_large_ones_in_silence() {
     }
 }
 
+// Open bug: journal/paths.md#what-is-left
+#[tokio::test]
+#[should_panic(expected = "the path has no link")]
+async fn a_path_that_carries_no_packet_of_1200_bytes_gets_a_link() {
+    let [low, _high] = pair(0, |it| it.bytes < 1100).await;
+    until(|| low.connections() > 0 || trouble(&low, 1).contains("MTU")).await;
+    assert!(low.connections() > 0, "the path has no link");
+}
+
 #[tokio::test]
 async fn a_path_that_nothing_heals_has_its_cause_named() {
     let play = async |cause, passes| {

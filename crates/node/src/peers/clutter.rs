@@ -97,11 +97,20 @@ mod tests {
 
     #[test]
     fn a_sender_that_keeps_a_slow_readers_window_full_is_admitted() {
-        for length in [600, 1200, 6400] {
+        for (length, lost_one_in) in [
+            (600, 2),
+            (600, 20),
+            (1200, 3),
+            (600, u64::MAX),
+            (1200, u64::MAX),
+            (6400, u64::MAX),
+        ] {
             let (mut clutter, window) = (Clutter::default(), u64::from(STREAM_WINDOW) / length);
+            let is_lost = |place: u64| (place + 1).is_multiple_of(lost_one_in);
             for place in 0..5 * window {
-                assert!(clutter.admits(&frame(place, length)));
-                if place >= window {
+                assert!(is_lost(place) || clutter.admits(&frame(place, length)));
+                if let Some(old) = place.checked_sub(window) {
+                    assert!(!is_lost(old) || clutter.admits(&frame(old, length)));
                     clutter.on_read(0, length as usize);
                 }
             }

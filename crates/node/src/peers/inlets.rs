@@ -80,7 +80,8 @@ impl Inlets {
         socket.set_reuse_port(true)?;
         socket.bind(&address.into())?;
         self.sort_by(self.opened.iter().map(|it| it.badge).chain([badge]))?;
-        let endpoint = quic::inlet(&self.key, socket.into(), self.crew.clone(), badge);
+        let endpoint =
+            quic::lasting_endpoint(&self.key, socket.into(), self.crew.clone(), Some(badge));
         if let Ok(endpoint) = endpoint.as_ref().cloned() {
             self.opened.push(Inlet { endpoint, badge });
         } else {

@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use super::arrival::{Arrival, Deliver};
 use super::oversize::Oversize;
 use super::queue::Queue;
+use super::quic::STREAM_WINDOW;
 use crate::metrics::ChannelCounters;
 
 /// The bytes that are read or written in one turn on the thread.
@@ -110,9 +111,11 @@ impl Pipe {
     }
 
     /// Reads and delivers the peer's messages, no faster than the validator handles them, until the
-    /// stream fails.
+    /// stream fails. While they wait, up to a window's worth are read ahead: here they cost only their
+    /// bytes, but in the QUIC library many small ones are [clutter](super::clutter).
     pub async fn read(&self, mut reader: impl AsyncRead + Unpin, deliver: &Deliver) -> PipeError {
         let (mut decoder, mut buffer, mut work) = (Decoder::default(), BytesMut::new(), 0);
+        let mut has_grown = false;
         loop {
             fill(&mut reader, &mut buffer, HEAD).await?;
             let (length, kind) = (buffer.get_u32_le() as usize, buffer.get_u8());
@@ -130,45 +133,40 @@ impl Pipe {
             self.traffic.received.inc_by((HEAD + length) as u64);
 
             let body = &buffer[..length];
-            match kind {
-                POSITION => decoder.set_position(body)?,
-                PLAIN => self.hand_over(body, &decoder, deliver).await,
-                CHANGES => {
-                    let usual = decoder.apply(body)?;
-                    work += usual.len();
-                    self.hand_over(&usual, &decoder, deliver).await;
-                }
-                PACKED => {
-                    let usual = decoder.unpack(body)?;
-                    work += usual.len();
-                    self.hand_over(&usual, &decoder, deliver).await;
-                }
+            let usual = match kind {
+                POSITION => decoder.set_position(body).map(|()| None)?,
+                PLAIN => None,
+                CHANGES => Some(decoder.apply(body)?),
+                PACKED => Some(decoder.unpack(body)?),
                 _ => return Err(Malformed.into()),
+            };
+            if kind != POSITION {
+                let size = usual.as_ref().map_or(length, Vec::len);
+                let cost = size.clamp(self.full_credit / MESSAGES, self.full_credit) as u32;
+                let ahead = fill(&mut reader, &mut buffer, length + STREAM_WINDOW as usize);
+                let credit = tokio::select! {
+                    biased;
+                    credit = self.credit.clone().acquire_many_owned(cost) => credit,
+                    Err(error) = ahead => return Err(error),
+                };
+                deliver(Arrival::Packet {
+                    from: self.peer,
+                    position: decoder.position(),
+                    bytes: usual.as_deref().unwrap_or(&buffer[..length]),
+                    credit: credit.expect("credit is never closed"),
+                });
             }
             buffer.advance(length);
-            if length > KEPT {
-                buffer = BytesMut::from(&buffer[..]);
+            has_grown |= length + buffer.len() > KEPT;
+            if has_grown && buffer.len() <= TURN {
+                (buffer, has_grown) = (BytesMut::from(&buffer[..]), false);
             }
-            work += FRAME_WORK + length;
+            work += FRAME_WORK + length + usual.map_or(0, |it| it.len());
             if work >= TURN {
                 work = 0;
                 yield_now().await;
             }
         }
-    }
-
-    async fn hand_over(&self, bytes: &[u8], decoder: &Decoder, deliver: &Deliver) {
-        let cost = bytes
-            .len()
-            .clamp(self.full_credit / MESSAGES, self.full_credit) as u32;
-        let credit = self.credit.clone().acquire_many_owned(cost).await;
-        let credit = credit.expect("credit is never closed");
-        deliver(Arrival::Packet {
-            from: self.peer,
-            position: decoder.position(),
-            bytes,
-            credit,
-        });
     }
 }
 

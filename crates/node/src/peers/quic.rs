@@ -74,17 +74,7 @@ pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
 
 /// The same for a validator, with a crew that helps with its connections.
 pub(super) fn endpoint_of(key: &SecretKey, socket: UdpSocket, crew: Crew) -> io::Result<Endpoint> {
-    endpoint_with(socket, Some(crew), with_lasting_resets(key), None)
-}
-
-/// The same for one of its [inlets](super::inlets).
-pub(super) fn inlet(
-    key: &SecretKey,
-    socket: UdpSocket,
-    crew: Crew,
-    badge: Badge,
-) -> io::Result<Endpoint> {
-    endpoint_with(socket, Some(crew), with_lasting_resets(key), Some(badge))
+    lasting_endpoint(key, socket, crew, None)
 }
 
 /// The same for a [detour](super::detour).
@@ -94,9 +84,20 @@ pub(super) fn spare_endpoint(socket: UdpSocket, crew: Crew) -> io::Result<Endpoi
 
 /// QUIC answers a packet of an unknown connection with a *stateless reset*, which counts only if it is made
 /// with the same secret as that connection was. Ours outlasts a restart, so peers need not wait for silence.
-fn with_lasting_resets(key: &SecretKey) -> EndpointConfig {
+pub(super) fn lasting_endpoint(
+    key: &SecretKey,
+    socket: UdpSocket,
+    crew: Crew,
+    badge: Option<Badge>,
+) -> io::Result<Endpoint> {
     let secret = Hash::tagged("tidemark/stateless-reset", &key.seed());
-    EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret.0)))
+    let resets = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
+    endpoint_with(
+        socket,
+        Some(crew),
+        EndpointConfig::new(Arc::new(resets)),
+        badge,
+    )
 }
 
 fn endpoint_with(
