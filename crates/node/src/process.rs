@@ -26,7 +26,6 @@ use crate::outlining::fetch_outlines;
 use crate::queries::Queries;
 use crate::reclaiming::reclaim_entries;
 use crate::redeeming::{keep_listings, post_kept_parcels};
-use crate::signals::holding_hangups;
 use crate::timers::API_SHUTDOWN;
 use crate::upgrade::exec::{exec, own_file};
 use crate::upgrade::upgrader::Upgrader;
@@ -136,11 +135,10 @@ impl Process {
             setup.history.clone(),
         ));
         network.spawn(handle.history.clone().confirm_with(self.log.clone()));
-        let founders = setup.history.founders.clone();
         let attesting = attest(
             handle,
             self.key_folder.clone().map(|it| it as _),
-            founders,
+            urls.clone(),
             self.log.clone(),
             setup.history.without_entries,
         );
@@ -228,7 +226,7 @@ async fn until_ended(
 /// disk and to the peers, that is the same as a crash and a restart.
 fn start_afresh() -> anyhow::Error {
     info!("starting afresh");
-    let error = holding_hangups(|| exec(own_file()));
+    let error = exec(own_file());
     anyhow!("cannot start afresh ({error}): start it again by hand")
 }
 

@@ -29,8 +29,18 @@ pub fn speak_alike(ours: &str, theirs: &str) -> bool {
 /// Whether a release with these [`formats`] is from before `tidemark/10`, and so knows no troubled epochs. A
 /// validator that may go back to one is [on trial](tidemark_protocol::Tuning::is_on_trial).
 pub fn has_earlier_rules(formats: &str) -> bool {
+    is_before(formats, 10)
+}
+
+/// Whether a release with these formats is older than the last, so that no validator may run this one
+/// and then go back to it.
+pub fn is_too_old(formats: &str) -> bool {
+    is_before(formats, 9)
+}
+
+fn is_before(formats: &str, peer_format: u32) -> bool {
     let number = between_peers(formats).strip_prefix("tidemark/");
-    number.is_some_and(|it| it.parse().is_ok_and(|it: u32| it < 10))
+    number.is_some_and(|it| it.parse().is_ok_and(|it: u32| it < peer_format))
 }
 
 /// The one of these [`formats`] that peers speak.

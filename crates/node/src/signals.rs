@@ -37,21 +37,16 @@ pub fn survive_hangups() -> io::Result<()> {
 }
 
 /// Runs `exec`, but ends the process if it is told to stop at any time before that succeeds.
+/// SIGHUP waits until the next program calls [`survive_hangups`].
 pub fn unless_stopped(exec: impl FnOnce() -> io::Error) -> io::Error {
+    let hangups = SigSet::from(Signal::SIGHUP);
+    hangups.thread_block().expect("it can be blocked");
     IS_BEING_REPLACED.store(true, SeqCst);
     if IS_TOLD_TO_STOP.load(SeqCst) {
         std::process::exit(0);
     }
     let error = exec();
     IS_BEING_REPLACED.store(false, SeqCst);
-    error
-}
-
-/// Runs `exec`, and has SIGHUP wait until the next program calls [`survive_hangups`].
-pub fn holding_hangups(exec: impl FnOnce() -> io::Error) -> io::Error {
-    let hangups = SigSet::from(Signal::SIGHUP);
-    hangups.thread_block().expect("it can be blocked");
-    let error = exec();
     hangups.thread_unblock().expect("it can be unblocked");
     error
 }

@@ -10,7 +10,6 @@ use tracing::{info, warn};
 use crate::owner::refuse_root;
 use crate::peers::{Port, quorum_speaks};
 use crate::release::{between_peers, speak_alike};
-use crate::signals::holding_hangups;
 use crate::timers::KNOCKING;
 use crate::upgrade::exec::{Installed, exec};
 use crate::upgrade::plan::{Plan, Side, Stage};
@@ -82,7 +81,7 @@ pub async fn follow_peers_later(config: Config, key: SecretKey, handle: Handle) 
         }
     }
     info!("starting afresh, since the peers run the installed program");
-    let error = holding_hangups(|| exec(installed.file));
+    let error = exec(installed.file);
     warn!(%error, "cannot run the installed program: restart the validator");
 }
 

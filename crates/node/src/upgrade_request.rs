@@ -9,11 +9,11 @@ use tidemark_store::Folder;
 use tidemark_types::Epoch;
 
 use crate::identity::Identity;
-use crate::release::has_earlier_rules;
+use crate::release::{has_earlier_rules, is_too_old};
 use crate::stamp::Stamps;
 use crate::timers::{FURTHEST_UPGRADE, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::upgrade::plan::{Plan, Programs, Stage};
-use crate::upgrade::programs::{Shelf, is_too_old, this_release};
+use crate::upgrade::programs::{Shelf, this_release};
 use crate::{Config, disk, preflight};
 
 /// Checks that this program can use a validator's settings, keys and data folder. It changes
@@ -93,10 +93,7 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
         }
     }
     cancel(config)?;
-    bail!(
-        "the validator did not answer, so nothing is scheduled: see its log. If its release has no \
-         `upgrade` command, restart it at the agreed time"
-    )
+    bail!("the validator did not answer, so nothing is scheduled: see its log")
 }
 
 fn check_the_way_back(programs: &Programs) -> Result<()> {

@@ -293,14 +293,8 @@ impl Amendments {
     /// Takes a worker's verdict on an amendment. `first_open` is the first epoch that has no batch
     /// yet, so an amendment that expires before it can no longer be adopted.
     pub fn on_judged(&mut self, cx: &mut Context, judged: Judged, first_open: Epoch) {
-        let Judged(
-            UnjudgedAmendment {
-                source,
-                base,
-                signed,
-            },
-            after,
-        ) = judged;
+        let Judged(asked, after) = judged;
+        let (source, base, signed) = (asked.source, asked.base, asked.signed);
         let proposal = after.as_ref().map(|it| Proposal {
             from: base.editions(),
             to: it.editions(),

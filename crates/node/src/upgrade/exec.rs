@@ -1,12 +1,12 @@
 //! Runs this process's command again, with this program or another.
 
-use std::convert::Infallible;
 use std::env;
 use std::ffi::CString;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
+use nix::unistd::execve;
 use serde::{Deserialize, Serialize};
 
 use super::programs::OWN_FILE;
@@ -54,14 +54,12 @@ pub fn exec_leaving(program: PathBuf, installed: Option<Installed>) -> io::Error
         .chain(word.map(|it| (INSTALLED.into(), it.into())))
         .map(|(name, value)| CString::new([name.into_vec(), value.into_vec()].join(&b'=')))
         .collect();
-    let replace = || -> io::Result<Infallible> {
-        let words = words?;
-        Ok(nix::unistd::execve(&words[0], &words, &variables?)?)
-    };
-    unless_stopped(|| {
-        let Err(error) = replace();
-        error
-    })
+    match (words, variables) {
+        (Ok(words), Ok(variables)) => {
+            unless_stopped(|| execve(&words[0], &words, &variables).unwrap_err().into())
+        }
+        (Err(error), _) | (_, Err(error)) => error.into(),
+    }
 }
 
 /// This program's file. One that has been replaced or deleted has only a name under `/proc` left.

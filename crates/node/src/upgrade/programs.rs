@@ -18,9 +18,6 @@ use super::plan::{Plan, Program, Programs, Release, Side, Stage};
 use crate::owner::refuse_root;
 use crate::{Config, release};
 
-/// The format between peers of the oldest release from which a running network can upgrade to this one.
-const OLDEST_WAY_BACK: u32 = 9;
-
 /// The running program, even if its file has been replaced.
 pub const OWN_FILE: &str = "/proc/self/exe";
 
@@ -39,13 +36,6 @@ pub fn way_back(config: &Config) -> Result<Option<String>> {
         .current
         .map(|it| it.release.formats);
     Ok(formats.filter(|it| *it != release::formats()))
-}
-
-/// Whether a release with these formats is older than the last, so that no validator may run this one
-/// and then go back to it.
-pub fn is_too_old(formats: &str) -> bool {
-    let number = release::between_peers(formats).strip_prefix("tidemark/");
-    number.is_some_and(|it| it.parse().is_ok_and(|it: u32| it < OLDEST_WAY_BACK))
 }
 
 /// Makes the running program the validator's for good, whatever was planned, if it could go back to one

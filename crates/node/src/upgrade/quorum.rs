@@ -7,12 +7,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidemark_client::Server;
 use tidemark_history::urls::validator_urls;
+use tidemark_types::Genesis;
 use tidemark_types::api::{State, Status, UpgradeStage};
-use tidemark_types::{Committee, Genesis};
 use tokio::time::sleep;
 
 use super::contact::Reach;
 use crate::release;
+use crate::report::reaches_a_quorum;
 use crate::timers::FILE_POLL;
 
 pub fn has_seat(status: &Status) -> bool {
@@ -21,12 +22,11 @@ pub fn has_seat(status: &Status) -> bool {
 
 /// A validator with a seat can tell from its links, since other formats do not connect.
 pub fn linked(status: &Status) -> Reach {
-    let reached = 1 + status.peers.iter().filter(|it| it.reachable).count();
-    let members = 1 + status.peers.len();
-    match Committee::new(members).filter(|_| reached > 1) {
-        Some(_) if reached == members => Reach::All,
-        Some(committee) if reached >= committee.quorum() => Reach::Quorum,
-        _ => Reach::Few,
+    let missing = status.peers.iter().filter(|it| !it.reachable).count();
+    match reaches_a_quorum(status.peers.len() - missing, missing) {
+        true if missing == 0 => Reach::All,
+        true => Reach::Quorum,
+        false => Reach::Few,
     }
 }
 

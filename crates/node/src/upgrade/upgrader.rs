@@ -26,7 +26,6 @@ use super::programs::{Shelf, this_release};
 use super::quorum;
 use super::rule::{Step, decide};
 use crate::owner::refuse_root;
-use crate::signals::holding_hangups;
 use crate::timers::{FILE_POLL, LONGEST_UPGRADE_CHECK, SWITCH_POLL};
 use crate::{Config, Handle};
 
@@ -93,8 +92,7 @@ impl Upgrader {
             shelf.change(|programs| self.take(Step::Adopt, programs))?;
         }
         info!(program = %program.release, "handing over to another program");
-        let run = || exec_leaving(copy, may_follow.then(Installed::this));
-        Err(holding_hangups(run).into())
+        Err(exec_leaving(copy, may_follow.then(Installed::this)).into())
     }
 
     /// A new data folder, or one from a backup, lacks the next program's copy, which the other cannot make.
