@@ -183,11 +183,6 @@ fn parse() -> Command {
     })
 }
 
-/// Whether it is a control character, one of Unicode's own line ends, or a change in the direction of text.
-fn steers_a_terminal(letter: char) -> bool {
-    letter.is_control() || matches!(letter, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-}
-
 fn main() -> ExitCode {
     // A core dump would hold our keys. A limit on its size would not do, since the kernel ignores
     // that when it pipes dumps to a program.
@@ -204,7 +199,7 @@ fn main() -> ExitCode {
         if !matches!(error.downcast_ref::<std::io::Error>(), Some(io) if io.kind() == ErrorKind::BrokenPipe) {
             // It may quote a file that someone else wrote, who must not steer the terminal.
             let line = without_secrets(&format!("error: {error:#}"));
-            let line = line.replace(steers_a_terminal, " ") + "\n";
+            let line = line.replace(stderr::steers_a_terminal, " ") + "\n";
             let _ = stderr::Stderr.write_all(line.as_bytes());
         }
         match error.is::<output::NotYet>() {

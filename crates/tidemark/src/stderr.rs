@@ -29,6 +29,11 @@ static BACKLOG: Mutex<Backlog> = Mutex::new(Backlog {
 });
 static CHANGED: Condvar = Condvar::new();
 
+/// Whether it is a control character, one of Unicode's own line ends, or a change in the direction of text.
+pub fn steers_a_terminal(letter: char) -> bool {
+    letter.is_control() || matches!(letter, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
 /// Each write to it must be whole lines.
 pub struct Stderr;
 
