@@ -15,9 +15,7 @@ use imbl::OrdMap;
 
 use self::founders::Founders;
 use self::records::Records;
-use crate::{
-    Approval, Claim, Limits, ProjectId, PublicKey, RefusalCode, Registrar, SubmitterId, data,
-};
+use crate::{Claim, Limits, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
 
 data! {
     /// One project's record in the registry.
@@ -85,8 +83,7 @@ impl RegistryChange {
     /// records in the registry.
     pub fn weight(&self) -> u64 {
         let assignments: usize = self.submitters.iter().map(|it| it.projects.len()).sum();
-        let fixed = 1024 + Registrar::MOST_KEYS * size_of::<Approval>();
-        (fixed + 1024 * self.projects.len() + 320 * self.submitters.len() + 8 * assignments) as u64
+        (4096 + 1024 * self.projects.len() + 320 * self.submitters.len() + 8 * assignments) as u64
     }
 
     /// Whether it has only submitters without keys, as a revocation has.
