@@ -10,6 +10,6 @@
 
 **The other option** was to correct the help. The verdict was true, since only a settled batch gives one. But that would have narrowed a promise that scripts may rely on.
 
-**Cost.** For a reader who can never reach the log, `verify --wait` never ends. Its message says to leave out `--wait`.
+**Cost.** For a reader who could never reach the log, `verify --wait` then never ended. [It now gives up](waits-for-a-cut-off-log.md).
 
 **Test.** `verify_waits_for_an_anchor_log_that_is_down_if_it_is_told_to_wait`. An older test [demanded the old behaviour](../../changed-tests.md).

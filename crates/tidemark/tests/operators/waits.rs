@@ -9,7 +9,7 @@ use tidemark_types::Hash;
 use tidemark_types::files::read_genesis;
 
 use crate::desk::{Desk, eventually};
-use crate::network::{Network, terminate};
+use crate::network::{Network, get, terminate};
 
 /// A command in the background, which is killed when this is dropped.
 struct Running<'a> {
@@ -131,6 +131,37 @@ fn verify_waits_for_an_anchor_log_that_is_down_if_it_is_told_to_wait() {
         assert!(verify.ends().success());
         let printed = verify.printed();
         assert!(printed.contains("Kept: the anchored batch"), "{printed}");
+    }
+}
+
+#[test]
+fn waits_end_although_the_anchor_log_hears_from_no_validator() {
+    let network = Network::founded();
+    let (desk, mut servers) = (&network.outsider, network.start());
+    terminate(&mut servers[0]);
+    // It comes back on a port that only the clients are told of.
+    let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = free.local_addr().unwrap();
+    drop(free);
+    let _log = network.spawn(desk, &format!("anchor --listen {address}"));
+    eventually("it answers", || get(address, "/v1/status").is_some());
+    let mut mesh: serde_json::Value = serde_json::from_str(&desk.read("mesh.json")).unwrap();
+    mesh["anchor"] = format!("http://{address}").into();
+    desk.write("mesh.json", &mesh.to_string());
+
+    let submit = "submit --block-time NOW --key 0.key --project 0 --file 0.key --out receipt.json";
+    for (line, code) in [
+        (&*format!("{submit} --wait"), 0),
+        ("verify receipt.json", 0),
+        ("verify receipt.json --wait", 3),
+    ] {
+        let mut running = Running::start(desk, line, "", "wait.out");
+        let (ended, printed) = (running.ends(), running.printed());
+        assert_eq!(ended.code(), Some(code), "{printed}");
+        assert!(
+            printed.contains("not show that it is anchored"),
+            "{printed}"
+        );
     }
 }
 
