@@ -110,6 +110,13 @@ pub(crate) const fn bytes_for(results: u32) -> usize {
     MAX_HEADERS_BYTES + results as usize * RESULT_BYTES
 }
 
+/// How long a reply that begins with `json` may honestly be, if its header is final and is that epoch's.
+pub(crate) fn proved_bytes(json: &[u8], epoch: Option<Epoch>, known: &KnownEras) -> Option<usize> {
+    let batch = header_in(json).filter(|it| epoch.is_none_or(|epoch| epoch == it.header.epoch))?;
+    batch.verify(&known.genesis()).ok()?;
+    Some(bytes_for(batch.header.results.count))
+}
+
 /// The field `batch`, if it is near the start of an unfinished reply.
 fn header_in(json: &[u8]) -> Option<SignedHeader> {
     struct Seek<'a>(&'a mut Option<SignedHeader>);

@@ -9,7 +9,7 @@ use tidemark_types::attestation::ShortSignature;
 use tidemark_types::{Epoch, Genesis, Invalid, ProjectResult, RefusalCode, SignedHeader, encode};
 use tokio::task::unconstrained;
 
-use super::pace::Pace;
+use super::pace::{Pace, USUAL_BYTES};
 use super::unfinished::Unfinished;
 use super::{
     LATEST_HEADER, MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, if_final, parse, usual_time,
@@ -53,7 +53,12 @@ impl Server {
                 if room.is_in_the_way() {
                     return Err(self.unreachable("it timed out"));
                 }
+                let was_usual = json.len() <= USUAL_BYTES;
                 json.extend_from_slice(&piece);
+                if was_usual && json.len() > USUAL_BYTES {
+                    let proved = known.and_then(|it| room::proved_bytes(&json, epoch, it));
+                    pace.expected_bytes = proved.unwrap_or(0).max(USUAL_BYTES);
+                }
                 pace.reached(json.len());
                 if share.grow_to(json.capacity())
                     && let Some(fits) = unconstrained(room.fit(&json, epoch, known)).now_or_never()
@@ -212,7 +217,7 @@ impl Server {
         // An honest reply is about as long as its limit, so a liar gains nothing by filling it.
         let apart = Unfinished::default();
         self.read_at(
-            &mut pace(usual_time(limit)),
+            &mut pace(usual_time(limit)).expecting(limit),
             body,
             limit,
             &mut apart.share(),

@@ -31,7 +31,7 @@ impl Server {
         *request.uri_mut() = url.parse().map_err(|_| Error::Url(url))?;
         let mut share = self.0.unfinished.share();
         loop {
-            let mut pace = Pace::while_it_flows(LONGEST_WAIT);
+            let mut pace = Pace::while_it_flows(LONGEST_WAIT).expecting(limit);
             let reply = self.keeping(&pace, self.send(request.clone())).await;
             let (head, body) = self.renew_if_useless(reply.flatten())?.into_parts();
             match self.read_at(&mut pace, body, limit, &mut share).await {

@@ -90,7 +90,7 @@ impl Server {
         {
             return Err(self.unreachable("it gave a web page, so check the URL"));
         }
-        let mut pace = Pace::while_it_flows(TIMEOUT);
+        let mut pace = Pace::while_it_flows(TIMEOUT).expecting(limit);
         let body = self.in_time(self.body_of(response)).await??;
         self.read_at(&mut pace, body, limit, &mut self.0.unfinished.share())
             .await
