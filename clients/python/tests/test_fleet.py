@@ -135,6 +135,20 @@ def test_python_and_the_command_delete_a_receipt_once_its_batch_lists_the_vote(
         assert fleet.receipts(epoch) == [] and "has forgotten" in answer()
 
 
+def test_a_fleet_that_is_closed_straight_after_each_vote_deletes_old_receipts(
+    client: Client, keys: dict[str, SecretKey], tmp_path: Path
+) -> None:
+    store, epoch = tmp_path / "store", client.genesis.current_epoch() + 1
+    with client.fleet(keys, store) as fleet:
+        assert fleet.vote([("0", 8, A)], epoch).wait()[0].receipt
+    for later in range(epoch, epoch + client.genesis.charter["limits"]["late_window"] + 3):
+        client.batch(later)
+    with client.fleet(keys, store, keep_votes=0) as fleet:
+        fleet.vote([("0", 8, A)], client.genesis.current_epoch() + 1)
+    with client.fleet(keys, store) as fleet:
+        assert fleet.receipts(epoch) == []
+
+
 def test_scores_say_what_they_take_in_place_of_names(client: Client) -> None:
     with pytest.raises(TypeError, match="a public key must be 32 bytes"):
         client.scores(["0"], 0, 0)  # type: ignore[list-item]

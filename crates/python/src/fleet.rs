@@ -60,6 +60,14 @@ impl Fleet {
         self.0.descriptor()
     }
 
+    fn finish_tidying(&self, client: &Client) -> PyResult<Call> {
+        let fleet = ours(&self.0)?;
+        client.call(|_| async move {
+            _ = tokio::time::timeout(rust::Fleet::LAST_TIDYING, fleet.finish_tidying()).await;
+            Ok(())
+        })
+    }
+
     fn close(&self) {
         if !self.0.is_inherited() {
             self.0.close();

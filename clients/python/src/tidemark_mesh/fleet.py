@@ -72,6 +72,14 @@ class _BaseFleet:
         _OPENING.pop(self, None)
         return self
 
+    def _tidying(self) -> "_native.Call[None] | None":
+        """A run that closes its fleet after each vote would otherwise never delete old ones."""
+        # The client may be closed already.
+        with suppress(RuntimeError):
+            if self._has_voted and sys.exception() is None:
+                return self._fleet.finish_tidying(self._usable())
+        return None
+
     def _close(self) -> None:
         _OPEN.discard(self)
         # A run that has voted and ends as planned never wanted the reports that it left unread.
@@ -149,8 +157,16 @@ class Fleet(_BaseFleet):
     """Many keys and their store, to use in `with`. Threads may share it, but processes may not."""
 
     def close(self) -> None:
-        """Stops sending, and lets go of the store. The next fleet that opens it resumes."""
-        self._close()
+        """Gives the store up to 4 s to be tidied, stops sending, and lets go of it.
+
+        The next fleet that opens it resumes.
+        """
+        try:
+            if tidying := self._tidying():
+                with suppress(RuntimeError):
+                    blocking(tidying)
+        finally:
+            self._close()
 
     def __enter__(self) -> Self:
         return self
@@ -192,8 +208,16 @@ class AsyncFleet(_BaseFleet):
     """The same as `Fleet` for asyncio, to use in `async with`."""
 
     async def close(self) -> None:
-        """Stops sending, and lets go of the store. The next fleet that opens it resumes."""
-        self._close()
+        """Gives the store up to 4 s to be tidied, stops sending, and lets go of it.
+
+        The next fleet that opens it resumes.
+        """
+        try:
+            if tidying := self._tidying():
+                with suppress(RuntimeError):
+                    await awaiting(tidying)
+        finally:
+            self._close()
 
     async def __aenter__(self) -> Self:
         return self

@@ -296,6 +296,9 @@ impl Fleet {
         Ok(self.shared.store.forget_before(epoch).await?)
     }
 
+    /// How long a program that is ending should give [`finish_tidying`](Self::finish_tidying).
+    pub const LAST_TIDYING: std::time::Duration = crate::timers::QUICK_LOOK.saturating_mul(2);
+
     /// Waits until the fleet has deleted as many of its [surplus votes](Self::open_keeping) as it now can.
     /// A program that exits after each block's votes would otherwise leave it no time to.
     pub async fn finish_tidying(&self) {

@@ -22,8 +22,6 @@ use super::intake::{Intake, Saved};
 use crate::output::{OutputArgs, PENDING};
 use crate::waiting::{POLL, Waiting};
 
-/// How long a run that has ended may go on deleting old votes. The next run needs the store.
-const TIDYING: Duration = Duration::from_secs(4);
 /// The same for asking about an outage's votes, which can take any time, and loses nothing by being cut short.
 const SETTLING: Duration = Duration::from_millis(500);
 
@@ -123,7 +121,7 @@ pub async fn run(client: Client, settings: Settings<'_>) -> Result<ExitCode> {
     };
     let outcome = reporting.await;
     _ = tokio::join!(
-        timeout(TIDYING, run.fleet.finish_tidying()),
+        timeout(Fleet::LAST_TIDYING, run.fleet.finish_tidying()),
         timeout(SETTLING, run.fleet.finish_settling()),
     );
     // It is closed before the reports are dropped, so that the next run makes those that we have not.
