@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join_all, pending, try_join_all};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_types::api::{
     MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved, Settlement, StatementRequest,
@@ -256,6 +256,15 @@ impl Client {
         let calm_ms = cutoff_ms + crowd::patience().as_millis() as u64;
         let calm_at = Instant::now() + Duration::from_millis(calm_ms.saturating_sub(unix_ms()));
         let mut lookout = Box::pin(look_out(crowd, &roster, cutoff_ms));
+        // A new client may know only validators who have left, and each would have its long turn.
+        let overdue_at = next_at;
+        let mut departure = Box::pin(
+            async {
+                sleep_until(overdue_at).await;
+                self.unless_gone(roster.era.number(), pending::<()>()).await
+            }
+            .fuse(),
+        );
         let mut refuser = None::<(Server, Instant)>;
         while !(awaited.is_empty() && others.is_empty()) {
             let is_answered = awaited.is_empty();
@@ -292,6 +301,13 @@ impl Client {
                     continue;
                 }
                 () = &mut lookout, if is_in_a_crowd => continue,
+                _ = &mut departure, if !is_in_a_crowd => {
+                    others = self.keepers();
+                    others.retain(|other| !awaited.iter().any(|it| it.is(other)));
+                    hedge = drawn;
+                    next_at = Instant::now() + hedge;
+                    others.pop()
+                }
                 // That validator is alive, and the client is connected to it.
                 _ = served.changed(), if is_in_a_crowd => {
                     let roster = self.roster();

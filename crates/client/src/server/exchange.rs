@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderValue, USER_AGENT};
 use hyper::{Method, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -67,7 +68,7 @@ impl Server {
         let pace = Pace::fixed(Self::time_for(body.len()));
         let (connection, request) = (Connection::unpinged(), self.post_request(route, body)?);
         let reply = async {
-            let body = self.body_of(self.send_on(&connection, request).await?);
+            let body = self.body_of(self.send_on(Some(&connection), request).await?);
             self.read_all(body.await?, MAX_REPLY_BYTES).await
         };
         self.keeping(&pace, reply).await?
@@ -185,19 +186,32 @@ impl Server {
     }
 
     pub(super) async fn send(&self, request: Request<Bytes>) -> Result<Response<Body>, Error> {
-        let is_clients_read = self.0.known.is_some() && *request.uri() != self.0.submissions;
-        let (connection, _place) = match is_clients_read {
-            true => self.0.lines.for_a_read(),
-            false => (self.0.lines.main(), None),
-        };
-        self.send_on(connection, request).await
+        self.send_on(None, request).await
     }
 
-    pub(super) async fn send_on(
+    /// Sends a request on this connection, or else on the usual one.
+    pub(super) fn send_on<'a>(
+        &'a self,
+        connection: Option<&'a Connection>,
+        request: Request<Bytes>,
+    ) -> BoxFuture<'a, Result<Response<Body>, Error>> {
+        match &self.0.detour {
+            Some(detour) => Box::pin(self.send_either_way(detour, connection, request)),
+            None => Box::pin(self.send_directly(connection, request)),
+        }
+    }
+
+    pub(super) async fn send_directly(
         &self,
-        connection: &Connection,
+        connection: Option<&Connection>,
         mut request: Request<Bytes>,
     ) -> Result<Response<Body>, Error> {
+        let is_clients_read = self.0.known.is_some() && *request.uri() != self.0.submissions;
+        let (connection, _place) = match connection {
+            Some(connection) => (connection, None),
+            None if is_clients_read => self.0.lines.for_a_read(),
+            None => (self.0.lines.main(), None),
+        };
         let agent = HeaderValue::from_static(AGENT);
         request.headers_mut().insert(USER_AGENT, agent);
         if let Some(header) = &self.0.authorization {
@@ -219,7 +233,7 @@ impl Server {
 
     /// Sends a request on a new connection, which ends with the reply.
     pub(super) async fn get_apart(&self, route: &str) -> Result<Response<Body>, Error> {
-        self.send_on(&Connection::new(), self.get_request(route)?)
+        self.send_on(Some(&Connection::new()), self.get_request(route)?)
             .await
     }
 

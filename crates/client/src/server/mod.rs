@@ -8,6 +8,7 @@
 
 mod ahead;
 mod batches;
+mod detour;
 mod exchange;
 mod forward;
 mod lines;
@@ -58,6 +59,7 @@ struct ServerInner {
     pass: Option<HeaderValue>,
     submissions: Uri,
     lines: lines::Lines,
+    detour: Option<detour::Detour>,
     unfinished: unfinished::Unfinished,
     ahead: ahead::Ahead,
     unconfirmed: bool,
@@ -146,6 +148,7 @@ impl Server {
             submissions,
             // A server without a client renews its connection after any failure instead.
             lines: lines::Lines::new(connections, known.is_some()),
+            detour: None,
             unfinished: Default::default(),
             ahead: Default::default(),
             unconfirmed: false,
@@ -162,6 +165,7 @@ impl Server {
         if self.0.authorization.is_none() {
             self.0.lines.expect_key(key);
         }
+        self.0.detour.iter().for_each(|it| it.given.expect_key(key));
     }
 
     /// Its base URL, without any password.
@@ -191,7 +195,7 @@ impl Server {
     }
 
     pub(crate) fn clock(&self) -> &ToldClock {
-        &self.0.clock
+        &self.way().0.clock
     }
 
     /// Notes the time that is implied if it has refused a submission as early.
@@ -209,12 +213,12 @@ impl Server {
             Some(start_ms.saturating_sub(early_ms))
         };
         if let Some(time_ms) = sent.iter().zip(said).find_map(time_ms) {
-            self.0.clock.note_too_early(time_ms, asked_at);
+            self.clock().note_too_early(time_ms, asked_at);
         }
     }
 
     pub(crate) fn open_connections(&self) -> usize {
-        self.0.lines.open()
+        self.way().0.lines.open()
     }
 
     /// Whether its client is a member of a large [crowd](crate::crowd).
@@ -224,14 +228,16 @@ impl Server {
 
     /// Whether a submission must wait for a TLS handshake.
     pub(crate) fn needs_handshake(&self) -> bool {
-        self.0.lines.needs_handshake(&self.0.submissions)
+        let way = &self.way().0;
+        way.lines.needs_handshake(&way.submissions)
     }
 
     /// Opens the connection for submissions, and says whether the server has answered there. Dropping the future ends the call.
     pub(crate) async fn answers_a_call(&self) -> bool {
         // Without TLS, a frozen server's machine completes a call by itself.
-        let (needs_ping, connection) = (!self.needs_handshake(), self.0.lines.main());
-        let is_open = connection.call(&self.0.submissions).await.is_ok();
+        let way = &self.way().0;
+        let (needs_ping, connection) = (!self.needs_handshake(), way.lines.main());
+        let is_open = connection.call(&way.submissions).await.is_ok();
         if is_open && needs_ping {
             connection.ping().await;
         }
@@ -240,7 +246,7 @@ impl Server {
 
     /// Whether it is connected with no proxy in between, which would answer pings for a frozen validator.
     pub(crate) fn is_direct(&self) -> bool {
-        self.0.lines.is_direct()
+        self.way().0.lines.is_direct()
     }
 
     /// How long its last ping took.
@@ -250,13 +256,14 @@ impl Server {
 
     /// Ends when it has answered a ping, on a connection that is open already.
     pub(crate) fn ping(&self) -> BoxFuture<'static, ()> {
-        self.0.lines.ping()
+        self.way().0.lines.ping()
     }
 
     /// Closes its connections, once the requests that are under way have ended.
     pub(crate) fn hang_up(&self) {
         self.0.ahead.forget();
         self.0.lines.renew();
+        self.0.detour.iter().for_each(|it| it.given.hang_up());
     }
 
     /// Whether one is a clone of the other.

@@ -242,6 +242,7 @@ impl Server {
         let MissingAmendments { last, after } = missing;
         let route = format!("amendments/{last}?after={after}");
         let (request, pace) = (self.get_request(&route)?, self.pace_of_long_reply(TIMEOUT));
+        let pace = pace.expecting(MAX_AMENDMENTS_BYTES);
         let answer: Vec<_> = parse(&self.fetch_at(pace, request, MAX_AMENDMENTS_BYTES).await?)?;
         Ok(missing
             .are_met_by(&answer)
@@ -296,7 +297,7 @@ impl Server {
         let Ok(request) = Request::get(format!("{}/livez", self.0.url)).body(Bytes::new()) else {
             return false;
         };
-        let reply = self.send_on(&Connection::new(), request).await;
+        let reply = self.send_on(Some(&Connection::new()), request).await;
         reply.is_ok_and(|it| it.status().is_success())
     }
 

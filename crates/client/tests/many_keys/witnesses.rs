@@ -274,9 +274,7 @@ async fn look_up_among_leavers(teller: usize, is_fleet: bool) {
     assert_eq!(client.roster().committee().size(), 7);
 }
 
-// Open bug: journal/bugs/clients/new-fleet-waits-out-the-founders.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has not asked the anchor log")]
 async fn a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly() {
     let (_running, ended) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || ended.recv());
