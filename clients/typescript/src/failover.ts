@@ -21,6 +21,8 @@ const TRIES_IN_AN_OUTAGE = 9;
 const PROOFS_OF_ROOM = 4;
 /** For how long after a vote that could count the late ones follow it. */
 const FOLLOW_MS = 24_000;
+/** How far our clock may be ahead of the validators'. */
+const CLOCK_SKEW_MS = 2000;
 
 /** With `keep_first`, a validator that holds another hash for the same vote answers with the receipt of that. */
 type Outgoing = Submission & { keep_first?: boolean };
@@ -50,11 +52,11 @@ export class Failover {
     return outcome;
   }
 
-  /** The validators that can still count a vote by either clock, or else those that can list it as late. */
+  /** The validators that can still count a vote by either clock, which may be fast, or else those that can list it as late. */
   #eraFor({ claim: { epoch } }: Submission): Era {
     const { network, dates, era } = this.#mesh;
     const own = network.eras.at(epoch);
-    return own !== era && dates.earliestMs < network.cutoffMs(epoch) ? own : era;
+    return own !== era && dates.earliestMs - CLOCK_SKEW_MS < network.cutoffMs(epoch) ? own : era;
   }
 
   /** Gets a receipt from one era's validators, or else finds the later era to ask. */

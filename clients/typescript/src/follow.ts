@@ -10,10 +10,6 @@ import type { BatchHeader, SignedHeader } from "./types.js";
 
 /** A healthy mesh has anchored a batch well within this time of its cutoff. */
 const OVERDUE_MS = 2000;
-/** Without TLS a browser opens only six connections to a server. Each stream holds one, and reads need some too. */
-const STREAMS_OF_A_PAGE = 3;
-/** How many streams are open, by the server's URL. */
-const opened = new Map<string, number>();
 
 export interface FollowOptions {
   /** The first epoch. By default, the one in progress. */
@@ -38,7 +34,7 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
 
   function close(url: string): void {
     streams.get(url)?.close();
-    if (streams.delete(url)) count(url, -1);
+    streams.delete(url);
   }
 
   async function deliver(
@@ -57,12 +53,11 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
       return { url, item };
     };
     const open = streams.get(url);
-    if (!open && !hasRoomForStream(url)) {
+    if (!mayStream(url)) {
       const limits = { mostBytes: mesh.maxReplyBytes, onProgress };
       return accept(await mesh.get(url, `batches/${epoch}${part}`, signal, limits));
     }
     const stream = open ?? new Exchange();
-    if (!open) count(url, 1);
     streams.set(url, stream);
     const stop = () => stream.close();
     signal.addEventListener("abort", stop);
@@ -112,13 +107,12 @@ export async function* follow<V extends { epoch: number; batch: SignedHeader }>(
   }
 }
 
-function count(url: string, change: number): void {
-  opened.set(url, (opened.get(url) ?? 0) + change);
-}
-
-/** If not, a follower asks for each batch by itself. */
-function hasRoomForStream(url: string): boolean {
-  return !("location" in globalThis) || url.startsWith("https:") || (opened.get(url) ?? 0) < STREAMS_OF_A_PAGE;
+/**
+ * Without TLS a browser has only six connections to a server, for all its tabs, and a stream would hold one. So a
+ * follower there asks for each batch once it is due.
+ */
+function mayStream(url: string): boolean {
+  return !("location" in globalThis) || url.startsWith("https:");
 }
 
 /** A batch is as long at every server, but each speaks only for itself about what it keeps. */

@@ -2,6 +2,7 @@
 
 import { Crowd, FRESH_MS, isRecent, patienceMs, type Rest } from "./crowd.js";
 import { Dates } from "./dates.js";
+import { Detours } from "./detours.js";
 import { type Era, type Eras, faults, SMALLEST_COMMITTEE } from "./eras.js";
 import { ensure, ensureInput, explained, type Reason } from "./errors.js";
 import { field, parse, signedHeader } from "./formats.js";
@@ -88,6 +89,7 @@ export class Mesh {
   readonly #founders = new Map<string, string>();
   /** The URLs of later validators. They can tell of the handovers. Each replaces the one in the amendment that seated it. */
   readonly #newcomers = new Map<string, string>();
+  readonly #detours = new Detours();
   /** Where in the committee this client starts, so that clients spread over it. */
   readonly #offset = Math.random();
   /** When each server last named an era that it could not prove, and for how long that counts against it. */
@@ -139,7 +141,11 @@ export class Mesh {
     const apiIn = (it: Council | undefined, name: string) => it?.contacts.find((it) => it.name === name)?.api;
     const urlOf = ({ name, key }: Member) => {
       const [api, first] = [apiIn(council, name), this.network.eras.all.find((it) => apiIn(it.council, name))];
-      return (api === apiIn(first?.council, name) && this.#newcomers.get(name)) || (api ?? this.#founders.get(key));
+      const given = this.#founders.get(key) ?? this.#newcomers.get(name);
+      if (api === undefined || (this.#newcomers.has(name) && api === apiIn(first?.council, name))) return given;
+      const amended = baseUrl(api);
+      if (amended && given && amended !== given) this.#detours.given.set(amended, given);
+      return amended ?? given;
     };
     const urls = [...new Set(council.validators.flatMap((it) => baseUrl(urlOf(it) ?? "") ?? []))];
     return [...urls.splice(Math.floor(this.#offset * urls.length)), ...urls];
@@ -258,7 +264,7 @@ export class Mesh {
 
   /** Sends a request, and learns the eras that the server needs us to know. */
   async open(exchange: Exchange, url: string, route: string, signal: AbortSignal, body?: unknown): Promise<void> {
-    const { ok, status, headers } = await exchange.send(url, route, body);
+    const { ok, status, headers } = await this.#detours.send(exchange, url, route, body);
     this.dates.note(url, headers.get("date"));
     const isAhead = () => Number(headers.get("tidemark-era")) > this.network.eras.newest.number;
     if (isAhead() && !isRecent(...(this.#disbelieved.get(url) ?? []))) {
@@ -386,7 +392,7 @@ export class Mesh {
     const first = (last.rescue.last?.epoch ?? -1) + 1;
     if (this.hasSeenFinal(first)) return;
     const showsReplaced = async (url: string) => {
-      const reply = await getJson(url, LATEST_HEADER, AbortSignal.timeout(QUICK_LOOK_MS));
+      const reply = await getJson(await this.#detours.wayTo(url), LATEST_HEADER, AbortSignal.timeout(QUICK_LOOK_MS));
       const latest = parse(signedHeader, field(reply, "batch"), "header");
       const { epoch, digests } = latest.header;
       // An honest signer may have been given the first such batch after it signed.
@@ -438,13 +444,14 @@ export class Mesh {
 
   /** Learns all the eras that a server can prove, and says whether it answered. */
   async #learnFrom(url: string, signal: AbortSignal): Promise<boolean> {
+    const way = await this.#detours.wayTo(url);
     try {
       for (let isNews = true; isNews;) {
-        const handovers = await getJson(url, `handovers?after=${this.network.eras.newest.number}`, signal);
+        const handovers = await getJson(way, `handovers?after=${this.network.eras.newest.number}`, signal);
         const isTrusted = url === this.#anchor && this.#calledOff <= this.network.eras.newest.number;
         isNews = this.network.learn(handovers, isTrusted ? "log" : {});
         if (!isNews && field(field(handovers, "0"), "rescue")) {
-          isNews = this.network.learn(handovers, { latest: field(await getJson(url, LATEST_HEADER, signal), "batch") });
+          isNews = this.network.learn(handovers, { latest: field(await getJson(way, LATEST_HEADER, signal), "batch") });
         }
       }
       return true;

@@ -19,7 +19,7 @@ test.each([1, "1", { epoch: 1 }, { since: 1 }])("a first epoch that is given as 
 });
 
 test.each([
-  ["a page", 3],
+  ["a page", 0],
   ["Node.js", 12],
 ])("twelve followers in %s get every result, and hold %i streams until they end", async (place, most) => {
   if (place === "a page") vi.stubGlobal("location", {});
@@ -60,8 +60,7 @@ test("a follower by name outwaits an outage that begins at a handover", async ()
   expect([epochs, outage]).toEqual([[0, 1, 2, 3, 4], "over"]);
 });
 
-// Open bug: journal/bugs/clients/followers-block-a-pages-reads.md
-test("expected to fail: two tabs leave one of a server's six connections free", async () => {
+test("two tabs leave one of a server's six connections free", async () => {
   vi.stubGlobal("location", {});
   onTestFinished(() => void vi.unstubAllGlobals());
   const [{ log, client }, followers] = [await served(), []];
@@ -74,5 +73,5 @@ test("expected to fail: two tabs leave one of a server's six connections free", 
   await Promise.all(followers.map((it) => it.next()));
   const streams = log.asked.filter((it) => it.path.startsWith("stream")).length;
   await Promise.all(followers.map((it) => it.return()));
-  expect(() => expect(streams, "none is free").toBeLessThan(6)).toThrow("none is free");
+  expect(streams, "none is free").toBeLessThan(6);
 });
