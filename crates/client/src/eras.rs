@@ -155,7 +155,7 @@ impl KnownEras {
         self.genesis()
     }
 
-    fn is_fresh(&self, epoch: Epoch) -> bool {
+    pub fn is_fresh(&self, epoch: Epoch) -> bool {
         let age_ms = unix_ms().saturating_sub(self.genesis().cutoff_ms(epoch));
         Duration::from_millis(age_ms) <= FRESH
     }
