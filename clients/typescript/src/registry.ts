@@ -173,7 +173,7 @@ export class Registry {
     const amends = ({ schedule: { open } }: BatchHeader) =>
       open.at(-1)?.editions.registry.hash !== open.at(-2)?.editions.registry.hash;
     const holds = (it: BatchHeader) =>
-      needed() <= it.epoch + mesh.network.genesis.limits.window - +amends(it) &&
+      needed() <= (it.schedule.open.at(amends(it) ? -2 : -1)?.epoch ?? it.epoch) &&
       mesh.network.eras.replacedFrom(it) === undefined;
     const headerThat = (what: string, check: (it: BatchHeader) => void, orEpoch?: number) => {
       const checkFully = (it: BatchHeader, signal: AbortSignal) => {
@@ -197,13 +197,23 @@ export class Registry {
       const number = agreed ?? founding(await this.#genesis(options));
       if (number !== undefined) return number;
     }
-    const known = await this.#findUnder(this.#header, find, options);
-    if (known !== undefined) return known;
-    const latest = await headerThat("latest", (it) => mesh.checkLatest(it, startMs));
-    this.#header = latest;
-    const found = await this.#findUnder(latest, find, options);
-    if (found !== undefined) return found;
-    throw new TidemarkError(`unknown_${kind}`, `The registry has no such ${kind} as of epoch ${latest.epoch}: ${name}`);
+    // Only the latest batch can deny it. While agreements are slow that is long in coming, so any new amendment is tried.
+    const edition = (it: BatchHeader) => it.schedule.open.at(-1)?.editions.registry.number ?? 0;
+    for (let [header, isLatest] = [this.#header, false]; ;) {
+      const found = await this.#findUnder(header, find, options);
+      if (found !== undefined) return found;
+      if (isLatest) {
+        const message = `The registry has no such ${kind} as of epoch ${header.epoch}: ${name}`;
+        throw new TidemarkError(`unknown_${kind}`, message);
+      }
+      const seen = edition(header);
+      const isNews = (it: BatchHeader) => edition(it) > seen && holds(it);
+      header = await headerThat(
+        `after ${seen} ${epoch} ${voteEpoch}`,
+        (it) => isNews(it) || mesh.checkLatest(it, startMs),
+      );
+      [this.#header, isLatest] = [header, !isNews(header)];
+    }
   }
 
   /** Looks through the amendments from the last to the first. A name or a key never passes to another number. */

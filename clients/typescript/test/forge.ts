@@ -60,6 +60,8 @@ export class History {
 
   /** The numbers that the next headers state. */
   trouble: number[] = [];
+  /** How many epochs they leave open. */
+  width = 3;
 
   /** Adds a batch for each hash, in which submitter 0 alone backs it for project 1. */
   agree(...hashes: string[]): this {
@@ -82,7 +84,7 @@ export class History {
       const registry = opened?.editions.registry ?? this.#registry;
       return { epoch: epoch + ahead, barred: [], editions: { committee: { number, hash }, registry } };
     };
-    const open = [0, 1, 2].map((it) => terms(it + (reopens ? reopens - epoch : 1)));
+    const open = [...Array(this.width).keys()].map((it) => terms(it + (reopens ? reopens - epoch : 1)));
     const header = {
       epoch,
       previous: this.batches.at(-1)?.hash ?? this.network.hash,

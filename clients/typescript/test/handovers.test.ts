@@ -1,4 +1,4 @@
-// Which validator a vote goes to, when an amendment has moved it or a handover is near.
+// Which validator a vote goes to, when an amendment has moved it or a handover is near, and whether it goes in a slow spell.
 
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Client } from "../src/index.js";
@@ -39,4 +39,17 @@ test("a vote goes to its own epoch's committee, although a clock that is 1.5 s f
   await client.batch(0);
   await client.submitter(SEED).submit({ project: 0, hash: HASH, time: new Date(network.cutoffMs(last) - 1) });
   expect([votesAt(old) > 0, votesAt(next)]).toEqual([true, 0]);
+});
+
+test("while agreements are slow, a vote for a later project waits for no batch", async () => {
+  const history = new History(charter({ now: 7 }));
+  history.width = 12;
+  const [log, ...validators] = await serveAll(...Array<Handler>(5).fill(telling(history)));
+  const options = { validators: urls(validators), anchor: log.url, patienceMs: 5000 };
+  const submitter = new Client({ genesis: history.network.genesis, ...options }).submitter(SEED);
+  for (const project of [3, 4]) {
+    history.amend({ projects: [{ project, name: `new-${project}`, access: "open" }] }).agree(HASH);
+    const { claim } = await submitter.submit({ project: `new-${project}`, hash: HASH, time: new Date() });
+    expect([claim.project, claim.epoch]).toEqual([project, 7]);
+  }
 });
