@@ -140,14 +140,12 @@ fn waits_end_although_the_anchor_log_hears_from_no_validator() {
     let (desk, mut servers) = (&network.outsider, network.start());
     terminate(&mut servers[0]);
     // It comes back on a port that only the clients are told of.
-    let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = free.local_addr().unwrap();
-    drop(free);
+    let address = network.ports.api(4);
     let _log = network.spawn(desk, &format!("anchor --listen {address}"));
     eventually("it answers", || get(address, "/v1/status").is_some());
     let mut mesh: serde_json::Value = serde_json::from_str(&desk.read("mesh.json")).unwrap();
     mesh["anchor"] = format!("http://{address}").into();
-    desk.write("mesh.json", &mesh.to_string());
+    desk.write("mesh.json", mesh.to_string());
 
     let submit = "submit --block-time NOW --key 0.key --project 0 --file 0.key --out receipt.json";
     for (line, code) in [
