@@ -102,7 +102,8 @@ class Mesh {
     const epochs = [];
     for (const epoch of range(from, to)) {
       const { header } = (await this.get("anchor", `batches/${epoch}?results=false`)).json.batch;
-      if (header.digests.length > 0 && header.schedule.handicaps_ms[header.schedule.order.length] !== 3) epochs.push(epoch);
+      if (header.digests.length > 0 && header.schedule.handicaps_ms[header.schedule.order.length] !== 3)
+        epochs.push(epoch);
     }
     return epochs;
   }

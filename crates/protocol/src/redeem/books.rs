@@ -139,8 +139,12 @@ impl Review {
     fn check(&mut self, genesis: &Genesis, from: Option<ValidatorId>, petition: &Petition) {
         let (books, hash) = (&mut self.books, petition.hash());
         if books.granted.get(&from).is_none_or(|it| it.0 != hash)
-            && let Some(mut claims) =
-                grant(petition, genesis, &self.amendments, &mut books.registries)
+            && let Some(mut claims) = grant(
+                petition,
+                genesis,
+                (&self.amendments, &self.listings),
+                &mut books.registries,
+            )
         {
             keep_unlisted(&mut claims, genesis, &self.listings);
             books.granted.insert(from, (hash, claims));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidemark_types::api::RedeemRequest;
 use tidemark_types::{AmendmentLog, Claim, Editions, Epoch, Genesis, Registry, bundles};
 
+use super::Listings;
 use crate::Petition;
 
 /// A genuine claim, and how many of its submitter's claims for that epoch may be redeemed before it is
@@ -36,11 +37,11 @@ impl OldRegistries {
 }
 
 /// A petition's genuine claims, in order. Forged bundles are left out, since an honest disk stores parcels
-/// unchecked. Returns `None` if no honest validator made it, or if we lack a registry to judge it by.
+/// unchecked. Returns `None` if no honest validator made it, or if we cannot judge it yet.
 pub(super) fn grant(
     petition: &Petition,
     genesis: &Genesis,
-    log: &AmendmentLog,
+    (log, listings): (&AmendmentLog, &Listings),
     registries: &mut OldRegistries,
 ) -> Option<Vec<Granted>> {
     if petition.receipts.len() > RedeemRequest::MOST
@@ -63,6 +64,10 @@ pub(super) fn grant(
         }
     }
     for (epoch, submissions) in &petition.bundles {
+        // Any other epoch may have had a later registry, which has revoked the key.
+        if !listings.is_given_up(genesis, *epoch)? {
+            continue;
+        }
         let (registry, era) = (
             registries.of(genesis, log, *epoch)?,
             genesis.lanes_of(*epoch),

@@ -61,9 +61,13 @@ impl<'a> Scope<'a> {
         Self { restart, end }
     }
 
+    fn first_gap(self) -> Epoch {
+        self.restart.schedule.newest().epoch.next()
+    }
+
     fn covers(self, genesis: &Genesis, claim: &Claim) -> bool {
         self.restart.reopens_any(claim.window(genesis))
-            || self.restart.schedule.newest().epoch < claim.epoch && claim.epoch < self.end
+            || (self.first_gap()..self.end).contains(&claim.epoch)
     }
 }
 
@@ -190,13 +194,23 @@ impl Listings {
 
     /// Whether a batch has yet to list this claim, and still may after its window, as far as is known.
     pub fn may_redeem(&self, genesis: &Genesis, claim: &Claim) -> bool {
-        let may_cover = |it: Scope| {
-            let register = self.registers.get(&it.restart.era);
-            let first_gap = it.restart.schedule.newest().epoch.next();
-            it.covers(genesis, claim)
-                || claim.epoch >= first_gap && register.is_none_or(|it| it.read_before <= first_gap)
+        let is_covered =
+            genesis.is_redeemable(claim) || self.is_given_up(genesis, claim.epoch) != Some(false);
+        is_covered && !self.lists(claim)
+    }
+
+    /// Whether a rescue reopened this epoch, or gave it up as a gap after those that it reopened. That is not
+    /// known until the first such gap has been read.
+    pub(super) fn is_given_up(&self, genesis: &Genesis, epoch: Epoch) -> Option<bool> {
+        let earlier = || self.scopes(genesis).filter(|it| it.first_gap() <= epoch);
+        if genesis.redeems_receipts_of(epoch) || earlier().any(|it| epoch < it.end) {
+            return Some(true);
+        }
+        let is_read = |it: Scope| {
+            (self.registers.get(&it.restart.era))
+                .is_some_and(|its| its.read_before > it.first_gap())
         };
-        !self.lists(claim) && self.scopes(genesis).any(may_cover)
+        earlier().last().is_none_or(is_read).then_some(false)
     }
 
     fn scopes<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = Scope<'a>> {

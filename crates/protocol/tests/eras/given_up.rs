@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Listings, Message, ShellInput};
+use tidemark_protocol::{Input, Listings, Message, Packet, Petition, ShellInput};
 use tidemark_types::api::RedeemRequest;
-use tidemark_types::{Fate, FateProof, FinalBatch, Hash, Listing, Receipt, decode, encode};
+use tidemark_types::*;
 
 use crate::redemptions::listings;
 use crate::world::{FOUNDERS, World};
@@ -177,4 +177,49 @@ fn a_change_of_committee_waits_for_a_batch_that_is_attested() {
             .unwrap()
             .is_attested()
     );
+}
+
+/// The vote's window reaches the second rescue, but the epoch that is said to carry it was never given up.
+#[test]
+fn a_key_that_was_revoked_between_two_rescues_gets_nothing_redeemed() {
+    let mut world = World::with_registrar();
+    let rescue = |world: &mut World| {
+        world.rescue(&FOUNDERS);
+        world.start(&FOUNDERS);
+        world.run_for(10);
+    };
+    world.run_for(3);
+    let mut claim = *world.submit(0).unwrap().claim();
+    rescue(&mut world);
+    let change = Change::Registry(RegistryChange {
+        projects: Vec::new(),
+        submitters: vec![Registration {
+            submitter: claim.submitter,
+            key: None,
+            projects: Arc::default(),
+        }],
+    });
+    let eras = world.log.genesis.in_era(world.log.genesis.newest());
+    let amendment = eras.draft(change, world.epoch().plus(5));
+    world.hand_in(&FOUNDERS, &amendment.sign(&eras, [&world.submitter]).into());
+    world.run_for(12);
+    world.submit(0).expect_err("the key was never revoked");
+    claim.epoch = world.log.next().minus(1);
+    rescue(&mut world);
+
+    let vote = claim.sign(&world.log.genesis, &world.submitter);
+    assert!(world.log.genesis.is_redeemable(&claim));
+    let petition = Arc::new(Petition {
+        receipts: Vec::new(),
+        bundles: vec![(claim.epoch, vec![vote])],
+    });
+    for host in &mut world.hosts[1..4] {
+        let packet = Packet {
+            position: None,
+            messages: vec![Message::Petition(petition.clone())],
+        };
+        (host.inbox).push((2 * Rescue::STRIDE, Input::Packet(ValidatorId(0), packet)));
+    }
+    world.run_for(4);
+    assert_eq!(listings(&world, &claim), []);
 }
