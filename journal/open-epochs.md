@@ -68,7 +68,7 @@ And a rescue reopens only what the last header lists, as every released reader k
 - **Lost disks.** This needed care. Peers are sure to hold only the batch *before* our last, which does not show how wide the last was. Sitting out 33 agreements would always be safe, and six times too long.
   So a validator acts beyond the window only in an epoch within a quorum's *reach*. Each peer can work out its reach from its disk, and one honest member of that quorum answers at the next start.
   A reach is at most `window` past the peer's last closed lane, so the sit-out hardly grows. A liar can stretch it to the end of a signed header's list, and no further.
-  No such epoch is opened before the last era is over, since its committee knows nothing of the next one's reach.
+  Across a handover the old committee knows nothing of the new one's reach. But a seat acts only once a quorum of its own committee has stored its position, so a later seat finds that it has forgotten, and asks them.
 - **Memory.** A further epoch opens only while those that are held have fewer submissions than `window` − 1 full ones, and at most `window` ahead of the closed lanes. So the worst case is about twice what it was.
   A mesh that is slow because liars fill their lanes does not go on widening.
 
@@ -96,11 +96,13 @@ On four real validators with epochs of 2 s and links of 1.5 s, 49 of 50 epochs c
 
 - The epochs that pass before the first wide batch are still lost: about twice the lag, and three times if that is over four epochs.
 - An amendment or a handover takes effect after the epochs that are open. So does the first receipt after a rescue. That is up to 32 epochs in a slow spell, and up to 7 after a single stall.
-- A handover in a slow spell loses about as many epochs as the lag.
+  No rule that lists epochs in headers can avoid that. When a digest is sealed, a spell that will go on looks like one that is about to end, so its batch must reach a whole lag ahead in both.
+  And a listed epoch cannot be taken back: a quorum may have acted in it before the later batch is final, and released readers hold its terms to be fixed.
 - A header grows by 104 bytes for each further epoch, and a heartbeat by 8 bytes and what it says of the further epochs.
 
 ### Wrong guesses
 
 - *An agreement that has outlasted the last is half done.* With uneven lags that asked for 17 epochs where 7 were enough. Only the excess is now doubled.
+- *A new committee should wait for the old one to finish.* That made the argument for lost disks shorter, but a handover in a slow spell then lost as many epochs as the lag.
 - *A lag is a lag.* One stall of five epochs opened 16, and the next two handovers waited for them, in one of 900 chosen seeds. More than 7 now take two slow rounds.
 - *One figure can serve both the width and the gaps.* The width wants a maximum that fades slowly. Gaps that were chosen by it lay far in the future after a single long stall.

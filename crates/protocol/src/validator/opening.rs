@@ -1,9 +1,8 @@
 //! Decides when we begin to take part in the epochs that the schedule lists.
 //!
 //! We take part in the first `window` at once. While agreements are [slow](super::pace) there are more, and
-//! each of those waits for three things.
+//! each of those waits for two things.
 //!
-//! - **Our era.** The last one must be over, since its committee cannot tell how far we have acted in ours.
 //! - **Room.** The epochs that we hold must have fewer submissions than `window` − 1 full ones.
 //! - **A quorum's reach.** Number the epochs that are not gaps. A validator's *reach* is the number of the
 //!   last epoch that its schedule lists, or of the one that is `window` after the last in which its lane has
@@ -65,14 +64,15 @@ impl Validator {
         };
         place < limits.window as usize
             || (self.unrestored.iter()).any(|it| it.epoch() >= Some(epoch))
-            || self.ledger.schedule().open[0].era() == self.cx.era() && is_reached() && has_room()
+            || is_reached() && has_room()
     }
 
-    /// No lane of ours is open in an epoch that a rescue has reopened.
+    /// No lane of ours is open in an earlier era's epoch, or in one that a rescue has reopened.
     pub(super) fn reach(&self) -> u64 {
         let (cx, schedule) = (&self.cx, self.ledger.schedule());
         let is_closed = |terms: &Terms| {
-            terms.era() == cx.era() && cx.is_reopened(terms.epoch)
+            terms.era() < cx.era()
+                || terms.era() == cx.era() && cx.is_reopened(terms.epoch)
                 || (self.epochs.get(&terms.epoch)).is_some_and(|it| !it.is_packing(cx))
         };
         let closed = schedule.open.iter().rposition(is_closed);

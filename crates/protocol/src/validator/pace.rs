@@ -71,7 +71,7 @@ impl Pace {
         let again_ms = u64::from(is_next_round) * age_ms.min(self.round.0);
         let widest = match self.usual_ms.max(again_ms) > cx.epoch_ms() {
             true => most,
-            false => most.min(2 * window + 1),
+            false => schedule.open.len().max(2 * window + 1),
         };
         // After a long outage, the open epochs must also last until the gaps are signed.
         let gaps = (cx.genesis.epoch_at(cx.unix_ms).0).saturating_sub(schedule.newest().epoch.0);
@@ -85,9 +85,11 @@ impl Pace {
                 .next(),
             false => cx.genesis.epoch_at(cx.unix_ms),
         };
+        // A new committee knows nothing of the pace until the old one has finished.
+        let has_say = is_switched && schedule.open[0].era() == cx.era();
         Wishes {
             clock,
-            width: (is_switched && width.max(schedule.open.len()) > window).then_some(width as u8),
+            width: (has_say && width.max(schedule.open.len()) > window).then_some(width as u8),
             is_switched,
         }
     }

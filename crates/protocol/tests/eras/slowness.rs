@@ -147,6 +147,44 @@ fn a_slow_mesh_hands_over_and_then_takes_every_epochs_votes_again() {
     world.assert_resumes(&next);
 }
 
+/// A slow mesh that is about to hand over to machines 0, 1, 4 and 5, and their era's first epoch.
+fn before_a_slow_handover() -> (World, Epoch) {
+    let mut world = slow_world();
+    world.start(&[4, 5]);
+    world.amend(&[0, 1, 4, 5]);
+    while world.log.genesis.newest().number() == 0 {
+        run_slowly(&mut world, 1);
+    }
+    let first_epoch = world.log.genesis.newest().first_epoch;
+    (world, first_epoch)
+}
+
+#[test]
+fn a_handover_costs_a_slow_mesh_no_epoch() {
+    let (mut world, first_epoch) = before_a_slow_handover();
+    while world.epoch() < first_epoch.plus(30) {
+        receipt_beyond_the_window(&mut world);
+        run_slowly(&mut world, 1);
+    }
+}
+
+#[test]
+fn a_new_disk_sits_out_what_it_did_for_the_new_committee_while_the_old_one_was_at_work() {
+    let (mut world, first_epoch) = before_a_slow_handover();
+    while world.epoch() < first_epoch.plus(4) {
+        run_slowly(&mut world, 1);
+    }
+    let acted = receipt_beyond_the_window(&mut world).deadline();
+    assert!(world.log.next() < first_epoch);
+    world.wipe(&[0]);
+    world.start(&[0]);
+    while world.hosts[0].data.next() <= acted {
+        assert!(world.phase(0) != Some(Phase::Serving));
+        assert!(world.epoch() < acted.plus(20));
+        run_slowly(&mut world, 1);
+    }
+}
+
 #[test]
 fn an_amendment_of_the_registry_costs_a_slow_mesh_no_epoch() {
     let mut world = World::with_registrar();
