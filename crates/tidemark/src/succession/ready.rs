@@ -12,7 +12,7 @@ use tidemark_client::{Client, Server};
 use tidemark_node::Config;
 use tidemark_node::readiness::{Obstacle, commonest, is_out_of_touch, lack, obstacle, peer_format};
 use tidemark_types::api::{State, Status};
-use tidemark_types::{Committee, Council, Member, Membership, SecretKey, SignedAmendment};
+use tidemark_types::{Committee, Council, Epoch, Member, Membership, SecretKey, SignedAmendment};
 use tokio::time::{Instant, sleep};
 
 use super::councils::council_of;
@@ -83,12 +83,29 @@ pub async fn check(
             bail!("your validator is not ready: see `tidemark status`")
         }
         _ => ensure!(
-            status.next.plus(future.limits().window) >= client.current_epoch(),
+            status.next.plus(future.limits().window) >= reached(client).await,
             "your validator has only reached epoch {}: let it catch up",
             status.next
         ),
     }
     Ok(())
+}
+
+/// The epoch that a validator should be near. That is the present one, unless agreements are so slow that the
+/// mesh has opened more epochs than usual to reach it.
+async fn reached(client: &Client) -> Epoch {
+    let (now, window) = (client.current_epoch(), client.genesis().limits().window);
+    let latest = client.anchor().latest_header().await.ok().flatten();
+    let latest = latest.filter(|it| it.batch.verify(&client.eras()).is_ok());
+    match latest
+        .map(|it| it.batch.header.schedule.open.clone())
+        .as_deref()
+    {
+        Some(open @ [first, .., last]) if open.len() > window as usize && last.epoch >= now => {
+            now.min(first.epoch)
+        }
+        _ => now,
+    }
 }
 
 /// The validators of the next committee that could not take their seats, if an amendment were
@@ -109,7 +126,7 @@ impl Bench {
     /// Asks each of them, since one may have lost its disk or its share after it signed.
     pub async fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
         let (known, next) = (client.eras(), council_of(signed)?);
-        let (present, epoch) = (known.newest().membership.council(), client.current_epoch());
+        let (present, epoch) = (known.newest().membership.council(), reached(client).await);
         let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
         let stays = |member: &Member| present.validators.contains(member);
         let asking = next.validators.iter().map(|it| status_of(client, next, it));
