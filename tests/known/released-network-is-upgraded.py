@@ -495,9 +495,12 @@ def read_by_command(
     scores = m.ask(
         name, release, route, "score", "fleet", "--from", epochs[0], "--to", max(0, epochs[-1] - 4)
     )
-    m.told[name].append(
-        {"scores": sorted(json.dumps(it["score"]) for it in scores), "epochs": epochs}
-    )
+    scores = [it["score"] for it in scores]
+    # The old release lacks this count, which only says more about `no_consensus`.
+    shared = [{key: count for key, count in it.items() if key != "withheld"} for it in scores]
+    for among, these in (release.name, scores), ("all", shared):
+        line = {"scores": sorted(map(json.dumps, these)), "epochs": epochs, "among": among}
+        m.told[name].append(line)
 
 
 def read_everywhere(m: Network, when: str, releases: list[Release], routes: list[str]) -> None:
@@ -619,7 +622,7 @@ def judge(m: Network, followed_until: int) -> None:
                 )
                 counts["results"] += 1
             elif "scores" in line:
-                scores[line["epochs"][-1]].add(str(line["scores"]))
+                scores[line["among"], line["epochs"][-1]].add(str(line["scores"]))
         if name.startswith("throughout") or name == "old-fleet":
             fates = Counter(it["fate"] for it in lines if "fate" in it)
             errors = Counter(it["error"][:150] for it in lines if "error" in it)
