@@ -15,7 +15,7 @@ Six bugs came of that guess. The rule is in `crates/node/src/upgrade/rule.rs`.
 ## Decisions
 
 - **A validator stays while it has a quorum and the chain grows.** Otherwise the clock decides. The record notes which program is in use, so that a restart costs nothing.
-- **It settles only after three batches with every member linked.** So two honest validators cannot settle differently.
+- **It settles only after three batches with every member linked.** So two honest validators cannot settle differently. Each must now [say that it has those links too](bugs/operating/liars-strand-a-few-upgraders.md).
 - **Turns last one epoch, within turns of three.** The short ones find a working mesh soon. A quorum that makes no batch holds a validator only until the long turn ends, or liars could keep two groups apart.
 - **Turns go by the epoch's number,** so that a latecomer's agree with the others'.
 - **Whoever saw every member in the new format tries it again,** at doubling intervals, while a member is missing from the old one. A power cut can fall between one validator's adoption and the next's.
