@@ -118,15 +118,19 @@ impl Hearing {
     /// Whether the public URL should be tried: clients may have no way in, or we have gateways, and have not tried it.
     pub fn wants_a_call(&self) -> bool {
         let watched = self.strain.gateways.lock();
-        watched.deserted_since.is_some()
-            || watched.is_published.is_none() && !watched.heard.is_empty()
+        watched.deserted_since.is_some() || watched.is_open.is_none() && !watched.heard.is_empty()
+    }
+
+    /// Notes that the public URL takes calls, although we may be unable to speak to it, or to trust it.
+    pub fn note_open(&self) {
+        self.strain.gateways.lock().is_open = Some(true);
     }
 
     /// Notes that the validator's public URL answers, and believes the name in its reply, if it has one.
     pub fn found(&self, reply: &HeaderMap) {
         let name = (reply.get(NAME_HEADER)).and_then(|it| it.to_str().ok()?.parse().ok());
-        let watched = &mut *self.strain.gateways.lock();
-        (watched.deserted_since, watched.is_published) = (None, Some(name.is_some()));
+        self.note_open();
+        self.strain.gateways.lock().deserted_since = None;
         let mut found = self.found.lock();
         if let Some(name) = name.filter(|it| !found.contains(it)) {
             found.truncate(MOST_FOUND - 1);

@@ -85,15 +85,15 @@ pub(crate) struct Watched {
     pub heard: HashMap<Hash, (Instant, Weak<dyn Send + Sync>)>,
     /// When the last of them stopped, unless something has since shown that clients have a way in.
     pub deserted_since: Option<Instant>,
-    /// Whether the public URL led to a gateway, when it last answered. Only that URL can then show a way in.
-    /// Otherwise any vote does, since the validator may be unable to reach its own URL.
-    pub is_published: Option<bool>,
+    /// Whether the public URL has taken a call since then. It is `None` if it never has, since the validator
+    /// may be unable to reach its own URL.
+    pub is_open: Option<bool>,
 }
 
 impl Watched {
-    /// Notes that a vote has come, by whatever way.
+    /// Notes that a vote has come. That shows a way in, unless the public one is known to be shut.
     pub fn note_vote(&mut self) {
-        (self.deserted_since).take_if(|_| self.is_published != Some(true));
+        (self.deserted_since).take_if(|_| self.is_open != Some(false));
     }
 
     fn heard_at(&self) -> Option<Instant> {
@@ -106,7 +106,7 @@ impl Watched {
         if let Some(at) = stopped.map(|(_, (at, _))| at).max()
             && self.heard.is_empty()
         {
-            self.deserted_since = Some(at);
+            (self.deserted_since, self.is_open) = (Some(at), self.is_open.and(Some(false)));
         }
         self.heard.values().map(|(at, _)| *at).min()
     }

@@ -9,8 +9,9 @@ Without those first votes the result was withheld. It takes a voter that can rea
 
 **Cause.** `Account::note_receipts` clears `deserted_since` at any receipt, and only a gateway that reports and stops again can set it. The public URL is then no longer tried.
 
-**Fix.** A validator with gateways calls its public URL until that answers. If a gateway does, only the URL, or a gateway's report, ends the sign. A vote still ends it at a validator that has never reached a gateway there, since it may be unable to reach its own URL.
+**Fix.** A validator with gateways calls its public URL until that has taken a call. If it then takes none, no vote ends the sign. A vote still does at a validator that has never got through, since it may be unable to reach its own URL.
+Our first fix asked for a gateway's reply, and the script still failed: its gateways have a certificate that the validator does not trust.
 
-**What is left.** A validator that starts while its gateways are dead has not reached them, so one vote at its own port still hides their loss. [The same note on disk](unpublished-gateways-are-not-missed.md) would close both.
+**What is left.** One vote at its own port still hides the loss from a validator that has started since, or whose URL is a load balancer that goes on taking calls. [A note on disk](unpublished-gateways-are-not-missed.md) would close the first.
 
 **Test.** `tests/known/run one-direct-vote-hides-dead-gateways`, and `the_loss_of_the_last_gateway_shows_soon_and_outlasts_a_vote_if_it_was_published`.

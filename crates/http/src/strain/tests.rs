@@ -223,12 +223,10 @@ async fn the_loss_of_the_last_gateway_shows_soon_and_outlasts_a_vote_if_it_was_p
         let gateway = validator.gateway(None, Arc::default());
         let connection = validator.hear(&gateway.report());
         assert!(validator.hearing.wants_a_call());
-        let mut reply = HeaderMap::new();
         if is_published {
-            reply.insert(NAME_HEADER, gateway.name().to_string().parse().unwrap());
+            validator.hearing.note_open();
+            assert!(!validator.hearing.wants_a_call());
         }
-        validator.hearing.found(&reply);
-        assert!(!validator.hearing.wants_a_call());
 
         drop(connection);
         advance(LONG_WAIT / 4).await;

@@ -13,6 +13,7 @@ use tidemark_history::urls::url_of;
 use tidemark_http::Hearing;
 use tidemark_types::api::State;
 use tidemark_types::{Epoch, PublicKey};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::Handle;
@@ -34,10 +35,12 @@ pub async fn find(
     loop {
         if (hearing.until_doubted().now_or_never().is_some() || hearing.wants_a_call())
             && let Some(server) = public()
-            && let Some(reply) = call(server).await
-            && !reply.status().is_server_error()
         {
-            hearing.found(reply.headers());
+            match call(&server).await {
+                Some(reply) if !reply.status().is_server_error() => hearing.found(reply.headers()),
+                None if takes_calls(&server).await => hearing.note_open(),
+                _ => {}
+            }
         }
         sleep(LOG_RETRY).await;
     }
@@ -69,8 +72,14 @@ fn public_server(handle: &Handle, key: PublicKey, founders: &[String]) -> Option
 }
 
 /// Each call makes a new connection, to the name's next address, and so may reach another of the gateways that share the URL.
-async fn call(server: Server) -> Option<Response<Bytes>> {
+async fn call(server: &Server) -> Option<Response<Bytes>> {
     try_elsewhere(&server.url().parse().ok()?);
     let request = Request::get("/livez").body(Bytes::new()).ok()?;
     timeout(HANDSHAKE, server.forward(request)).await.ok()?.ok()
+}
+
+async fn takes_calls(server: &Server) -> bool {
+    let (host, port, _) = server.place();
+    let call = TcpStream::connect((host.trim_matches(['[', ']']), port));
+    timeout(HANDSHAKE, call).await.is_ok_and(|it| it.is_ok())
 }
