@@ -115,10 +115,9 @@ impl Hearing {
         self.strain.gateways.lock().deserted_since = Some(Instant::now());
     }
 
-    /// Whether the public URL should be tried: clients may have no way in, or we have gateways, and have not tried it.
+    /// Whether the public URL should be tried.
     pub fn wants_a_call(&self) -> bool {
-        let watched = self.strain.gateways.lock();
-        watched.deserted_since.is_some() || watched.is_open.is_none() && !watched.heard.is_empty()
+        self.strain.gateways.lock().is_in_doubt()
     }
 
     /// Notes that the public URL takes calls, although we may be unable to speak to it, or to trust it.
@@ -130,7 +129,7 @@ impl Hearing {
     pub fn found(&self, reply: &HeaderMap) {
         let name = (reply.get(NAME_HEADER)).and_then(|it| it.to_str().ok()?.parse().ok());
         self.note_open();
-        self.strain.gateways.lock().deserted_since = None;
+        self.strain.gateways.lock().note_way_in();
         let mut found = self.found.lock();
         if let Some(name) = name.filter(|it| !found.contains(it)) {
             found.truncate(MOST_FOUND - 1);
@@ -152,7 +151,8 @@ impl Hearing {
         let heard = (now, Arc::downgrade(&account.client) as _);
         let mut watched = self.strain.gateways.lock();
         watched.heard.insert(name, heard);
-        watched.deserted_since = None;
+        watched.deserted_since.take_if(|_| !is_known);
+        watched.note_side_door();
         drop(watched);
         for (ms, sign) in zip(report.ms_ago, [Sign::GatewayWait, Sign::GatewayRefusal]) {
             if let Some(at) = ms.and_then(|it| now.checked_sub(Duration::from_millis(it.into()))) {

@@ -39,7 +39,8 @@ impl Strain {
         }
         // If all are silent although we are listening, they are frozen or cut off, and their callers give up.
         if let Some((served_at, heard_at)) = served_at.zip(gateways.heard_at()) {
-            self.note_wait(Sign::NoGateway, served_at - heard_at);
+            let since = heard_at.max(gateways.way_in_at.unwrap_or(heard_at));
+            self.note_wait(Sign::NoGateway, served_at - since);
         }
         // One that has hung up is missed after a few reports' time. A proxy may hang up after each report.
         if let Some(since) = gateways.deserted_since {
@@ -83,17 +84,32 @@ pub(crate) struct Watched {
     /// When each last reported, and on which connection. One that has hung up has stopped, and its clients
     /// go to the others. One that is only silent is starved or frozen, and its clients wait.
     pub heard: HashMap<Hash, (Instant, Weak<dyn Send + Sync>)>,
-    /// When the last of them stopped, unless something has since shown that clients have a way in.
+    /// When the last of them stopped, or one that may have been at the public URL, unless something has since shown that clients have a way in.
     pub deserted_since: Option<Instant>,
     /// Whether the public URL has taken a call since then. It is `None` if it never has, since the validator
     /// may be unable to reach its own URL.
     pub is_open: Option<bool>,
+    /// When that URL last answered, or a vote came.
+    pub way_in_at: Option<Instant>,
 }
 
 impl Watched {
-    /// Notes that a vote has come. That shows a way in, unless the public one is known to be shut.
-    pub fn note_vote(&mut self) {
+    /// Notes that a vote has come, or the public URL has answered.
+    pub fn note_way_in(&mut self) {
+        self.way_in_at = Some(Instant::now());
+        self.note_side_door();
+    }
+
+    /// Notes that clients have some way in. That will do, unless the public one is known to be shut.
+    pub fn note_side_door(&mut self) {
         (self.deserted_since).take_if(|_| self.is_open != Some(false));
+    }
+
+    /// Whether the public URL should be tried: clients may have no way in, or we have gateways, and have not tried it.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_quiet = |at: Instant| 4 * at.elapsed() >= Duration::from_millis(LONG_WAIT_MS);
+        let is_unsure = |at| self.is_open.is_none() || is_quiet(at);
+        self.deserted_since.is_some() || self.heard_at().is_some_and(is_unsure)
     }
 
     fn heard_at(&self) -> Option<Instant> {
@@ -104,9 +120,16 @@ impl Watched {
     fn silent_since(&mut self) -> Option<Instant> {
         let stopped = self.heard.extract_if(|_, (_, it)| it.strong_count() == 0);
         if let Some(at) = stopped.map(|(_, (at, _))| at).max()
-            && self.heard.is_empty()
+            && (self.heard.is_empty() || self.is_open.is_some())
         {
-            (self.deserted_since, self.is_open) = (Some(at), self.is_open.and(Some(false)));
+            // If others are left, the URL has time to show that they are behind it.
+            let since = if self.heard.is_empty() {
+                at
+            } else {
+                Instant::now()
+            };
+            self.deserted_since.get_or_insert(since);
+            self.is_open = self.is_open.and(Some(false));
         }
         self.heard.values().map(|(at, _)| *at).min()
     }

@@ -15,3 +15,7 @@ Our first fix asked for a gateway's reply, and the script still failed: its gate
 **What is left.** One vote at its own port still hides the loss from a validator that has started since, or whose URL is a load balancer that goes on taking calls. [A note on disk](unpublished-gateways-are-not-missed.md) would close the first.
 
 **Test.** `tests/known/run one-direct-vote-hides-dead-gateways`, and `the_loss_of_the_last_gateway_shows_soon_and_outlasts_a_vote_if_it_was_published`.
+
+**Two more, which an independent test of these fixes found.** A second, unpublished gateway hid the death of the published ones, so a calm epoch signed 1 of 1 against 20.
+And the pause of a gateway that served only readers stopped every epoch, although the published URLs were the validators' own. That one came in with [the fix for paused gateways](paused-gateways-trouble-no-epoch.md).
+The public URL now decides both: it is tried when any gateway stops, and while all are silent. `another_gateway_hides_no_loss_at_the_public_url_and_its_own_silence_stops_nothing` shows it, and so do the scripts `side-gateway-hides-dead-gateways` and `unused-gateways-stop-every-epoch`.

@@ -231,8 +231,28 @@ async fn the_loss_of_the_last_gateway_shows_soon_and_outlasts_a_vote_if_it_was_p
         drop(connection);
         advance(LONG_WAIT / 4).await;
         assert_eq!(showing(&validator.strain), [Sign::NoGateway]);
-        validator.strain.gateways.lock().note_vote();
+        validator.strain.gateways.lock().note_way_in();
         advance(LONG_WAIT).await;
         assert_eq!(showing(&validator.strain).is_empty(), !is_published);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_gateway_hides_no_loss_at_the_public_url_and_its_own_silence_stops_nothing() {
+    let validator = Validator::new();
+    let [public, side] = [(); 2].map(|()| validator.gateway(None, Arc::default()));
+    let turns_away = || showing(&validator.strain).contains(&Sign::NoGateway);
+    let connection = validator.hear(&public.report());
+    let _first = validator.hear(&side.report());
+    validator.hearing.note_open();
+    drop(connection);
+    assert!(!turns_away());
+    advance(LONG_WAIT / 2).await;
+    let _second = validator.hear(&side.report());
+    assert!(turns_away());
+
+    advance(2 * LONG_WAIT).await;
+    validator.hearing.found(&HeaderMap::new());
+    *validator.strain.served_at.lock() = Some(Instant::now());
+    assert!(!turns_away() && validator.hearing.wants_a_call());
 }

@@ -36,10 +36,15 @@ pub async fn find(
         if (hearing.until_doubted().now_or_never().is_some() || hearing.wants_a_call())
             && let Some(server) = public()
         {
-            match call(&server).await {
-                Some(reply) if !reply.status().is_server_error() => hearing.found(reply.headers()),
-                None if takes_calls(&server).await => hearing.note_open(),
-                _ => {}
+            // A handshake can take seconds in a wave, and we may not trust the certificate.
+            if takes_calls(&server).await {
+                hearing.note_open();
+            }
+            if let Some(reply) = call(&server)
+                .await
+                .filter(|it| !it.status().is_server_error())
+            {
+                hearing.found(reply.headers());
             }
         }
         sleep(LOG_RETRY).await;
