@@ -34,13 +34,15 @@ pub enum Sign {
     Deposit,
     /// A gateway has turned someone away.
     GatewayRefusal,
+    /// Nothing has answered at the public URL since the start. The validator may only be unable to reach it.
+    NoDoor,
     /// All the gateways have stopped or frozen, so callers find the door shut.
     NoGateway,
 }
 
 impl Sign {
     /// Every sign.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Accept,
         Self::Handshake,
         Self::Read,
@@ -53,6 +55,7 @@ impl Sign {
         Self::Eviction,
         Self::Deposit,
         Self::GatewayRefusal,
+        Self::NoDoor,
         Self::NoGateway,
     ];
 

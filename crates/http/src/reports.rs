@@ -120,15 +120,15 @@ impl Hearing {
         self.strain.gateways.lock().is_in_doubt()
     }
 
-    /// Notes that the public URL takes calls, although we may be unable to speak to it, or to trust it.
-    pub fn note_open(&self) {
-        self.strain.gateways.lock().is_open = Some(true);
+    /// Notes whether the public URL takes calls, although we may be unable to speak to it, or to trust it.
+    pub fn note_door(&self, is_open: bool) {
+        self.strain.gateways.lock().is_open = Some(is_open);
     }
 
     /// Notes that the validator's public URL answers, and believes the name in its reply, if it has one.
     pub fn found(&self, reply: &HeaderMap) {
         let name = (reply.get(NAME_HEADER)).and_then(|it| it.to_str().ok()?.parse().ok());
-        self.note_open();
+        self.note_door(true);
         self.strain.gateways.lock().note_way_in();
         let mut found = self.found.lock();
         if let Some(name) = name.filter(|it| !found.contains(it)) {
@@ -151,6 +151,7 @@ impl Hearing {
         let heard = (now, Arc::downgrade(&account.client) as _);
         let mut watched = self.strain.gateways.lock();
         watched.heard.insert(name, heard);
+        watched.has_had_one = true;
         watched.deserted_since.take_if(|_| !is_known);
         watched.note_side_door();
         drop(watched);

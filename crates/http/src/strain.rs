@@ -44,7 +44,12 @@ impl Strain {
         }
         // One that has hung up is missed after a few reports' time. A proxy may hang up after each report.
         if let Some(since) = gateways.deserted_since {
-            self.note_wait(Sign::NoGateway, 4 * since.elapsed());
+            let sign = if gateways.has_had_one {
+                Sign::NoGateway
+            } else {
+                Sign::NoDoor
+            };
+            self.note_wait(sign, 4 * since.elapsed());
         }
         *self.last.lock()
     }
@@ -89,6 +94,7 @@ pub(crate) struct Watched {
     /// Whether the public URL has taken a call since then. It is `None` if it never has, since the validator
     /// may be unable to reach its own URL.
     pub is_open: Option<bool>,
+    pub has_had_one: bool,
     /// When that URL last answered, or a vote came.
     pub way_in_at: Option<Instant>,
 }

@@ -19,3 +19,6 @@ Our first fix asked for a gateway's reply, and the script still failed: its gate
 **Two more, which an independent test of these fixes found.** A second, unpublished gateway hid the death of the published ones, so a calm epoch signed 1 of 1 against 20.
 And the pause of a gateway that served only readers stopped every epoch, although the published URLs were the validators' own. That one came in with [the fix for paused gateways](paused-gateways-trouble-no-epoch.md).
 The public URL now decides both: it is tried when any gateway stops, and while all are silent. `another_gateway_hides_no_loss_at_the_public_url_and_its_own_silence_stops_nothing` shows it, and so do the scripts `side-gateway-hides-dead-gateways` and `unused-gateways-stop-every-epoch`.
+
+**And two more.** A proxy that says 404 once its gateway is gone passed for a way in, so only a success counts now (`proxys-404-hides-dead-gateways`).
+And a validator with no gateway that could not reach its own URL counted as down until a vote came to it, which stopped every epoch of a small network. What it only guesses at its start is now the sign `NoDoor`, which strains, as before (`unreachable-own-url-stops-every-epoch`).

@@ -224,7 +224,7 @@ async fn the_loss_of_the_last_gateway_shows_soon_and_outlasts_a_vote_if_it_was_p
         let connection = validator.hear(&gateway.report());
         assert!(validator.hearing.wants_a_call());
         if is_published {
-            validator.hearing.note_open();
+            validator.hearing.note_door(true);
             assert!(!validator.hearing.wants_a_call());
         }
 
@@ -244,7 +244,7 @@ async fn another_gateway_hides_no_loss_at_the_public_url_and_its_own_silence_sto
     let turns_away = || showing(&validator.strain).contains(&Sign::NoGateway);
     let connection = validator.hear(&public.report());
     let _first = validator.hear(&side.report());
-    validator.hearing.note_open();
+    validator.hearing.note_door(true);
     drop(connection);
     assert!(!turns_away());
     advance(LONG_WAIT / 2).await;

@@ -32,19 +32,27 @@ pub async fn find(
     if public().is_some_and(|it| !ports.iter().any(|ours| leads_to(&it, ours))) {
         hearing.expect_a_gateway();
     }
+    // Whether the URL's last reply was a good one, if any has been.
+    let mut has_served = None;
     loop {
         if (hearing.until_doubted().now_or_never().is_some() || hearing.wants_a_call())
             && let Some(server) = public()
         {
             // A handshake can take seconds in a wave, and we may not trust the certificate.
-            if takes_calls(&server).await {
-                hearing.note_open();
+            if has_served != Some(false) && takes_calls(&server).await {
+                hearing.note_door(true);
             }
-            if let Some(reply) = call(&server)
-                .await
-                .filter(|it| !it.status().is_server_error())
-            {
-                hearing.found(reply.headers());
+            match call(&server).await {
+                Some(reply) if reply.status().is_success() => {
+                    has_served = Some(true);
+                    hearing.found(reply.headers());
+                }
+                // A proxy has lost what was behind it.
+                Some(_) if has_served.is_some() => {
+                    has_served = Some(false);
+                    hearing.note_door(false);
+                }
+                _ => {}
             }
         }
         sleep(LOG_RETRY).await;

@@ -71,7 +71,7 @@ async fn a_validator_that_starts_without_its_gateway_misses_it_until_its_url_ans
     mesh.kill(&[FIRST]);
     mesh.launch(FIRST).unwrap();
     mesh.gateways(FIRST).for_each(|it| mesh.kill_gateway(it));
-    let missed = async || strained_seconds(&mesh, Sign::NoGateway).await;
+    let missed = async || strained_seconds(&mesh, Sign::NoDoor).await;
     until("the gateway is missed", async || missed().await > 0).await;
 
     // Its operator does without gateways from now on.
