@@ -1,14 +1,14 @@
 //! Finds out, whenever a validator's folders are opened, whether they are as it last left them.
 //!
 //! Nothing on a copy shows what the key has signed since the copy was made. So a copy counts as a lost disk,
-//! unless it was [moved](crate::moving). Each folder has a [`Stamp`], which is renewed at every start and in
-//! every epoch. What the stamps show is written down before they are renewed:
+//! unless it was [moved](crate::moving). Each folder has a [`Stamp`], which is renewed at every start and stop,
+//! and in every epoch. What the stamps show is written down before they are renewed:
 //!
-//! - If the data folder is a copy, the write-ahead log gets the mark of a validator that has forgotten.
-//!   The protocol needs to know no more.
-//! - If the key folder is a copy, it may remember too few final batches. It is then *doubted* until the
-//!   key votes again: it is no witness of a rescue, and does not reassure an anchor log that is a copy
-//!   too. Its [`BirthRecord`] is void meanwhile.
+//! - If the data folder is a copy, or the key folder has been replaced by one, the write-ahead log gets
+//!   the mark of a validator that has forgotten. The protocol needs to know no more.
+//! - If the key folder is a copy, or has only had a backup written over it, it may remember too few final
+//!   batches. It is then *doubted* until the key votes again: it is no witness of a rescue, and does not
+//!   reassure an anchor log that is a copy too. Its [`BirthRecord`] is void meanwhile.
 //!
 //! The release before this one has only birth records. It heeds both the mark and the void record.
 
@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use tidemark_client::unix_ms;
 use tidemark_history::History;
 use tidemark_protocol::Record;
@@ -41,6 +42,7 @@ pub struct Stamps {
     idle_until_ms: u64,
     beside_key: Stamp,
     in_data: Stamp,
+    refreshing: Arc<Mutex<()>>,
     key_birth: BirthRecord,
     /// It shows only that the key folder has had one. A key folder with none is then a backup from
     /// before that.
@@ -69,6 +71,7 @@ impl Stamps {
             idle_until_ms: charter.start_ms.saturating_sub(charter.epoch_ms.into()),
             beside_key: Stamp::at(beside_key(&own_name)),
             in_data: Stamp::with_companion(data.join("last-stamp"), Wal::end_mark_in(data)),
+            refreshing: Arc::default(),
             key_birth: BirthRecord(beside_key("stamp")),
             data_birth: BirthRecord(data.join("stamp")),
             seal: data.join("MOVED"),
@@ -104,10 +107,15 @@ impl Stamps {
             Unstamped => self.data_birth.0.exists(),
         };
         // The data folder is stamped first, so it is from a backup if only the key folder has a stamp.
-        // If neither has one, only the key folder can show that the whole machine is from a backup.
-        let is_own = data == Own || data == Unstamped && key == Unstamped && !is_replaced;
+        let is_own = data == Own || data == Unstamped && key == Unstamped;
+        // The data folder may be an original that was left behind, which only the key folder's records would
+        // show. They are all there if a backup was merely unpacked over them.
+        let has_records = match self.in_data.renewed_at() {
+            Some(time) if is_replaced => self.key_folder.has_record_from_before(time)?,
+            _ => !is_replaced,
+        };
         Ok(Findings {
-            has_forgotten: !is_own,
+            has_forgotten: !is_own || !has_records,
             is_doubted: is_replaced || !matches!(key, Own | Unstamped) || self.left_behind.exists(),
         })
     }
@@ -154,8 +162,8 @@ impl Stamps {
             if found.has_forgotten && !records.is_empty() {
                 writer.forget(&records)?;
                 warn!(
-                    "the data folder is a copy, which may be old: it counts as a lost disk. \
-                     See \"Moving and restoring\" in docs/operators.md"
+                    "the data folder or the key folder is a copy, which may be old: it counts as a lost \
+                     disk. See \"Moving and restoring\" in docs/operators.md"
                 );
             }
         }
@@ -215,8 +223,9 @@ impl Stamps {
         }
     }
 
-    /// Returns whether the key folder is still doubted.
-    fn refresh(&self) -> tidemark_store::Result<bool> {
+    /// Renews the stamps of a running validator, and returns whether the key folder is still doubted.
+    pub fn refresh(&self) -> tidemark_store::Result<bool> {
+        let _refreshing = self.refreshing.lock();
         if !self.in_data.refresh()? {
             warn!(
                 "the data folder has been replaced or written over, and will count as a lost disk: restart the validator"

@@ -15,7 +15,7 @@ use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
@@ -113,6 +113,12 @@ impl Stamp {
             _ if self.live()?.contains(&true) => Provenance::Own,
             _ => Provenance::Copy,
         })
+    }
+
+    /// When it was last renewed, if the file system says.
+    pub fn renewed_at(&self) -> Option<SystemTime> {
+        let births = self.tokens().map(|it| it.metadata()?.created());
+        births.into_iter().flatten().min()
     }
 
     /// A number that the stamp never has again once it is renewed, nor anywhere else.

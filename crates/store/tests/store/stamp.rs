@@ -101,6 +101,19 @@ fn whether_it_keeps_no_times_or_writes_only_what_has_changed() {
     }
 }
 
+/// An open bug: see journal/bugs/disks/backup-written-back-within-an-epoch.md.
+#[test]
+#[should_panic(expected = "it passes for its own")]
+fn so_does_one_that_follows_links_and_keeps_no_times() {
+    let (root, stamp) = stamped();
+    let restore = "cp -a live old && echo later 1<>live/end && cp -rL old/. live";
+    shell(root.path(), restore);
+    assert!(
+        stamp.provenance().unwrap() == Provenance::Copy,
+        "it passes for its own"
+    );
+}
+
 #[test]
 fn a_rename_a_new_mode_or_a_backup_of_hard_links_makes_no_copy_of_the_original() {
     let (root, stamp) = stamped();

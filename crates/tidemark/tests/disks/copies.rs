@@ -209,7 +209,15 @@ async fn key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder()
     let rig = Rig::start().await;
     back_up(&rig, &VALIDATORS);
     rig.launch(&VALIDATORS);
-    rig.receipt().await;
+    let epoch = rig.save().await.deadline();
+    for (index, node) in (0..).zip(VALIDATORS) {
+        rig.until_final(index, epoch.next()).await;
+        let stamp = || fs::read(home(&rig, node).join("data/last-stamp")).unwrap();
+        for _ in 0..3 {
+            let last = stamp();
+            until("a new stamp", async || (stamp() != last).then_some(())).await;
+        }
+    }
     rig.mesh.kill(&everyone());
     for home in VALIDATORS.map(|it| home(&rig, it)) {
         let unpack = r#"tar -C "$1" --exclude ./data -c . | tar -C "$2" -x"#;
