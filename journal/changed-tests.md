@@ -274,7 +274,7 @@ The reviewer read the old and the new form of every test, checker rule and scene
 | test | change | verdict |
 |---|---|---|
 | `a_mesh_that_goes_back_to_its_backups…` and its twin, `a_network_that_is_restored_whole…`, `nor_if_the_log_has_been_down_since_their_backups` | The wait for the key folders is gone, all must say `recovering`, and the last must pass. | Restored, and stricter. |
-| Six tests of moved validators, in `eras/copies.rs` | Deleted. | Rightly: they demanded that a copy votes, which was [the bug](bugs/disks/restored-quorum-passes-for-intact.md). A move is now a restart, and is tested on real processes. |
+| `a_moved_validator_needs_no_log_if_a_quorum_of_others_is_there`, `a_moved_validator_completes_a_bare_quorum_if_it_hears_the_log`, `every_validator_can_move_at_once_if_the_log_stays`, `moved_validators_resume_within_two_epochs_of_the_logs_return`, `a_validator_that_fell_behind_while_it_was_moved_completes_a_bare_quorum`, and the expected failure `a_moved_validator_completes_a_bare_quorum_without_the_log` | Deleted from `eras/copies.rs`. | Rightly: they demanded that a copy votes, which was [the bug](bugs/disks/restored-quorum-passes-for-intact.md). A move is now a restart, and is tested on real processes. |
 | The other tests there, and `nor_does_it_together_with_an_old_data_folder` | They mark a copy as a start does. | The same assertions. |
 | `a_network_that_is_moved_whole…` | It uses `tidemark move` with the log down, and tries five misuses. | Stricter. Its first form had lost the power cut after the move, which is back, with a bare quorum and no log. |
 | `a_log_says_that_it_is_a_copy_until…`, `a_log_that_has_lost_both_folders…`, the scenes `disk-full-*` | `vouch --moved` is gone. | As strict. |
@@ -367,4 +367,91 @@ That reviewer wrote none of the changes either.
 | The same, in the audit | A mesh has resumed only once a quorum of validators have given first receipts. One receipt was enough. | **Weaker** on real runs: withholding within two epochs of an outage goes unjudged unless first receipts came from a quorum. It followed [the failure of nine seeds](bugs/counting/withheld-after-a-storm.md). |
 
 After that check, `whatever_eight_liars_do_a_client_in_a_crowd…` also got liars that give signs and hold the vote, with proxies and without. It passes with the same limit.
-TypeScript's new "after f + 1 were hung, a vote calls only two" demanded [a bug](bugs/clients/member-asks-only-two-after-a-freeze.md), and now demands that the vote counts. Its case for `busy` is unchanged. Nobody else has checked that.
+TypeScript's new "after f + 1 were hung, a vote calls only two" demanded [a bug](bugs/clients/member-asks-only-two-after-a-freeze.md), and now demands that the vote counts. Its case for `busy` is unchanged. Both were [checked later](#two-older-changes).
+
+## With the holes and halts
+
+These are the changes since `562df8b0`. A reviewer who wrote none of them found them in the diff, checked them by reading, and ran none. Changes that only add a field or follow a new signature are left out.
+
+### Slow agreements and thin links
+
+| test | change | verdict |
+|---|---|---|
+| `liars_and_faults_break_no_rule_while_more_epochs_are_open` | It is new, and failed 6 of its 200 seeds. It then came to overlook *outage_unnoticed*, and to give twelve more calm epochs to a run with a handover or a rescue. | **Weaker, and changed after it had failed.** That rule guards D105. It lets an outage of any length pass for calm in any seed, and a mesh resume twelve epochs late. |
+| `a_new_disk_sits_out_every_epoch_in_which_the_old_one_acted_and_hardly_more` | It is new. The mesh later came to stay slow while the disk sits out, and its upper bound counts batches and not the clock. | Stricter about safety, since a quick mesh could hide a short sitting out. |
+| `votes_count_again_although_each_agreement_outlasts_all_the_open_epochs`, `votes_count_with_epochs_of_200_ms_and_two_of_seven_validators_down` | They demand every epoch. They took 12 of 30, and 80 of 200. | Stricter. |
+| The simulator's rule for a lost disk, and its liars | The validator must also sit out each further epoch in which that disk had acted. Liars also lie about width and reach. | Stricter. No more dice are drawn, so the seeds are the same. |
+| The planted bugs "the highest clock opens the next epoch", "handover: the old committee opens the new era's epochs" and "counting: slow agreements open no more epochs" | They follow the code. | The same mistakes, for the same tests. |
+| `a_validators_label_rises_with_its_encodings` | It has a new fingerprint under the same label. | Right only because `validator 7` is unreleased. |
+| `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` | It is expected to fail by being late, and no longer by halting. | The same body and limit. It would take any delay, but `full_lanes_come_at_the_speed_of_a_fifth_of_the_usual_link` bounds that. |
+| `a_long_answer_is_sent_to_a_peer_again_only_once_it_can_have_left` | Deleted with [its guess at a link's speed](debts.md). | Gone with its mechanism. `a_holder_is_not_asked_again_while_its_answer_is_on_its_way_however_long_that_takes` and `stalls/thin_links.rs` are stricter about what it was for. |
+| The liars in `tests/stalls`, and the scene in `protocol/src/epoch/tests.rs` | They echo probes. | As strict. A liar that did not would never be asked again, and so could do less harm. |
+
+### The peer port
+
+| test | change | verdict |
+|---|---|---|
+| `nor_does_a_newcomer_wait_behind_strangers`, `nor_does_one_of_an_era_that_the_listener_has_heard_of_since_its_start` | The newcomer sends a signed handover, and the 80 strangers send forged ones. Each had sent one byte. The first must now pass. | The old one was wrong: no program could tell those callers apart. The same crowd and bound. No stranger in it replays genuine news. |
+| `a_flood_of_introductions_is_rationed_and_keeps_out_neither_a_peer_nor_its_news` | None, but its flood is now dropped before the ration. | Its two bounds have become empty. `a_liars_introductions_are_rationed_and_delay_anothers_by_one_turn` has both, for a known key. |
+| The floods in `peers/crowds.rs` | Strangers are bare endpoints. | The same calls, addresses and rate. |
+| `a_sender_that_keeps_a_slow_readers_window_full_is_admitted` | Its three cases of loss are back. Its pieces of 30 bytes are in `a_slow_reader_keeps_its_link_although_a_windows_worth_of_tiny_packets_wait`. | Stricter. That one has real sockets, but one window's worth, where the first form had five. |
+| `rigs/liars_link.js` | It waits until none of the port's sockets has unread packets. | As strict: there was only one. |
+
+### Observers' entries
+
+Servers [no longer take offers](bugs/history/one-stranger-holds-validators-at-voting.md), and ask the observers that they list.
+
+| test | change | verdict |
+|---|---|---|
+| `a_sender_says_that_entries_are_coming_and_sends_less_at_a_time_if_they_do_not_arrive`, `it_goes_on_with_less_although_saying_so_fails`, `an_offer_that_is_under_way_puts_off_the_giving_up_of_entries_but_not_for_ever` | Deleted. | **Weaker.** They kept [an observer on a narrow link from losing its entries](bugs/history/slow-observer-loses-its-entries.md), and have no successor. Nothing shows that a validator waits for a download that is under way before it gives them up. |
+| `entries_that_only_an_observer_has_come_back_after_every_disk_is_lost`, `a_batch_of_several_mib_that_only_an_observer_has_comes_back_after_every_disk_is_lost`, `an_observer_that_began_with_a_url_outlives_a_rescue_and_gives_its_entries_back`, `an_observer_that_was_away_when_its_entries_were_given_up_still_gives_them_back`, and the scenes `observer-has-entries`, `rescue-held` and `rescue-held-handover` | Every validator lists the observer. In the fourth, it returns on its old port. | The same assertions, but **weaker** by design: an observer that nobody lists, or can reach, now gives nothing back. |
+| `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries`, an expected failure | Now `junk_does_not_reach_the_protocol_and_so_cannot_put_off_the_end_of_the_wait_for_entries`. | It called the route that is gone. As strict: no input at all may come of the junk. |
+| `strangers_can_neither_hold_the_room_for_uploads_nor_spoil_an_honest_one`, `an_upload_that_is_dropped_to_make_room_counts_as_turned_away`, `an_upload_needs_a_signed_header_that_is_wanted_and_allows_for_its_length`, `an_offer_waits_until_the_one_before_it_has_been_checked`, `no_entries_are_given_up_for_as_long_as_offers_are_crowded_out`, `hollow_batches_are_not_offered`, `an_observer_that_is_away_for_an_epoch_still_offers_within_the_two_that_validators_wait`, `a_batch_of_any_size_is_offered_to_a_validator_that_wants_it` | Deleted. | Gone with their mechanism. The test of several MiB keeps what the last was for. |
+
+### Rescues
+
+| test | change | verdict |
+|---|---|---|
+| *wrong_trouble* in the audit, `troubled_headers_add_up`, and the same rule in `tests/outside` | They know [epochs that were given up](given-up-epochs.md). No hash may stand in one, and no other epoch may have the mark. | Stricter, with one hole: a reopened epoch that states no trouble at all passes, and then so do its gaps. |
+| The three checkers' rules for fates and late listings, and the simulator's judge of registries | A vote of an epoch that was given up may be listed at any time, and is never absent. | The new rule, and no wider. It must still be listed only once, and as late. |
+| The simulator's `unredeemed` | Clients also post the receipts of such epochs, and must get them listed. | Stricter. It leaves out numbers that were given out after the founding. |
+| "a rescued mesh's batch takes the place of one that the rescue gave up", an expected failure | Deleted. | It demanded a cure that [no contract can safely have](bugs/rescues/contract-keeps-a-given-up-batch.md). |
+| "every agreed batch reaches the contract and reads as in the mesh, through a handover and a rescue", `attests_before`, and `agreed` in `rigs/connectors.js` | They skip epochs that were given up. The first demands that the lost one is not posted. | As exact about the new rule. It is **weaker** by design: the reopened epochs of an ordinary rescue no longer reach the contract. |
+| The scenes `rescue-sleeper-given-up`, `rescue-sleeper-restarted`, `rescue-sleeper-no-log`, `rescue-replaces-committee`, `rescue-redeems`, `refill`, `refill-bare`, `refill-no-spares` and `refill-bare-no-spares` | They had to fail. They now exit 0 if they show only their listed kinds of violation, all outside the fault model, and at least one. | Stricter: any failure used to do. They are expected failures, and bound no count. |
+| `Rig::lose_held_batches`, and `still_files` in `operators/committee.rs` | They know the key folder's new files of entries. | As strict. |
+
+### Admission, disks, upgrades and clients
+
+| test | change | verdict |
+|---|---|---|
+| `a_request_is_admitted_if_the_queue_clears_within_its_wait_and_before_its_cutoff`, `orphans_pass_a_full_room`, `a_late_vote_passes_a_queue_neither_in_the_other_line_nor_beside_a_timely_one` | A beat passes after they fill the queue. | The same assertions. They demanded [the bug](bugs/load/forgeries-pass-for-a-queue.md): within that beat, votes look like forgeries. **Weaker** for that one beat, as that page admits. |
+| `a_refusal_on_arrival_is_a_sign_only_if_real_votes_fill_the_queue_and_the_client_would_wait` | It has 4,096 more forgeries. | As strict. Fewer no longer cause the refusal that it needs. |
+| `a_validator_that_starts_without_its_gateway_misses_it_until_its_url_answers` | It watches the sign `NoDoor`, which was split off `NoGateway`. | As strict. |
+| `a_newcomer_that_was_started_without_init_is_told_all_that_it_takes_to_sign` | Now `a_newcomer_that_was_started_without_init_recovers_by_itself_and_signs`. | It demanded the advice for [a bug](bugs/disks/newcomer-on-a-new-disk-never-recovers.md). Stricter: it must sign twice with no `init`. |
+| `every_seat_on_an_empty_disk_has_forgotten_and_none_on_one_that_was_initialised`, `a_seat_is_new_only_if_the_last_had_sat_out_by_the_end_of_its_era` | Their helper does not count a seat that inherits a sitting out as whole. | As strict about who may vote at once. A new test has both sides of the third case. |
+| `amendments_that_expire_unapplied_fill_only_so_much_and_never_keep_out_the_committees` | Its room is 128 MiB, and was 512. | Stricter. |
+| `a_clock_that_is_ahead_does_not_call_the_upgrade_off`, `a_trial_whose_plan_is_no_longer_ready_goes_back_whatever_it_has_seen`, their helper `run`, and the schedules | They say whether the peers reach everyone, which the rule now asks. | The same assertions, draws and limits. |
+| `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` | It must pass. | The same body, but its victim no longer adopts. `the_honest_join_one_that_has_adopted_although_the_liars_vote_on` has the other case. |
+| `released-network-is-upgraded.py` | It failed, since scores have a new count, `withheld`. It compares every count within a release, and the others across both. | The test was wrong. As strict about all that both releases give. |
+| "twelve followers in a page get every result, and hold 3 streams until they end" | They must hold none. | As exact, about [the new rule](bugs/clients/followers-block-a-pages-reads.md). |
+| `a_network_that_is_moved_whole_goes_on_at_once_and_the_move_works_only_once`, `a_summary_that_was_only_saved_again_is_the_same_summary`, `each_mistake_gets_one_sentence_and_changes_nothing_on_disk`, and the largest messages in `message/size.rs` | More cases, or larger ones. | Stricter. |
+
+### Expected failures that must now pass
+
+Their bodies are unchanged, so each is stricter.
+
+- **Servers:** `nor_does_a_flood_from_two_hundred_addresses`, `followers_do_not_take_the_places_of_voters_at_a_full_server`, `strangers_packets_leave_room_for_a_peers`, `nor_do_they_keep_out_a_request_meanwhile`.
+- **Halts:** `votes_count_soon_after_a_long_spell_of_slow_agreements_has_ended`, `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `liars_that_have_earned_long_tails_keep_the_lag_under_three_seconds_on_half_the_uplink`.
+- **Disks:** `so_does_a_backup_that_is_written_into_the_same_files`, `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering`, `a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself`, `a_bad_sector_among_the_handovers_stops_no_start`.
+- **Rescues:** `the_log_cannot_show_a_rescue_that_was_called_off`, `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle`, `votes_that_were_saved_under_swapped_numbers_get_their_receipts`.
+- **Amendments and upgrades:** `an_amendments_weight_covers_its_signatures`, `a_change_of_committee_that_only_some_withhold_keeps_out_no_other`, `it_decides_again_after_a_slow_check_and_does_not_repeat_that`, `a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore`.
+- **Readers:** `a_liar_that_trickles_junk_is_given_up_within_two_minutes`, `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly`, "two tabs leave one of a server's six connections free".
+- **In `tests/known`:** `far-members-later-vote-is-lost`, `key-backup-copied-over-halts-the-mesh`, `full-disk-cannot-be-moved`, `strangers-offers-shut-a-gateways-amendments`, and `left-behind-originals-pass-for-sound`.
+  The last showed its bug in one run of thirteen, so its passing says little. `originals_that_were_left_behind_do_not_go_on_once_their_copies_have_voted` pins it.
+
+### Two older changes
+
+| test | change | verdict |
+|---|---|---|
+| `whatever_eight_liars_do_a_client_in_a_crowd_asks_a_ninth_a_second_before_the_cutoff` | It has a sixth lie: a sign at once, and a receipt after 100 epochs. | Stricter: 36 cases for 30, with the same limit. That closes the hole on direct connections. |
+| "in a crowd, after f + 1 were hung, a vote calls only two" | Now "in a crowd, after the whole mesh has hung, f that still do make no vote late". | The old one demanded [the bug](bugs/clients/member-asks-only-two-after-a-freeze.md). Stricter about the vote, but **weaker** about load: it bounds no calls, so a member that asked all 25 would pass. |
