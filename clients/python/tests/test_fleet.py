@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import time
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
@@ -15,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import web
 
 from tidemark_mesh import (
     AsyncClient,
@@ -141,10 +143,21 @@ def test_a_fleet_that_is_closed_straight_after_each_vote_deletes_old_receipts(
     store, epoch = tmp_path / "store", client.genesis.current_epoch() + 1
     with client.fleet(keys, store) as fleet:
         assert fleet.vote([("0", 8, A)], epoch).wait()[0].receipt
-    for later in range(epoch, epoch + client.genesis.charter["limits"]["late_window"] + 3):
+    for later in range(epoch, epoch + client.genesis.charter.limits.late_window + 3):
         client.batch(later)
-    with client.fleet(keys, store, keep_votes=0) as fleet:
-        fleet.vote([("0", 8, A)], client.genesis.current_epoch() + 1)
+
+    async def far_log(request: web.Request) -> web.Response:
+        await asyncio.sleep(0.3)
+        with urllib.request.urlopen(f"{client.anchor}{request.path}?{request.query}") as reply:
+            return web.Response(reply.read())
+
+    with (
+        web.in_background() as start,
+        Client(client.genesis, client.validators, start(far_log)) as far,
+    ):
+        for _ in range(3):
+            with far.fleet(keys, store, keep_votes=0) as fleet:
+                fleet.vote([("0", 8, A)], client.genesis.current_epoch() + 1)
     with client.fleet(keys, store) as fleet:
         assert fleet.receipts(epoch) == []
 
