@@ -121,20 +121,14 @@ impl Client {
         watcher: Option<Watcher>,
     ) -> BoxFuture<'static, Option<Said>> {
         let (validator, wait) = (ask.validator, ask.wait);
-        let (server, keeps_first) = (
-            roster.server(validator),
-            self.keeps_first(&request.submissions),
-        );
+        let keeps_first = self.keeps_first(&request.submissions);
+        let carrier = |crowd| SubmissionCarrier {
+            keeps_first,
+            ..SubmissionCarrier::new(roster.server(validator).clone(), request.sole, crowd)
+        };
         let Some(shared) = self.merger.as_ref().filter(|_| request.sole) else {
             let watchers = Watchers(Vec::from_iter(watcher));
-            return Box::pin(post(
-                server.clone(),
-                request,
-                ask.crowd,
-                wait,
-                keeps_first,
-                watchers,
-            ));
+            return Box::pin(carrier(ask.crowd).post(request.submissions, wait, watchers));
         };
         let (submissions, now) = (request.submissions, self.current_epoch());
         let epochs = submissions.iter().map(|it| it.claim.epoch);
@@ -161,8 +155,7 @@ impl Client {
                 // A validator may hold these back without being short of time.
                 pacing: (!kind.is_past_first_few)
                     .then(|| (unanswered.entry(validator).or_default().clone(), cutoff_at)),
-                keeps_first,
-                ..SubmissionCarrier::new(server.clone(), true, ValidatorSet::EMPTY)
+                ..carrier(ValidatorSet::EMPTY)
             }
         })
     }
@@ -184,6 +177,7 @@ impl Merger {
 }
 
 /// Carries several callers' submissions to one validator in one request.
+#[derive(Clone)]
 pub struct SubmissionCarrier {
     server: Server,
     sole: bool,
@@ -203,6 +197,33 @@ impl SubmissionCarrier {
             keeps_first: false,
             pacing: None,
         }
+    }
+
+    async fn post(
+        self,
+        submissions: Vec<Submission>,
+        wait: Duration,
+        watchers: Watchers,
+    ) -> Option<Said> {
+        let (server, sole, keeps_first) = (self.server, self.sole, self.keeps_first);
+        let request = SubmitRequest { submissions, sole };
+        let (body, sent) = (encode(&request).into(), request.submissions);
+        let asked_at = Moment::now();
+        let reply = server.submit(body, &sent, self.crowd, wait, keeps_first, watchers);
+        let (answers, refusals) = match reply.await {
+            Err(crate::Error::Problem(it)) => (vec![Err(it.refusal()?); sent.len()], Vec::new()),
+            body => {
+                let (reply, refusals) = SignedRefusal::after_reply(&body.ok()?).ok()?;
+                (reply.into_answers(&sent).ok()?, refusals)
+            }
+        };
+        server.note_too_early(&sent, &answers, asked_at);
+        // Another hash's receipt must not stop a vote that is meant to cancel it, nor one that would count in its place.
+        let is_apt = |(sent, answer): (&Submission, &Result<Receipt, _>)| match answer {
+            Ok(it) if *it.claim() != sent.claim => keeps_first && it.deadline() == sent.claim.epoch,
+            _ => true,
+        };
+        (sent.iter().zip(&answers).all(is_apt)).then_some(Said { answers, refusals })
     }
 }
 
@@ -227,18 +248,8 @@ impl Carrier for SubmissionCarrier {
         let lengths = Vec::from_iter(parts.iter().map(Self::size));
         let wait = parts.iter().map(|it| it.1).max().unwrap_or_default();
         let watchers = Watchers(parts.iter().filter_map(|it| it.2.clone()).collect());
-        let request = SubmitRequest {
-            submissions: parts.into_iter().flat_map(|it| it.0).collect(),
-            sole: self.sole,
-        };
-        let reply = post(
-            self.server.clone(),
-            request,
-            self.crowd,
-            wait,
-            self.keeps_first,
-            watchers,
-        );
+        let submissions = parts.into_iter().flat_map(|it| it.0).collect();
+        let reply = self.clone().post(submissions, wait, watchers);
         let under_way = self.pacing.as_ref().map(|(unanswered, _)| unanswered.add());
         Box::pin(async move {
             let Said { answers, refusals } = reply.await?;
@@ -256,35 +267,6 @@ impl Carrier for SubmissionCarrier {
         let (unanswered, cutoff_at) = self.pacing.as_ref()?;
         unanswered.delay(*cutoff_at)
     }
-}
-
-async fn post(
-    server: Server,
-    request: SubmitRequest,
-    crowd: ValidatorSet,
-    wait: Duration,
-    keeps_first: bool,
-    watchers: Watchers,
-) -> Option<Said> {
-    let (body, sent) = (encode(&request).into(), request.submissions);
-    let asked_at = Moment::now();
-    let (answers, refusals) = match server
-        .submit(body, &sent, crowd, wait, keeps_first, watchers)
-        .await
-    {
-        Err(crate::Error::Problem(it)) => (vec![Err(it.refusal()?); sent.len()], Vec::new()),
-        body => {
-            let (reply, refusals) = SignedRefusal::after_reply(&body.ok()?).ok()?;
-            (reply.into_answers(&sent).ok()?, refusals)
-        }
-    };
-    server.note_too_early(&sent, &answers, asked_at);
-    // Another hash's receipt must not stop a vote that is meant to cancel it, nor one that would count in its place.
-    let is_apt = |(sent, answer): (&Submission, &Result<Receipt, _>)| match answer {
-        Ok(it) if *it.claim() != sent.claim => keeps_first && it.deadline() == sent.claim.epoch,
-        _ => true,
-    };
-    (sent.iter().zip(&answers).all(is_apt)).then_some(Said { answers, refusals })
 }
 
 #[cfg(test)]

@@ -407,7 +407,7 @@ impl Client {
             claims: claims.to_vec(),
             wait_for: Some(wait_for),
         };
-        let reply = validator.outcomes(encode(&request).into(), wait_for, LONGEST_WAIT);
+        let reply = validator.outcomes(encode(&request), wait_for, LONGEST_WAIT);
         let bytes = reply.await?;
         let (reply, settlement) = match decode::<(OutcomesReply, Settlement)>(&bytes) {
             Ok((reply, settlement)) => (reply, Some(settlement)),

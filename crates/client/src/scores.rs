@@ -63,8 +63,7 @@ impl Client {
         let late_window = self.genesis().limits().late_window;
         loop {
             self.find_committee().await;
-            let last_rescue = || self.eras().last_restart().map(|it| it.era);
-            let rescue = last_rescue();
+            let rescue = self.last_rescue();
             let mut redeemable = self.eras().redeemable_epochs();
             for restart in Vec::from_iter(self.eras().redeemable_restarts()) {
                 let first = (restart.schedule.newest().epoch.next()).max(*epochs.start());
@@ -93,7 +92,7 @@ impl Client {
             self.scan(batches, true, move |it| ours.votes_in(it), count)
                 .await?;
             // Otherwise some of those batches may have been replaced.
-            if last_rescue() == rescue {
+            if self.last_rescue() == rescue {
                 let scores = tally.finish();
                 let score = |(place, number): (_, Option<_>)| match places.of(number?)? {
                     first if first == place => Some(scores[place]),

@@ -16,6 +16,12 @@ use super::progress;
 use crate::names::NAMES;
 use crate::timers::{PROMPT, TIMEOUT};
 
+/// A URL's port, or else its scheme's.
+pub(crate) fn port_of(server: &Uri) -> u16 {
+    let is_secure = server.scheme_str() == Some("https");
+    (server.port_u16()).unwrap_or(if is_secure { 443 } else { 80 })
+}
+
 pub(super) async fn call(server: &Uri) -> io::Result<TcpStream> {
     let host = server.host().unwrap_or_default().trim_matches(['[', ']']);
     let mut hosts = match host.parse::<IpAddr>() {
@@ -27,12 +33,7 @@ pub(super) async fn call(server: &Uri) -> io::Result<TcpStream> {
     if let Some(other) = (hosts.iter()).position(|it| it.is_ipv4() != hosts[0].is_ipv4()) {
         hosts[1..=other].rotate_right(1);
     }
-    let usual = if server.scheme_str() == Some("https") {
-        443
-    } else {
-        80
-    };
-    let port = server.port_u16().unwrap_or(usual);
+    let port = port_of(server);
     let addresses = Vec::from_iter(hosts.into_iter().map(|it| SocketAddr::new(it, port)));
     let socket = timeout(TIMEOUT, first_to_answer(&addresses)).await;
     let socket = socket.map_err(|late| io::Error::new(io::ErrorKind::TimedOut, late))??;

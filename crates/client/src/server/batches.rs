@@ -32,8 +32,8 @@ impl Server {
     pub async fn results_of(&self, batch: &SignedHeader) -> Result<Vec<ProjectResult>, Error> {
         let request = self.get_request(&format!("batches/{}", batch.header.epoch))?;
         let limit = room::bytes_for(batch.header.results.count).max(MAX_REPLY_BYTES);
-        let patience = usual_time(limit);
-        let reply: BatchReply = parse(&self.fetch_within(request, limit, patience).await?)?;
+        let pace = Pace::fixed(usual_time(limit));
+        let reply: BatchReply = parse(&self.fetch_at(pace, request, limit).await?)?;
         Ok(reply.results.ok_or(Invalid::Contents)?)
     }
 
@@ -99,14 +99,9 @@ impl Server {
         epoch: Epoch,
         wait: Duration,
     ) -> Result<Option<Settlement>, Error> {
-        let request = self.get_request(&format!(
-            "batches/{epoch}/settlement?wait_ms={}",
-            wait.as_millis()
-        ))?;
-        match self
-            .fetch_within(request, MAX_HEADERS_BYTES, wait + TIMEOUT)
-            .await
-        {
+        let route = format!("batches/{epoch}/settlement?wait_ms={}", wait.as_millis());
+        let (request, pace) = (self.get_request(&route)?, Pace::fixed(wait + TIMEOUT));
+        match self.fetch_at(pace, request, MAX_HEADERS_BYTES).await {
             Err(Error::Problem(it)) if it.is(RequestCode::NotAttested) => Ok(None),
             reply => parse(&reply?).map(Some),
         }
@@ -162,21 +157,14 @@ impl Server {
     /// Fetches a whole batch whose header has been verified. The size limit comes from that header,
     /// so the batch may be larger than any other reply.
     pub async fn bytes_of(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
-        self.bytes_at(Pace::fixed, batch).await
+        let route = format!("batches/{}/binary", batch.header.epoch);
+        (self.download_at(Pace::fixed, &route, batch.most_bytes())).await
     }
 
     /// The same, for a caller that asks other servers too while this one is slow.
     pub(crate) async fn bytes_in_a_race(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
-        self.bytes_at(Pace::while_it_flows, batch).await
-    }
-
-    async fn bytes_at(
-        &self,
-        pace: fn(Duration) -> Pace,
-        batch: &SignedHeader,
-    ) -> Result<Bytes, Error> {
         let route = format!("batches/{}/binary", batch.header.epoch);
-        self.download_at(pace, &route, batch.most_bytes()).await
+        (self.download_at(Pace::while_it_flows, &route, batch.most_bytes())).await
     }
 
     /// The header and results at a route that gives them as `/v1/batches/{epoch}` does, checked against
@@ -211,17 +199,11 @@ impl Server {
         route: &str,
         limit: usize,
     ) -> Result<Bytes, Error> {
-        let body = self
-            .in_time(self.exchange(self.get_request(route)?))
-            .await??;
+        let body = self.exchange(self.get_request(route)?);
+        let body = self.in_time(body).await??;
         // An honest reply is about as long as its limit, so a liar gains nothing by filling it.
-        let apart = Unfinished::default();
-        self.read_at(
-            &mut pace(usual_time(limit)).expecting(limit),
-            body,
-            limit,
-            &mut apart.share(),
-        )
-        .await
+        let (apart, pace) = (Unfinished::default(), pace(usual_time(limit)));
+        let (pace, share) = (&mut pace.expecting(limit), &mut apart.share());
+        self.read_at(Some(pace), body, limit, share).await
     }
 }

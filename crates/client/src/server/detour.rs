@@ -4,25 +4,17 @@
 //! used only while the amendment's does not answer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use hyper::{Request, Response, StatusCode};
-use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::Server;
+use super::{Detour, Server};
 use crate::Error;
 use crate::connection::{Body, Connection};
 use crate::timers::HEDGE;
-
-pub(super) struct Detour {
-    pub given: Server,
-    is_taken: AtomicBool,
-    /// Whether the way that was last chosen has worked since. It is locked during the choice.
-    is_chosen: Mutex<bool>,
-}
 
 impl Server {
     /// This new server, which is reached as `given` whenever only that answers.
@@ -72,9 +64,10 @@ impl Server {
     async fn choose_way(&self, detour: &Detour) -> &Self {
         let mut is_chosen = detour.is_chosen.lock().await;
         if !*is_chosen || self.open_connections() == 0 {
-            let amended = self.is_live().shared();
+            let amended = self.is_live(None).shared();
             let given = async {
-                timeout(HEDGE, amended.clone()).await != Ok(true) && detour.given.is_live().await
+                timeout(HEDGE, amended.clone()).await != Ok(true)
+                    && detour.given.is_live(None).await
             };
             let is_taken = tokio::select! {
                 biased;
@@ -85,13 +78,5 @@ impl Server {
             *is_chosen = true;
         }
         self.way()
-    }
-
-    async fn is_live(&self) -> bool {
-        let Ok(request) = Request::get(format!("{}/livez", self.0.url)).body(Bytes::new()) else {
-            return false;
-        };
-        let reply = self.in_time(self.send_directly(None, request)).await;
-        reply.flatten().is_ok_and(|it| it.status().is_success())
     }
 }

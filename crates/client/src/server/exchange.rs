@@ -53,8 +53,8 @@ impl Server {
 
     /// The bytes at a route under `/v1/`, which may be [slow](Self::time_for) to arrive.
     pub async fn download(&self, route: &str, limit: usize) -> Result<Bytes, Error> {
-        self.fetch_within(self.get_request(route)?, limit, Self::time_for(limit))
-            .await
+        let pace = Pace::fixed(Self::time_for(limit));
+        self.fetch_at(pace, self.get_request(route)?, limit).await
     }
 
     /// Posts bytes to a route under `/v1/`, and returns the reply's.
@@ -83,21 +83,8 @@ impl Server {
         Ok(request)
     }
 
-    pub(super) async fn fetch(
-        &self,
-        request: Request<Bytes>,
-        limit: usize,
-    ) -> Result<Bytes, Error> {
-        self.fetch_within(request, limit, TIMEOUT).await
-    }
-
-    pub(super) async fn fetch_within(
-        &self,
-        request: Request<Bytes>,
-        limit: usize,
-        patience: Duration,
-    ) -> Result<Bytes, Error> {
-        self.fetch_at(Pace::fixed(patience), request, limit).await
+    pub(super) async fn fetch(&self, asked: Request<Bytes>, limit: usize) -> Result<Bytes, Error> {
+        self.fetch_at(Pace::fixed(TIMEOUT), asked, limit).await
     }
 
     pub(super) async fn fetch_at(
@@ -109,10 +96,9 @@ impl Server {
         let reply = async {
             let mut share = self.0.unfinished.share();
             loop {
-                let body = self
-                    .keeping(&pace, self.exchange(request.clone()))
-                    .await??;
-                match self.read_at(&mut pace, body, limit, &mut share).await {
+                let body = self.exchange(request.clone());
+                let body = self.keeping(&pace, body).await??;
+                match self.read_at(Some(&mut pace), body, limit, &mut share).await {
                     Err(_) if share.found_no_room => {
                         self.keeping(&pace, share.wait_for_turn()).await?
                     }
@@ -238,49 +224,34 @@ impl Server {
     }
 
     /// Reads a reply with no time limit of its own.
-    pub(super) async fn read_all(&self, mut body: Body, limit: usize) -> Result<Bytes, Error> {
-        let (mut bytes, share) = (Vec::new(), &mut self.0.unfinished.share());
-        while self.read_more(&mut body, &mut bytes, limit, share).await? {}
-        Ok(bytes.into())
+    pub(super) async fn read_all(&self, body: Body, limit: usize) -> Result<Bytes, Error> {
+        let share = &mut self.0.unfinished.share();
+        self.read_at(None, body, limit, share).await
     }
 
     pub(super) async fn read_at(
         &self,
-        pace: &mut Pace,
+        mut pace: Option<&mut Pace>,
         mut body: Body,
         limit: usize,
         share: &mut Share<'_>,
     ) -> Result<Bytes, Error> {
         let mut bytes = Vec::new();
-        while self
-            .keeping(pace, self.read_more(&mut body, &mut bytes, limit, share))
-            .await??
-        {
-            pace.reached(bytes.len());
+        while let Some(piece) = match &pace {
+            Some(pace) => self.keeping(pace, self.piece_of(&mut body)).await??,
+            None => self.piece_of(&mut body).await?,
+        } {
+            if bytes.len() + piece.len() > limit {
+                return Err(self.unreachable("length limit exceeded"));
+            }
+            // It is copied, since it would otherwise keep alive the whole buffer that it came in.
+            bytes.extend_from_slice(&piece);
+            if !share.grow_to(bytes.capacity()) {
+                return Err(self.unreachable("too many of its replies are unfinished"));
+            }
+            pace.iter_mut().for_each(|it| it.reached(bytes.len()));
         }
         Ok(bytes.into())
-    }
-
-    /// Appends the next piece, and returns whether there was one. It is copied, since it would
-    /// otherwise keep alive the whole buffer that it came in.
-    async fn read_more(
-        &self,
-        body: &mut Body,
-        bytes: &mut Vec<u8>,
-        limit: usize,
-        share: &mut Share<'_>,
-    ) -> Result<bool, Error> {
-        let Some(piece) = self.piece_of(body).await? else {
-            return Ok(false);
-        };
-        if bytes.len() + piece.len() > limit {
-            return Err(self.unreachable("length limit exceeded"));
-        }
-        bytes.extend_from_slice(&piece);
-        if !share.grow_to(bytes.capacity()) {
-            return Err(self.unreachable("too many of its replies are unfinished"));
-        }
-        Ok(true)
     }
 
     pub(super) async fn piece_of(&self, body: &mut Body) -> Result<Option<Bytes>, Error> {

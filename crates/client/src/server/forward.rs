@@ -34,7 +34,7 @@ impl Server {
             let mut pace = Pace::while_it_flows(LONGEST_WAIT).expecting(limit);
             let reply = self.keeping(&pace, self.send(request.clone())).await;
             let (head, body) = self.renew_if_useless(reply.flatten())?.into_parts();
-            match self.read_at(&mut pace, body, limit, &mut share).await {
+            match self.read_at(Some(&mut pace), body, limit, &mut share).await {
                 Err(_) if share.found_no_room => self.keeping(&pace, share.wait_for_turn()).await?,
                 // A reply is charged by its length, so its buffer must have no spare capacity.
                 body => {

@@ -21,7 +21,7 @@ mod unfinished;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures_util::future::BoxFuture;
 use hyper::Uri;
@@ -38,6 +38,7 @@ use tokio::time::Instant;
 pub use self::stream::BatchStream;
 use crate::Error;
 use crate::clock::{Moment, ToldClock};
+use crate::connection::port_of;
 use crate::eras::KnownEras;
 use crate::reply_limits::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, usual_time};
 
@@ -59,7 +60,7 @@ struct ServerInner {
     pass: Option<HeaderValue>,
     submissions: Uri,
     lines: lines::Lines,
-    detour: Option<detour::Detour>,
+    detour: Option<Detour>,
     unfinished: unfinished::Unfinished,
     ahead: ahead::Ahead,
     unconfirmed: bool,
@@ -71,6 +72,14 @@ struct ServerInner {
     /// cause only one request. The value is the time of the last such request, if it revealed no
     /// new era.
     learning: Mutex<Option<Instant>>,
+}
+
+/// Another way to a validator that has moved. See [`detour`].
+struct Detour {
+    given: Server,
+    is_taken: AtomicBool,
+    /// Whether the way that was last chosen has worked since. It is locked during the choice.
+    is_chosen: Mutex<bool>,
 }
 
 impl Server {
@@ -181,17 +190,8 @@ impl Server {
     /// Its host, port and path, which are the same however its URL is spelt.
     pub fn place(&self) -> (String, u16, String) {
         let uri = &self.0.submissions;
-        let usual = if uri.scheme_str() == Some("https") {
-            443
-        } else {
-            80
-        };
         let host = uri.host().unwrap_or_default().trim_end_matches('.');
-        (
-            host.to_lowercase(),
-            uri.port_u16().unwrap_or(usual),
-            uri.path().into(),
-        )
+        (host.to_lowercase(), port_of(uri), uri.path().into())
     }
 
     pub(crate) fn clock(&self) -> &ToldClock {

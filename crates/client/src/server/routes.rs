@@ -20,7 +20,7 @@ use tidemark_types::{
     MissingAmendments, Parcel, RefusalCode, SignedAmendment, SignedHeader, SignedRescue,
     SignedTestimony, Submission, ValidatorId, ValidatorSet, decode, encode,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::pace::Pace;
 use super::{MAX_HEADERS_BYTES, MAX_REPLY_BYTES, Server, parse};
@@ -102,14 +102,9 @@ impl Server {
     pub async fn offer(&self, offers: &[Offer]) -> Result<Epoch, Error> {
         let body = encode(&offers);
         // A slow sender can make a list shorter, but not a batch.
-        let mebibytes = if offers.len() == 1 {
-            body.len().div_ceil(1 << 20)
-        } else {
-            0
-        };
-        let patience = TIMEOUT + MEBIBYTE_TIME * mebibytes as u32;
-        let request = self.post_request("batches", body)?;
-        let reply = self.fetch_within(request, MAX_REPLY_BYTES, patience);
+        let mebibytes = body.len().div_ceil(1 << 20) * usize::from(offers.len() == 1);
+        let pace = Pace::fixed(TIMEOUT + MEBIBYTE_TIME * mebibytes as u32);
+        let reply = self.fetch_at(pace, self.post_request("batches", body)?, MAX_REPLY_BYTES);
         Ok(parse::<AnchorReply>(&reply.await?)?.next)
     }
 
@@ -127,10 +122,8 @@ impl Server {
         &self,
         offers: &[Arc<SignedAmendment>],
     ) -> Result<Option<MissingAmendments>, Error> {
-        Ok(
-            parse::<AnchorAmendmentsReply>(&self.post("amendments", encode(&offers)).await?)?
-                .missing,
-        )
+        let reply = self.post("amendments", encode(&offers)).await?;
+        Ok(parse::<AnchorAmendmentsReply>(&reply)?.missing)
     }
 
     /// Offers the anchor log a rescue, and returns the epoch that it needs next.
@@ -207,7 +200,7 @@ impl Server {
         let get = async |query: &str| {
             let request = self.get_request(&format!("entries/{}{query}", header.epoch))?;
             let patience = TIMEOUT + MEBIBYTE_TIME * (Entries::MOST_PART_BYTES >> 20) as u32;
-            (self.fetch_within(request, Entries::MOST_PART_BYTES, patience)).await
+            (self.fetch_at(Pace::fixed(patience), request, Entries::MOST_PART_BYTES)).await
         };
         if let Ok(whole) = header.read_entries(&get("").await?) {
             return Ok(Some(whole));
@@ -244,10 +237,8 @@ impl Server {
         let (request, pace) = (self.get_request(&route)?, self.pace_of_long_reply(TIMEOUT));
         let pace = pace.expecting(MAX_AMENDMENTS_BYTES);
         let answer: Vec<_> = parse(&self.fetch_at(pace, request, MAX_AMENDMENTS_BYTES).await?)?;
-        Ok(missing
-            .are_met_by(&answer)
-            .then_some(answer)
-            .ok_or(Invalid::Contents)?)
+        let is_right = missing.are_met_by(&answer);
+        Ok(is_right.then_some(answer).ok_or(Invalid::Contents)?)
     }
 
     /// Posts an encoded `SubmitRequest` of these `votes`. It has no timeout of its own. If it has
@@ -282,31 +273,28 @@ impl Server {
             let indexes = indexes.parse().expect("digits and commas make a header");
             request.headers_mut().insert(CROWD_HEADER, indexes);
         }
-        request
-            .headers_mut()
-            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
-        self.read_all(
-            self.exchange(request).await?,
-            votes.len() * MAX_RECEIPT_BYTES,
-        )
-        .await
+        (request.headers_mut()).insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        let body = self.exchange(request).await?;
+        self.read_all(body, votes.len() * MAX_RECEIPT_BYTES).await
     }
 
     /// Whether the server answers on a new connection, which is then closed.
     pub async fn greet(&self) -> bool {
+        self.is_live(Some(&Connection::new())).await
+    }
+
+    /// Whether it answers at its own URL, on this connection or else the usual one.
+    pub(super) async fn is_live(&self, connection: Option<&Connection>) -> bool {
         let Ok(request) = Request::get(format!("{}/livez", self.0.url)).body(Bytes::new()) else {
             return false;
         };
-        let reply = self.send_on(Some(&Connection::new()), request).await;
-        reply.is_ok_and(|it| it.status().is_success())
+        let reply = self.in_time(self.send_directly(connection, request)).await;
+        reply.flatten().is_ok_and(|it| it.status().is_success())
     }
 
     /// Hands in receipts or parcels of epochs that a rescue reopened, so that a batch lists their votes.
     pub async fn redeem(&self, posted: &RedeemRequest) -> Result<RedeemReply, Error> {
-        let mut request = self.get_request("redemptions")?;
-        let body = tidemark_types::encode(posted).into();
-        (*request.method_mut(), *request.body_mut()) = (Method::POST, body);
-        (request.headers_mut()).insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        let request = self.post_request("redemptions", encode(posted))?;
         let pace = self.pace_of_long_reply(TIMEOUT);
         parse(&self.fetch_at(pace, request, 4096).await?)
     }
@@ -355,29 +343,24 @@ impl Server {
         condition: Option<OnlyIfOpen>,
     ) -> Result<OutcomeProof, Error> {
         let most_bytes = Row::BYTES * StatementRequest::MOST_ROWS + 1200 * asked.submitters.len();
-        let mut request = self.get_request("statement")?;
-        *request.body_mut() = encode(asked).into();
+        let mut request = self.post_request("statement", encode(asked))?;
         if let Some(condition) = condition {
             request.extensions_mut().insert(condition);
         }
-        Ok(decode(
-            &self
-                .await_proofs(request, asked.epoch, most_bytes, patience)
-                .await?,
-        )?)
+        let reply = self.await_proofs(request, asked.epoch, most_bytes, patience);
+        Ok(decode(&reply.await?)?)
     }
 
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
     pub(crate) async fn outcomes(
         &self,
-        body: Bytes,
+        body: Vec<u8>,
         wait_for: Epoch,
         patience: Duration,
     ) -> Result<Bytes, Error> {
         /// This is more than the proofs for 64 claims take, even with the longest late window.
         const MAX_PROOF_BYTES: usize = 4 << 20;
-        let mut request = self.get_request("outcomes")?;
-        *request.body_mut() = body;
+        let mut request = self.post_request("outcomes", body)?;
         (request.headers_mut())
             .insert(PREFER_SETTLED.0, HeaderValue::from_static(PREFER_SETTLED.1));
         self.await_proofs(request, wait_for, MAX_PROOF_BYTES, patience)
@@ -392,8 +375,6 @@ impl Server {
         most_bytes: usize,
         patience: Duration,
     ) -> Result<Bytes, Error> {
-        *request.method_mut() = Method::POST;
-        (request.headers_mut()).insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
         if let Some(known) = &self.0.known {
             let until_cutoff_ms = known.genesis().cutoff_ms(epoch).saturating_sub(unix_ms());
             let until_cutoff = patience.min(Duration::from_millis(until_cutoff_ms));
@@ -409,8 +390,6 @@ impl Server {
             self.read_all(self.exchange(request).await?, most_bytes)
                 .await
         };
-        timeout(patience, reply)
-            .await
-            .map_err(|_| self.unreachable("it timed out"))?
+        self.keeping(&Pace::fixed(patience), reply).await?
     }
 }

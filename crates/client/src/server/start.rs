@@ -90,9 +90,9 @@ impl Server {
         {
             return Err(self.unreachable("it gave a web page, so check the URL"));
         }
-        let mut pace = Pace::while_it_flows(TIMEOUT).expecting(limit);
+        let pace = &mut Pace::while_it_flows(TIMEOUT).expecting(limit);
         let body = self.in_time(self.body_of(response)).await??;
-        self.read_at(&mut pace, body, limit, &mut self.0.unfinished.share())
-            .await
+        let share = &mut self.0.unfinished.share();
+        self.read_at(Some(pace), body, limit, share).await
     }
 }
