@@ -66,7 +66,7 @@ impl Account {
     pub fn note_receipts<'a>(&self, receipts: impl Iterator<Item = &'a Receipt> + Clone) {
         let mut submitters = receipts.map(|it| it.claim().submitter).peekable();
         if submitters.peek().is_some() {
-            self.strain().gateways.lock().note_way_in();
+            self.strain().gateways.lock().note_vote();
             if let Some(lobby) = self.client.lobby.get() {
                 lobby.add(submitters.clone());
             }

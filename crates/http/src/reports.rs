@@ -129,7 +129,8 @@ impl Hearing {
     pub fn found(&self, reply: &HeaderMap) {
         let name = (reply.get(NAME_HEADER)).and_then(|it| it.to_str().ok()?.parse().ok());
         self.note_door(true);
-        self.strain.gateways.lock().note_way_in();
+        let watched = &mut *self.strain.gateways.lock();
+        (watched.deserted_since, watched.way_in_at) = (None, Some(Instant::now()));
         let mut found = self.found.lock();
         if let Some(name) = name.filter(|it| !found.contains(it)) {
             found.truncate(MOST_FOUND - 1);

@@ -95,14 +95,16 @@ pub(crate) struct Watched {
     /// may be unable to reach its own URL.
     pub is_open: Option<bool>,
     pub has_had_one: bool,
-    /// When that URL last answered, or a vote came.
+    /// When that URL last answered, or else a vote came.
     pub way_in_at: Option<Instant>,
 }
 
 impl Watched {
-    /// Notes that a vote has come, or the public URL has answered.
-    pub fn note_way_in(&mut self) {
-        self.way_in_at = Some(Instant::now());
+    /// Notes that a vote has come. It excuses silent gateways only if we cannot try the public URL.
+    pub fn note_vote(&mut self) {
+        if self.is_open.is_none() {
+            self.way_in_at = Some(Instant::now());
+        }
         self.note_side_door();
     }
 

@@ -231,7 +231,7 @@ async fn the_loss_of_the_last_gateway_shows_soon_and_outlasts_a_vote_if_it_was_p
         drop(connection);
         advance(LONG_WAIT / 4).await;
         assert_eq!(showing(&validator.strain), [Sign::NoGateway]);
-        validator.strain.gateways.lock().note_way_in();
+        validator.strain.gateways.lock().note_vote();
         advance(LONG_WAIT).await;
         assert_eq!(showing(&validator.strain).is_empty(), !is_published);
     }
