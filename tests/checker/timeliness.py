@@ -102,6 +102,8 @@ def troubled_headers_add_up(facts: Facts) -> Evidence:
             continue
         is_reopened = any(epoch in era.reopened for era in facts.genesis.eras)
         if not (trouble := trouble_of(header)):
+            if is_reopened:
+                yield f"epoch {epoch}: a rescue reopened it, and it is not given up"
             if len(header["schedule"]["handicaps_ms"]) != len(header["schedule"]["order"]):
                 yield f"epoch {epoch}: {extra_numbers(header)} are no trouble"
             continue

@@ -599,7 +599,7 @@ class Audit {
       const trouble = troubleOf(header);
       if (!header.digests.length && epoch && isGivenUp(this.batches[epoch - 1].batch.header)) {
         if (!same(trouble, { cause: GIVEN_UP, keys: 0, voters: 0, whole: 0 })) this.flag('wrong_trouble', `a rescue gave up the gap ${epoch}, which does not say so`, cutoff);
-      } else if (trouble ? !this.fits(trouble, whole) : header.schedule.handicaps_ms.length !== header.schedule.order.length) {
+      } else if (trouble ? !this.fits(trouble, whole) : header.schedule.handicaps_ms.length !== header.schedule.order.length || this.net.eras.some(({ reopened }) => reopened?.includes(epoch))) {
         this.flag('wrong_trouble', `epoch ${epoch} states ${header.schedule.handicaps_ms.slice(header.schedule.order.length)}`, cutoff);
       }
       if (trouble) this.count({ [STRAINED]: 'strained epochs', [STOPPED]: 'stopped epochs' }[trouble.cause] ?? 'epochs given up');

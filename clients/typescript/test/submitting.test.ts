@@ -349,7 +349,7 @@ test("in a crowd, after the whole mesh has hung, f that still do make no vote la
   asked.clear();
   const vote = cast(submitter);
   await vi.advanceTimersByTimeAsync(36_000);
-  expect(await vote).toBe("timely");
+  expect([await vote, asked.size]).toEqual(["timely", 9]);
 });
 
 test("in a crowd, after f + 1 were busy, a vote calls only two", async () => {

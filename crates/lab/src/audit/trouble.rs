@@ -102,7 +102,8 @@ fn check_numbers(record: &RunRecord, batch: &RecordedBatch, findings: &mut Findi
         .eras()
         .iter()
         .filter_map(|it| it.restart.as_ref());
-    let causes = match restarts.any(|it| it.reopens_any(epoch..=epoch)) {
+    let is_reopened = restarts.any(|it| it.reopens_any(epoch..=epoch));
+    let causes = match is_reopened {
         true => &[StatedTrouble::GIVEN_UP][..],
         false => &[StatedTrouble::STRAINED, StatedTrouble::STOPPED],
     };
@@ -119,7 +120,7 @@ fn check_numbers(record: &RunRecord, batch: &RecordedBatch, findings: &mut Findi
         _ if header.is_gap() && follows_one_given_up => {
             numbers.get(validators..) == Some(&[StatedTrouble::GIVEN_UP, 0, 0, 0])
         }
-        None => numbers.len() == validators,
+        None => numbers.len() == validators && !is_reopened,
         Some(stated) => {
             let keys = record.registries.get(&epoch).map(|registry| {
                 let numbers = (0..registry.submitter_count()).map(tidemark_types::SubmitterId);
