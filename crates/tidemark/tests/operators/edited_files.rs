@@ -78,7 +78,7 @@ fn a_summary_that_was_only_saved_again_is_the_same_summary() {
         desk.run("genesis --summary summary.json");
     }
     desk.refuses("genesis --summary mesh.json", "is not this summary");
-    std::os::unix::fs::symlink("/proc/self/fd/1", desk.folder.join("stdout")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", desk.folder.join("stdout")).unwrap();
     desk.refuses("genesis --summary stdout", "is not this summary");
 }
 
