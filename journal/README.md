@@ -15,7 +15,7 @@ won, and our wrong guesses.
 | [clock.md](clock.md) | closing epochs by a clock that f validators cannot move |
 | [common-subset.md](common-subset.md) | "vote on each" against "pick one" |
 | [favourite.md](favourite.md) | who proposes the subset, and what liars can do about it |
-| [open-epochs.md](open-epochs.md) | a bounded backlog, gaps, and validators that forget |
+| [open-epochs.md](open-epochs.md) | a bounded backlog, gaps, validators that forget, and a schedule that widens |
 | [void-epochs.md](void-epochs.md) | no result for an epoch in which honest voters could not vote. Largely superseded by the next |
 | [troubled-epochs.md](troubled-epochs.md) | withholding the results that missing votes could change, and the switch to that rule |
 | [liars-costs.md](liars-costs.md) | one allowance, one verdict and one fetcher, and gluts at the cutoff |
@@ -40,6 +40,7 @@ won, and our wrong guesses.
 | [backfill-pace.md](backfill-pace.md) | how fast an empty disk fetches the history |
 | [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
 | [held-batches.md](held-batches.md) | whoever knows of a batch holds it, so that a rescue cannot replace it |
+| [given-up-epochs.md](given-up-epochs.md) | a rescue loses batches, and contradicts none |
 | [readers-and-rescues.md](readers-and-rescues.md) | readers believe only what cannot be replaced |
 | [redeeming.md](redeeming.md) | a receipt stays redeemable after a rescue |
 | [what-cannot-be-known.md](what-cannot-be-known.md) | which losses after more than f faults no program can prevent |
@@ -118,6 +119,8 @@ won, and our wrong guesses.
 | [vote-cost.md](vote-cost.md) | where a vote's processor time goes, and which aims for it are missed |
 | [link-threads.md](link-threads.md) | spare threads for the links, only during a surge |
 | [paths.md](paths.md) | replacing a network path that stops working |
+| [inlets.md](inlets.md) | a socket for each peer on one port, so that a flood delays only its sender |
+| [debts.md](debts.md) | fetching on a link of unknown speed |
 | [introductions.md](introductions.md) | finding a validator that missed a handover, and what strangers can cost the peer port |
 
 ## For users and operators
@@ -188,8 +191,9 @@ No lost receipt or second batch is known.
 | [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md) | partial | none |
 | [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/unpublished-gateways-are-not-missed.md) | the rest is fixed | `tests/known/run restart-forgets-dead-gateways` |
 | [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `tests/known/run lost-record-cancels-a-vote` |
-| [A far member of a crowd cannot leave a validator that holds its vote](bugs/counting/far-member-cannot-leave-a-holder.md) | partial | `tests/known/run far-members-later-vote-is-lost` |
-| [The anchor log can show a rescue that was called off](bugs/rescues/log-hides-a-rescue.md) | partial | `the_log_cannot_show_a_rescue_that_was_called_off` |
+| [A second gateway hides the pause of the published ones](bugs/counting/side-door-hides-paused-gateways.md) | the rest is fixed | `tests/known/run side-door-hides-paused-gateways` |
+| [A liar can make a crowd's member late if its clock is slow, or its round trips take over 670 ms](bugs/clients/typescript-member-stays-at-a-refuser.md) | the rest is fixed | none |
+| [The anchor log can show a rescue that was called off, to a reader that cannot ask its signers](bugs/rescues/log-hides-a-rescue.md) | the rest is fixed | none |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 
 ### Lost data and wrong answers, after more than 8 have failed
@@ -198,91 +202,69 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [A rescue replaces a last batch that no honest signer held](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | the rest is fixed | `and_a_last_batch_that_was_final_only_there` |
-| [The last resort replaces final and even settled batches, and loses their receipts](held-batches.md) | partial | the outside scenes that must fail |
-| [After the last resort, replaced batches were served for 4.9 s, where 3 are allowed](outside-checks.md) | not tried | none |
+| [A rescue loses a last batch that no honest signer held](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | none is possible | `and_a_last_batch_that_was_final_only_there` |
+| [The last resort loses final batches, and the headers that stand in have other hashes](given-up-epochs.md#what-is-left) | the rest is fixed | the outside scenes of `MAY_SHOW` |
 | [After a rescue, a receipted vote is never listed unless its disk returns or its receipt is posted](redeeming.md) | partial | none |
 | [New disks never redeem a receipt if no validator keeps the batches since the rescue](bugs/rescues/new-disks-never-redeem.md) | the rest is fixed | `and_even_if_none_does` |
 | [With short epochs, a slow disk that starts with the rest of a rescue misses its receipts' deadline](bugs/rescues/slow-starter-loses-its-receipts.md) | partial | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
-| [A quiet fleet loses votes if a rescue has swapped its keys' numbers, and no server answers within a second](bugs/clients/renumbered-keys-lose-votes.md) | partial | `votes_that_were_saved_under_swapped_numbers_get_their_receipts` |
 | [A batch's entries are lost if every holder deletes them or loses its disk](bugs/rescues/entries-need-a-recipe.md) | not tried | none |
 | [The last resort undoes the amendments of the batches that it gives up](bugs/rescues/rescue-undoes-amendments.md) | the rest is fixed | `a_rescue_keeps_a_revocation_of_which_no_copy_is_left` |
-| [After the last resort, a receipted vote is lost if its bundle names a project that was undone](bugs/rescues/orphan-is-lost-with-its-bundle.md) | the rest is fixed | `an_orphan_is_listed_although_the_rescue_undid_another_project_of_its_bundle` |
 | [A committee that the last resort has replaced gives void receipts until it hears of that](bugs/rescues/replaced-committee-gives-void-receipts.md) | the rest is fixed | `a_committee_that_a_rescue_replaced_gives_no_receipt_although_it_cannot_reach_the_log` |
-| [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | tried | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |
+| [After a rescue, a vote is listed twice if the entries of a recent batch are lost](bugs/rescues/lost-entries-are-listed-again.md) | only the loss of the key folders too remains | `a_vote_is_not_listed_again_although_every_copy_of_its_batchs_entries_is_lost` |
 | [A liar can pass off a settled batch that the last resort replaced](bugs/rescues/liar-passes-off-a-replaced-batch.md) | the rest is fixed | `nor_one_that_the_last_resort_replaced_although_it_was_settled` |
-| [The contract keeps a batch that the last resort gave up](bugs/rescues/contract-keeps-a-given-up-batch.md) | none is possible | "a rescued mesh's batch takes the place of one that the rescue gave up" |
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | block snapshots, and backups with no stamps, remain | `block_snapshots_make_no_rival_although_the_log_is_down` |
-| [A backup that is written back into the same files passes for the original, if it is under an epoch old](bugs/disks/backup-written-back-within-an-epoch.md) | not tried | `so_does_a_backup_that_is_written_into_the_same_files` |
-| [An original passes for a sound disk, although a copy of it has voted since](bugs/disks/left-behind-originals-pass-for-sound.md) | not tried | `tests/known/run left-behind-originals-pass-for-sound` |
+| [A backup from just before a crash passes for the original, if `scp -r` writes it into the same files](bugs/disks/backup-written-back-within-an-epoch.md) | the rest is fixed | `so_does_one_that_follows_links_and_keeps_no_times` |
+| [An original passes for a sound disk until it sees a batch that its copy has signed](bugs/disks/left-behind-originals-pass-for-sound.md) | the rest is fixed | none |
 | [An old copy of the spare handovers, or a fresh `new-network`, puts the founders back in office at the log](copies.md) | not tried | none |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | only block snapshots remain | `nor_does_a_block_snapshot_of_both_folders` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
 | [A quorum of retired keys can forge its own era, for a reader who is offline or has heard of no handover](bugs/handovers/retired-keys-forge-their-era.md) | the rest is fixed | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
 | [A retired committee's keys can plant forgeries in a log that has heard of no handover](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `nor_do_they_in_a_log_that_has_heard_of_no_handover` |
-| [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible | "retired shares cannot name another successor before their handover is posted" |
+| [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible until the handover is posted, and one was tried for afterwards | "retired shares cannot name another successor before their handover is posted" |
 
 ### Security holes
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [A flood of the peer port drops peers' packets](bugs/bounds/flood-of-the-peer-port.md) | not tried | `strangers_packets_leave_room_for_a_peers` |
-| [A dishonest registrar can take 1 to 4 GiB of each validator's memory](bugs/bounds/registrar-fills-memory.md) | not tried | `an_amendments_weight_covers_its_signatures` |
-| [A flood from many addresses can keep out large requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | not tried | `nor_does_a_flood_from_two_hundred_addresses` |
-| [Connections' memory is bounded only as counted](serving.md) | partial | none |
-| [A server that cannot accept calls as fast as they come closes them all, and the anchor log gives validators no standing](storms.md) | partial | none |
-| [A forger can push every honest vote off the standby](one-queue.md) | not tried | none |
-| [Strangers' offers shut others out of a gateway's redemptions and amendments](bugs/gateways/strangers-offers-shut-a-gateways-amendments.md) | not tried | `tests/known/run strangers-offers-shut-a-gateways-amendments` |
+| [A dishonest registrar can go on filling memory by revoking keys one by one](bugs/bounds/registrar-fills-memory.md) | the rest is fixed | `a_keys_weight_covers_its_revocation` |
+| [A flood from ever new addresses can keep out requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | the rest is fixed | none |
+| [Servers on one machine each size their connections for all of its memory](bugs/bounds/crafted-submitters-fill-memory.md) | the rest is fixed | none |
+| [Calls for TLS from 128 addresses can fill the queue for handshakes](bugs/bounds/one-address-shuts-the-tls-port.md) | the rest is fixed | none |
 | [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
 | [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
-| [A flood from many addresses can delay a newcomer's introduction](bugs/bounds/newcomers-wait-behind-strangers.md) | not tried | `nor_does_a_newcomer_wait_behind_strangers` |
-| [On a slow validator, a burst of forgeries gets honest requests refused](bugs/load/forgeries-pass-for-a-queue.md) | not tried | `nor_do_they_keep_out_a_request_meanwhile` |
-| [One stranger can keep rescued validators `voting`](bugs/history/one-stranger-holds-validators-at-voting.md) | tried | `junk_that_finds_no_turn_does_not_put_off_the_end_of_the_wait_for_entries` |
 | [The name `tidemark-mesh` is not reserved on PyPI](bugs/clients/python-name-is-a-strangers.md) | it needs a person | none |
-| [A withdrawn gateway key passes for its validator for two more days](gateways.md) | not tried | none |
-| [A validator's own log was not checked for escape codes in names](bugs/operating/name-steers-the-terminal.md) | not tried | none |
+| [A withdrawn gateway key passes for its validator for two more days](bugs/gateways/withdrawn-key-outlives-its-withdrawal.md) | not tried | `a_withdrawn_key_stops_passing_for_its_validator_within_an_hour` |
 
 ### Halts and hangs
 
 | bug | a fix | expected failure |
 |---|---|---|
-| [Slow agreements starve most epochs](void-epochs.md) | partial | none |
+| [The first epochs of a slow spell, and those of a long stall, take no votes](open-epochs.md#what-it-costs) | partial | `every_timely_vote_counts_although_one_agreement_stalls_for_a_minute` |
+| [After a slow spell, a revoked key votes on for many epochs](bugs/registry/revocation-waits-after-a-slow-spell.md) | it is the price of a fix | `tests/known/run revocation-waits-after-a-slow-spell` |
+| [A rescue just after a slow spell gives no receipts for many epochs](bugs/rescues/rescue-after-a-slow-spell-resumes-late.md) | it is the price of a fix | `tests/known/run rescue-after-a-slow-spell-resumes-late` |
+| [On very slow links, a new committee's first two epochs count no vote](bugs/handovers/handover-in-a-slow-spell-pauses.md) | partial | `tests/known/run handover-in-a-slow-spell-pauses` |
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
-| [On very thin links, a storm of copies can last for ever](bugs/load/overload-on-thin-links-collapses.md) | partial | none |
-| [A peer's path that blocks UDP, or is too narrow, is never healed](paths.md) | partial | none |
+| [A peer's path that blocks UDP, or carries under 1,200 bytes, is never healed](paths.md#what-is-left) | not tried | `a_path_that_carries_no_packet_of_1200_bytes_gets_a_link` |
 | [The mesh pauses if over f key folders fill while the log is down](bugs/rescues/full-key-folder-settles-batches.md) | it is the price of a fix | none |
 | [An upgrade that completes without its absentees halts if liars then leave](troubled-epochs.md#the-switch) | it is the price of a fix | none |
-| [In an outage during an upgrade, liars can have a new disk send a digest that the rest ignore](troubled-epochs.md#the-switch) | not tried | `a_liar_cannot_make_a_new_disk_name_a_cause_that_the_honest_rest_ignore` |
-| [After faults in an upgrade, the honest may need a seventh epoch to reunite](bugs/operating/reunion-takes-a-seventh-epoch.md) | not tried | `so_do_they_within_six_epochs_under_ten_times_as_many_seeds` |
-| [Restoring the key folder can make a sound data folder count as lost](bugs/disks/key-backup-copied-over-halts-the-mesh.md) | not tried | `tests/known/run key-backup-copied-over-halts-the-mesh` |
-| [Liars can leave a few validators in the new format after an upgrade has gone back](bugs/operating/liars-strand-a-few-upgraders.md) | not tried | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` |
-| [After a slow check, a validator left a program that had begun to work again](bugs/operating/slow-check-leaves-a-working-program.md) | tried | `it_decides_again_after_a_slow_check_and_does_not_repeat_that` |
+| [In an outage during an upgrade, liars can have a new disk that has not heard every peer send a digest that the rest ignore](troubled-epochs.md#the-switch) | the rest is fixed | `nor_if_the_new_disk_has_never_heard_one_of_them` |
+| [After faults in an upgrade, the honest may need a seventh epoch to reunite](bugs/operating/reunion-takes-a-seventh-epoch.md) | its causes are known | `so_do_they_within_six_epochs_under_ten_times_as_many_seeds` |
+| [A key folder that is emptied or replaced makes a sound data folder count as lost](bugs/disks/key-backup-copied-over-halts-the-mesh.md) | the rest is fixed, and this is the price of safety | none |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
-| [One unreadable sector can keep a server from starting, if it is among the amendments, the handovers, or the log's records of rivals and rescues](bugs/disks/unreadable-sector-stops-the-start.md) | partial | `a_bad_sector_among_the_handovers_stops_no_start` |
-| [The anchor log does not start if its only batch is damaged, or it can read none of its last 32](bugs/disks/unreadable-sector-stops-the-start.md) | not tried | none |
-| One flipped bit in `LABEL` keeps any server from starting | not tried | none |
-| [A newcomer that loses its disk before its era stays `recovering`](bugs/disks/newcomer-on-a-new-disk-never-recovers.md) | not tried | `a_newcomer_that_loses_its_disk_before_its_era_recovers_by_itself` |
-| A disk that is replaced just before a handover sits out in both eras | not tried | none |
+| [A disk that is replaced during a handover sits out for longer](bugs/disks/new-disk-sits-out-a-handover.md) | the rest is fixed | `nor_does_one_that_is_replaced_during_it` |
 | [A new disk that starts during a failed upgrade can take just over five epochs to vote](bugs/history/new-disk-takes-over-five-epochs.md) | partial | none |
-| [A liar that claims batches which nobody has can keep a new disk `recovering`](bugs/history/liar-keeps-a-disk-recovering.md) | tried | `a_claim_of_batches_that_nobody_has_does_not_keep_a_new_disk_recovering` |
-| [Gaps go on after a long spell of slow agreements has ended](bugs/stalls/gaps-outlast-a-slow-spell.md) | not tried | `votes_count_soon_after_a_long_spell_of_slow_agreements_has_ended` |
-| [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | tried | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
-| [On slow links or with long leads, liars' full lanes delay resuming, or prevent it](bugs/bounds/long-leads-get-no-hauls.md) | tried | `epochs_resume_in_time_after_full_lanes_however_many_parcels_a_lead_may_have`, `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
+| [After an outage of weeks, the present epoch is not final within two epoch lengths](bugs/stalls/long-outage-resumes-slowly.md) | partial | `the_gaps_of_a_year_long_outage_can_be_signed_within_two_epochs`, `receipts_go_on_for_as_long_as_the_gaps_take` |
+| [On links far slower than advised, liars' full lanes make resuming as slow as one copy of them](bugs/bounds/long-leads-get-no-hauls.md) | the rest is fixed | `epochs_resume_in_time_after_full_lanes_on_a_fifth_of_the_usual_link` |
 | [Receipts can resume a little late after a rescue](bugs/rescues/receipts-late-after-a-rescue.md) | not tried | `receipts_resume_in_time_for_a_client_that_asks_just_after_a_liar` |
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
-| [A change of committee that only some validators hold back keeps out another](bugs/handovers/half-held-change-still-blocks.md) | not tried | `a_change_of_committee_that_only_some_withhold_keeps_out_no_other` |
-| [If a header is lost everywhere, an emptied log never anchors again](bugs/history/emptied-log-never-resumes.md) | partial | none |
+| [If a header is lost everywhere, an emptied log never anchors again](bugs/history/emptied-log-never-resumes.md) | partial | `an_emptied_log_anchors_again_although_one_header_is_lost_everywhere` |
 | [So it is if an amendment's signature is lost everywhere](bugs/registry/unsigned-amendment-strands-the-log.md) | partial | none |
 | [On a starved machine, most rescues miss the two epochs for resuming](bugs/tests/rescue-check-measures-its-neighbours.md) | not tried | none |
 | [In a large crowd, a liar or a validator that is frozen behind a gateway holds an outcome for 18 s, and the log's turn takes minutes](outcomes-on-time.md) | partial | none |
-| [`verify --wait` never ends without the log, nor `submit --wait` while the log is cut off from the validators](bugs/clients/verify-wait-skips-the-log.md) | not tried | none |
-| Validators that restart in an outage without the log call no old batch settled | not tried | none |
 | [A reader who knows one URL can be denied all service](bugs/rescues/named-log-tells-of-a-called-off-rescue.md) | partial | none |
 | [A light client cannot start while fewer than f + 1 validators answer](light-start.md) | not tried | none |
-| [A slow liar can keep a reader from its error for minutes](bugs/clients/slow-liar-delays-an-error.md) | not tried | `a_liar_that_trickles_junk_is_given_up_within_two_minutes` |
-| [Over plain HTTP, two tabs can use up a browser's connections to a server](bugs/clients/followers-block-a-pages-reads.md) | partial | "two tabs leave one of a server's six connections free" |
-| [A new client's first `fate` or `wait` waits for founders who have left](bugs/clients/new-fleet-waits-out-the-founders.md) | partial | `a_new_client_asks_for_news_if_no_validator_tells_a_fate_promptly` |
+| [A slow liar can keep a reader from its error for ten minutes, over the genesis or an amendment](bugs/clients/slow-liar-delays-an-error.md) | the rest is fixed | pinned by `a_liar_that_is_just_fast_enough_is_left_after_ten_minutes` |
 
 ### Timely votes that do not count
 
@@ -291,7 +273,10 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [When 8 fail under a crowd that is too large, the calls at a round's end fill the machines](one-call.md) | partial | `nor_does_one_that_is_an_eighth_larger` |
 | [After an outage, a crowd's first epochs count only some of their votes](epoch-of-the-return.md) | partial | `tests/known/run outage-makes-a-crowd-call-without-end` |
 | [A wave in mid-epoch that follows many old votes loses a few](bugs/load/wave-behind-old-votes-loses-a-few.md) | tried | `old_votes_are_listed_in_the_time_that_a_wave_leaves_and_cost_it_nothing` |
-| [A validator that is always slow and never idle packs no late votes](late-votes.md) | not tried | none |
+| [A validator that is always slow and never idle packs no late votes](late-votes.md) | not tried | `a_validator_that_is_always_slow_and_never_idle_packs_some_late_votes` |
+| [A late wave of keys' later votes is mostly refused](bugs/counting/later-votes-hide-an-overload.md) | not tried | none |
+| [In a crowd, a minority that was cut off counts as away for 6.5 s more, which can stop an epoch](bugs/counting/minoritys-refusals-stop-an-epoch.md) | it is the price of proving outages | `tests/known/run minoritys-refusals-stop-an-epoch` |
+| [In a crowd with short epochs, an outage stops the healthy epochs after it](bugs/counting/refusals-stop-later-short-epochs.md) | not tried | `tests/known/run refusals-stop-later-short-epochs` |
 | [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
 | [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
 | [A fast clock that has heard only liars believes that its held vote is late](holding-votes.md) | partial | an expected failure in `crates/client/tests/hostile/holding.rs` |
@@ -299,10 +284,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
 | [Whoever holds enough registered keys can push honest votes out](bugs/load/many-keys-crowd-out-votes.md) | partial | none |
 | [A fleet or a library learns of a revoked key only when it sends the vote](bugs/clients/held-vote-fails-late.md) | partial | none |
-| Within 2 s of a handover, TypeScript chooses the committee by its clock, and not by the vote's epoch | fixed in the other clients | none |
-| [At a gateway, one vote that waits for another lane holds up all that were merged with it](gateways.md) | not tried | none |
-| A vote that is refused just before its epoch begins is not kept on standby | not tried | none |
-| One validator down and one link cut pass for an overload, so refused votes are not kept | not tried | none |
+| [At a gateway, one vote that waits for another lane holds up all that were merged with it](bugs/gateways/one-vote-holds-up-its-neighbours.md) | not tried | `a_vote_that_the_validator_is_slow_to_answer_holds_up_no_other` |
 | [A bare quorum that returns beside frozen validators counts 97% of a herd](one-queue.md) | not tried | none |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
 | [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | none |
@@ -313,7 +295,6 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [After an outage or a start, a slow mesh opens an epoch too late for its votes](bugs/load/epoch-opens-too-late.md) | tried | `votes_that_come_before_a_slow_mesh_has_opened_their_epoch_are_all_counted` |
 | [Clients that are new to very slow links lose a few votes](bugs/load/first-slow-epoch-loses-votes.md) | partial | `every_timely_vote_is_counted_even_before_clients_know_that_the_links_are_slow` |
 | [Links that slow down by seconds at once cost some votes](bugs/load/sudden-stretch-uses-up-the-lead.md) | not tried | `not_even_if_they_slow_down_by_seconds` |
-| [At ten times the size, liars with long tails delay a batch by seconds](bugs/load/gluts-outgrow-the-uplink.md) | not tried | `liars_that_have_earned_long_tails_keep_the_lag_under_three_seconds_on_half_the_uplink` |
 | [After an outage, a key's timely vote is refused if its late ones use its allowance at every live validator at once](bugs/load/late-votes-fill-every-lane.md) | partial | `so_do_those_that_go_to_them_all_at_once` |
 | [A client's first vote can be late on a slow link, if it starts from the whole genesis](bugs/clients/first-start-on-a-slow-link.md) | not tried | `a_first_start_from_a_url_does_not_wait_for_the_whole_genesis` |
 
@@ -329,15 +310,9 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [Readers are not held back on a thin or dropping uplink, at remote gateways, at observers or at the log](uplink.md) | partial | none |
 | [A lying favourite makes single epochs take over 3 s](bugs/load/lying-favourite-slows-an-epoch.md) | not tried | none |
 | [Liars' forks cost 6 s and 190 MB once a day](bugs/load/forks-cost-memory-once-a-day.md) | not tried | none |
-| [An honest peer that reads very many small messages slowly loses its link](bugs/bounds/liars-link-pins-gigabytes.md) | not tried | none |
-| [At a full server, followers take the places of idle voters](bugs/bounds/followers-evict-voters.md) | not tried | `followers_do_not_take_the_places_of_voters_at_a_full_server` |
 | [Browsers and Node.js do not leave the address of a gateway that has lost its validator](bugs/gateways/clients-stay-with-a-cut-off-gateway.md) | fixed in the other clients | none |
 | [`score` over a rescue reads every batch up to the present](redeeming.md) | not tried | none |
-| In large runs, offers to the anchor log time out | the cause is unknown | none |
-| [`move --seal` fails on a full disk](bugs/disks/full-disk-cannot-be-moved.md) | not tried | `tests/known/run full-disk-cannot-be-moved` |
-| Once an amendment has given a founder's address, its URL in `mesh.json` is ignored | not tried | none |
-| `gateways` below `[peers]`, and `--limit compute_ms`, are refused with a misleading reason | not tried | none |
-| `genesis --summary /dev/stdout` prints nothing, and as root replaces the link | not tried | none |
+| [In large runs, offers to the anchor log timed out](bugs/bounds/storm-shuts-the-anchor-log.md) | partial, since the cause is unknown | none |
 | [A full server can end an address's only stream](bugs/bounds/a-full-server-refuses-followers.md) | tried | `an_address_keeps_its_only_stream_however_long_the_server_is_full` |
 | [A later name cannot be looked up while every server is down](bugs/clients/no-names-without-servers.md) | none is possible | `a_new_client_finds_a_later_name_while_every_server_refuses` |
 | [A restarted validator, or a newcomer, knows of no submitter's debt](bugs/bounds/restart-forgives-debts.md) | not tried | `nor_does_a_restart` |
@@ -345,7 +320,6 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [Clients that ask nine validators cause too many copies when the validators are short of processor time](bugs/load/named-crowd-on-slow-validators.md) | tried | `a_client_that_asks_nine_slow_validators_has_its_submissions_sent_round_about_once` |
 | [After a restart, the search for a hash that is weeks old can time out](bugs/clients/first-search-times-out.md) | not tried | `the_first_search_after_a_start_finds_a_hash_that_is_two_weeks_old` |
 | [A fleet of over 256 keys downloads 4 GB a day once its store is full](bugs/clients/full-fleet-downloads-every-batch.md) | partial | none |
-| [A Python fleet that is closed straight after each vote may never delete old ones](bugs/clients/short-runs-never-tidy.md) | partial | none |
 
 Receipts can also [resume late after many faults at once](bugs/stalls/receipts-resume-just-too-late.md), for the same reason as after a rescue.
 One gap is in the tests alone: [the simulated anchor log never lies](bugs/rescues/simulator-excuses-too-much.md).
