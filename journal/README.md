@@ -190,7 +190,7 @@ No lost receipt or second batch is known.
 | [A strained epoch can give a hash in an exact tie, or if the loss follows the hash](troubled-epochs.md#the-margin) | tried | `an_overload_that_takes_only_one_projects_later_votes_gives_it_no_result` |
 | [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md) | partial | none |
 | [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/unpublished-gateways-are-not-missed.md) | the rest is fixed | `tests/known/run restart-forgets-dead-gateways` |
-| [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `tests/known/run lost-record-cancels-a-vote` |
+| [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `a_lost_record_costs_no_vote_even_at_a_validator_that_lacks_the_first_hash` |
 | [A second gateway hides the pause of the published ones](bugs/counting/side-door-hides-paused-gateways.md) | the rest is fixed | `tests/known/run side-door-hides-paused-gateways` |
 | [A liar can make a crowd's member late if its clock is slow, or its round trips take over 670 ms](bugs/clients/typescript-member-stays-at-a-refuser.md) | the rest is fixed | none |
 | [The anchor log can show a rescue that was called off, to a reader that cannot ask its signers](bugs/rescues/log-hides-a-rescue.md) | the rest is fixed | none |
@@ -279,7 +279,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [In a crowd with short epochs, an outage stops the healthy epochs after it](bugs/counting/refusals-stop-later-short-epochs.md) | not tried | `tests/known/run refusals-stop-later-short-epochs` |
 | [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
 | [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
-| [A fast clock that has heard only liars believes that its held vote is late](holding-votes.md) | partial | an expected failure in `crates/client/tests/hostile/holding.rs` |
+| [A fast clock that has heard only liars believes that its held vote is late](holding-votes.md) | partial | `nor_one_who_is_the_first_to_answer_and_agrees_with_that_clock` |
 | [While an upgrade can be taken back, a void epoch calls timely votes late](troubled-epochs.md#the-switch) | the rest is fixed | pinned by `an_outages_epoch_is_void_while_more_than_f_can_go_back` |
 | [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
 | [Whoever holds enough registered keys can push honest votes out](bugs/load/many-keys-crowd-out-votes.md) | partial | none |

@@ -52,3 +52,12 @@ Only the last was built. The others fell to arguments from the code.
 ## Tests
 
 `crates/protocol/tests/eras/given_up.rs`, and `crates/tidemark/tests/disks/given_up.rs` on real processes. The simulator's clients now post the receipts of such epochs too, and both outside checkers demand the mark wherever it is due, and nowhere else.
+
+## What a review found untried
+
+A reviewer who wrote none of this checked the arguments for what is left. These four are costs, and no proofs, so those bugs stay open:
+
+- **A rescue that takes under an epoch.** The first reopened digests could ask for the clock's epoch and one more, which gives that epoch up too. It costs one more epoch of pause.
+- **A vote under a number from a lost amendment** could be redeemed once the registrar has given the same key that number again, if its project is in the kept registry.
+- **A lost revocation.** Withholding every result until the registrar acts costs only availability, and signers know when they pass `--give-up-before`.
+- **Retired shares, once the handover is posted.** The contract could take the old key's signature for a short time after it, and then only links from later batches.

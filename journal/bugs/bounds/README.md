@@ -47,3 +47,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One liar, or a stranger, could halt the mesh with 3 Mbit/s to each validator](tiny-frames-halt-the-mesh.md) | a tester on real processes |
 | [A stranger's megabyte shut out new connections for up to 104 s](tiny-items-empty-the-fund.md) | a review |
 | [Unsent replies escaped the memory budget, into the kernel](unsent-replies-escape-the-budget.md) | a tester on real processes |
+| [A flood of the peer port dropped peers' packets](flood-of-the-peer-port.md) | a review |
+| [At a full server, followers took the places of voters](followers-evict-voters.md) | an independent test of the core |
+| [A proxy's headers got waiting submitters evicted](forwarding-headers-evict-submitters.md) | a trial behind a CDN and an ingress |
+| [A flood from many addresses delayed a newcomer's introduction](newcomers-wait-behind-strangers.md) | a review |
+| [An honest peer that read very many small messages slowly lost its link](slow-reader-loses-its-link.md) | a review of the tests that had changed |
+| [Submitters' connections take memory outside the budget](submitters-pass-the-budget.md) | a review |

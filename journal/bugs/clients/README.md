@@ -163,3 +163,16 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A crowd's member that met several frozen validators waited minutes for its outcome](member-stranded-among-the-frozen.md) | runs in the field |
 | [One passing refusal delayed a crowd's outcomes by over an epoch](passing-refusal-delays-an-outcome.md) | a review |
 | [Members of a crowd that shared a client closed each other's connections](members-close-shared-connections.md) | a run of an overload |
+| [A proxy's maintenance page passed for the answer "none"](maintenance-page-means-none.md) | a tester on real processes |
+| [A founder's URL in `mesh.json` was ignored once an amendment had moved it](moved-founders-url-is-ignored.md) | an independent test of plain use |
+| [A relay falls behind a quick chain for good](relay-falls-behind-a-quick-chain.md) | an independent test of the clients and connectors |
+| [A saved submission is sent without asking to keep the first hash](saved-submission-cancels-the-first-hash.md) | an independent test of the clients and connectors |
+| [A hash was confirmed as the last, although a final batch had a later one](superseded-hash-is-confirmed.md) | the outside checker's scene `agreed` |
+| [A TypeScript submitter loses the votes of the epoch in which a long outage ends](ts-gives-up-as-an-outage-ends.md) | a tester on real processes |
+| [Near a handover, TypeScript chose the committee by its clock](typescript-asks-the-next-committee-too-soon.md) | a review |
+| [The hash that was meant to cancel a vote was counted, if TypeScript was holding that vote](typescript-held-vote-is-not-withdrawn.md) | an independent test of the clients |
+| [A TypeScript member of a crowd settled for a late receipt](typescript-member-settles-for-a-late-receipt.md) | an independent test of the clients |
+| [A TypeScript member's round outlasts its patience](typescript-members-round-outlasts-its-patience.md) | an independent test of the clients and connectors |
+| [While agreements are slow, a TypeScript worker's votes are all late](typescript-votes-late-in-a-slow-spell.md) | an independent test of slow agreements |
+| [An honest `unbundle` uses up a member's round](unbundle-uses-up-a-members-round.md) | an independent test of the clients and connectors |
+| [Waits never ended while the anchor log was cut off](waits-for-a-cut-off-log.md) | an independent test of the clients |

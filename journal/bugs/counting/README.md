@@ -26,3 +26,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Soon after faults or a handover, an epoch that seemed healthy withheld results](withheld-after-a-storm.md) | the simulator |
 | [With 8 frozen, a moment without a quorum withheld all of an epoch's results](a-flicker-stops-an-epoch.md) | a run in the field |
 | [An outage strained the healthy epoch after it](outage-strains-the-next-epoch.md) | an independent test of the crowd's rules |
+| [An outage of all the gateways goes unseen if it lasts under 1.5 s](brief-outage-of-gateways-goes-unseen.md) | an independent test of the core |
+| [A far member of a crowd could not leave a validator that held its vote](far-member-cannot-leave-a-holder.md) | an independent test of the crowd's rules |
+| [One vote at a validator's own port hides its dead gateways for good](one-direct-vote-hides-dead-gateways.md) | an independent test of the core |
+| [Votes that are refused in an epoch's first slice trouble nothing](overload-in-the-first-slice-goes-unseen.md) | an independent test of the core |
+| [The pause of every gateway troubled no epoch](paused-gateways-trouble-no-epoch.md) | an independent test of the core |
+| [Steady TLS calls passed for strain, although nobody waited](steady-calls-pass-for-strain.md) | an independent test of the core |

@@ -47,3 +47,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One unreadable sector kept a server from starting](unreadable-sector-stops-the-start.md) | a review, and then a tester on real processes |
 | [The key folder that a move left behind was a witness of a rescue](sealed-original-witnesses-a-rescue.md) | an independent test of moves and restores, before their release |
 | [The last release ran a sealed original, and left stamps that made sound disks look lost](last-release-and-the-stamps.md) | an independent test of moves and restores, before their release |
+| [A validator could not be moved off a full disk](full-disk-cannot-be-moved.md) | an independent test of moves and restores |
+| [A newcomer that lost its disk before its era stayed `recovering`](newcomer-on-a-new-disk-never-recovers.md) | an independent test of the core |
+| [A power cut soon after a move emptied the copy, and the original was sealed](power-cut-undoes-a-move.md) | an independent test of the operator's tools |
+| [A power cut in the middle of a move lost both folders](power-cut-voids-a-ticket.md) | an independent test of the operator's tools |
+| [Each start read every unanchored batch again](start-rereads-unanchored-batches.md) | an independent test of the core |

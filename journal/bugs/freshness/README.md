@@ -62,3 +62,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator that woke into an outage held submissions instead of refusing them](wakes-into-an-outage.md) | the outside check |
 | [A validator that had lost its disk said that there were no handovers](wiped-validator-denies-handovers.md) | a tester on real processes |
 | [Validators that had just woken made an emptied anchor log deny a batch that it had anchored](woken-validators-mislead-the-log.md) | a tester on real processes |
+| [Validators that restarted in an outage without the log called no old batch settled](restart-unsettles-old-batches.md) | an independent test of the clients |

@@ -30,3 +30,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Without its validator, a gateway held votes for minutes](votes-held-for-minutes.md) | an independent stress test, and a design review |
 | [Vouchers followed a validator's wrong clock](vouchers-follow-a-wrong-clock.md) | an independent test of the guides |
 | [One stranger's waits ended all of a gateway's streams](waits-end-the-streams.md) | an independent stress test |
+| [Strangers' offers filled a gateway's queue for redemptions and amendments](strangers-offers-shut-a-gateways-amendments.md) | an independent test of gateways |

@@ -65,3 +65,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A newcomer whose address was wrong could not be reached, and two such stopped the mesh](unreachable-newcomer.md) | a tester on real processes |
 | [An amendment with URLs that led nowhere locked every client out](wrong-urls-lock-everyone-out.md) | a tester on real processes |
 | [Every validator could be moved to a wrong URL, by one amendment each](wrong-urls-pass-one-at-a-time.md) | a tester on real processes |
+| [A change of committee that only some validators held back kept out another](half-held-change-still-blocks.md) | a tester on real processes |

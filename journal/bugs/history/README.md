@@ -44,3 +44,5 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A new disk that reached no copy of the old headers said `voting`](voting-with-no-holder.md) | a review of [an earlier fix](voting-without-the-outlines.md) |
 | [A new disk could not get outlines from the peers that had the last ones](voting-without-the-outlines.md) | a tester on real processes |
 | [Batches were deleted on the word of whatever answered at the anchor log's URL](wrong-anchor-log.md) | a tester on real processes |
+| [A liar that claims batches which nobody has kept a new disk `recovering`](liar-keeps-a-disk-recovering.md) | a review |
+| [One stranger could keep rescued validators `voting`](one-stranger-holds-validators-at-voting.md) | a tester on real processes |

@@ -41,3 +41,9 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A request could queue 400 ms past its wait](wait-is-overrun.md) | a review of the documents |
 | [A submitter's late votes put its timely one last, and hid its loss](late-votes-set-a-timely-one-aside.md) | reading the code |
 | [A thawed validator answered its peers' old calls before their live ones](stale-calls-delay-a-return.md) | a crowd in the field |
+| [A forger could push every honest vote off the standby](forger-empties-the-standby.md) | an audit of the known bugs |
+| [On a slow validator, a burst of forgeries got honest requests refused](forgeries-pass-for-a-queue.md) | the test of hostile clients |
+| [At ten times the size, liars with long tails delay a batch by seconds](gluts-outgrow-the-uplink.md) | the simulator |
+| [In a lasting overload, a new client's first vote asks more often than it once did](new-client-asks-too-often.md) | a review of the tests |
+| [A partial cut passed for an overload](partial-cut-passes-for-an-overload.md) | an independent check of a record of requests |
+| [With syncs of 2 s, votes were refused as `no_quorum`](slowest-syncs-pass-for-no-quorum.md) | a tester on real processes |

@@ -63,3 +63,8 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [An `SSL_CERT_FILE` that was made readable was not read again](unreadable-authorities-stay-unread.md) | a tester, by reading |
 | [A cut at an upgrade's first batch stranded a validator](upgrade-strands-one.md) | a review, and then a tester on real processes |
 | [The metrics counted a request that was refused whole as one submission](whole-refusal-counts-once.md) | a tester on real processes |
+| [A leaver's status page said that 0 of 0 validators were reachable](leavers-page-counts-nobody.md) | a tester on real processes |
+| [Liars could leave a few validators in the new format after an upgrade had gone back](liars-strand-a-few-upgraders.md) | a review of the rule |
+| [A validator's name could hold line breaks and escape codes](name-steers-the-terminal.md) | a review |
+| [After a slow check, a validator left a program that had begun to work again](slow-check-leaves-a-working-program.md) | a tester on real processes |
+| [Two settings were refused with a false cause, and a summary replaced a link](three-misleading-refusals.md) | an independent test of the commands |

@@ -43,3 +43,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [One liar could make an amendment's signature vanish](unsigned-amendment-strands-the-log.md) | a review, and then a tester on real processes |
 | [If no copy of an amendment had its signature, new disks never caught up](unsigned-amendments-halt-an-upgrade.md) | a tester on real processes |
 | [An old file that revoked and then replaced took a later key away](revoke-then-replace-passes-both-guards.md) | an independent test of gateways, voting clients and orders |
+| [A full registry could not revoke a stolen key](full-registry-cannot-revoke.md) | a tester on real processes |

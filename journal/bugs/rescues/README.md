@@ -91,3 +91,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [After a quick rescue, a submission was called too late an epoch early](too-late-too-early.md) | the outside check |
 | [After a rescue, every check passed while one disk had the only entries](voting-hides-the-last-copy.md) | a review, and then a tester on real processes |
 | [Without a recipe, stray parcels kept a batch from being computed again](entries-need-a-recipe.md) | the second reading of a changed test |
+| [The contract kept a batch that a rescue gave up, and refused the one that the mesh served](contract-keeps-a-given-up-batch.md) | a review |
+| [A redeemable vote's outcome was `absent`, or stayed `redeemable` once it was listed](redeemable-outcome-is-absent.md) | a review |
+| [After two rescues, a key that was revoked between them had a vote listed](revoked-key-is-redeemed.md) | an independent test of the epochs that a rescue gives up |

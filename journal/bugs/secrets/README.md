@@ -19,3 +19,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A secret key was taken for a public one, and published](secret-taken-for-public-key.md) | a review |
 | [`keygen --show` refused a key in a file with no name](show-refuses-a-nameless-key.md) | a tester on real processes |
 | [With `--rpc` forgotten, `relay` printed its endpoint's key](stray-url-shows-its-path.md) | a tester on real processes |
+| [Anyone could test a guess at an open vote](guessed-vote-is-confirmed.md) | a review |

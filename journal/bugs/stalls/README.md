@@ -20,3 +20,6 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [Anchoring stopped if a batch took a few seconds to reach the log](slow-link-stops-anchoring.md) | a tester on real processes |
 | [A batch whose upload took over a minute was never anchored](slow-upload-is-cut-at-a-minute.md) | a tester on real processes |
 | [Two validators do not connect if each has a wrong line for the other under `[peers]` (not a bug)](wrong-peers-lines.md) | a review of an earlier fix |
+| [Gaps went on after a long spell of slow agreements had ended](gaps-outlast-a-slow-spell.md) | reading the rule that opens epochs ahead |
+| [Slow agreements starved most epochs](slow-agreements-starve-epochs.md) | scripted runs |
+| [A mesh that was suspended took overdue votes for two seconds after it woke](suspended-mesh-takes-overdue-votes.md) | the simulator |
