@@ -7,9 +7,7 @@ const { createSecureServer } = require("node:http2");
 const [port, to, whenDown] = process.argv.slice(2).map(Number);
 const HOP_BY_HOP = ["connection", "keep-alive", "transfer-encoding"];
 const passed = (headers) =>
-  Object.fromEntries(
-    Object.entries(headers).filter(([it]) => !it.startsWith(":") && !HOP_BY_HOP.includes(it)),
-  );
+  Object.fromEntries(Object.entries(headers).filter(([it]) => !it.startsWith(":") && !HOP_BY_HOP.includes(it)));
 const [cert, key] = ["chain.pem", "tls/new.key"].map((it) => readFileSync(it));
 
 createSecureServer({ cert, key, allowHTTP1: true }, (asked, answer) => {
