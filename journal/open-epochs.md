@@ -72,9 +72,9 @@ And a rescue reopens only what the last header lists, as every released reader k
 - **Memory.** A further epoch opens only while those that are held have fewer submissions than `window` − 1 full ones, and at most `window` ahead of the closed lanes. So the worst case is about twice what it was.
   A mesh that is slow because liars fill their lanes does not go on widening.
 
-`tidemark-sim --slow` plays each seed's liars and faults on links that take a third to three quarters of an epoch. Of the first 200 seeds, 197 acted beyond the window, 69 handovers and 25 rescues took place, and no rule of safety broke.
-Two runs passed an outage of 3 to 6 s for calm. On such links a silence takes two round trips to notice, as it did before, so the test overlooks that one rule.
-The test also gives a run with a handover or a rescue twelve more calm epochs. Of 300 further seeds, one with two handovers needed a thirteenth.
+`tidemark-sim --slow` plays each seed's liars and faults on links that take a third to three quarters of an epoch. Of the first 200 seeds, 197 acted beyond the window, 69 handovers and 25 rescues took place, and none gave a second batch or lost a receipt.
+Two broke a guard of the results: [an outage of 3 to 6 s passed for calm](bugs/counting/short-outage-on-slow-links-passes-for-calm.md).
+Four more finished their handovers too late, for the reason under [the costs](#what-it-costs). So a run with a handover or a rescue now has twelve more calm epochs. Of 300 further seeds, one with two handovers needed a thirteenth.
 
 ### What it gains
 
@@ -99,6 +99,7 @@ On four real validators with epochs of 2 s and links of 1.5 s, 49 of 50 epochs c
 - An amendment or a handover takes effect after the epochs that are open. So does the first receipt after a rescue. That is up to 32 epochs in a slow spell, and up to 7 after a single stall.
   No rule that lists epochs in headers can avoid that. When a digest is sealed, a spell that will go on looks like one that is about to end, so its batch must reach a whole lag ahead in both.
   And a listed epoch cannot be taken back: a quorum may have acted in it before the later batch is final, and released readers hold its terms to be fixed.
+  That argument does not cover the pause after a rescue: reopened epochs that have not begun could be made to take votes. That is untried.
 - On very slow links, [a handover still loses two epochs](bugs/handovers/handover-in-a-slow-spell-pauses.md).
 - A header grows by 104 bytes for each further epoch, and a heartbeat by 8 bytes and what it says of the further epochs.
 

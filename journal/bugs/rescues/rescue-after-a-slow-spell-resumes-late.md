@@ -9,6 +9,6 @@ It reopened 17 or 18 epochs, and receipts resumed 14.5 and 15.8 epochs after the
 
 **Cause.** A rescue reopens every epoch of the last anchored schedule, which after a slow spell reaches far into the future. Nobody packs in those, and they are given up.
 
-It is [the price of counting votes in a slow spell](../../open-epochs.md#what-it-costs). A narrower margin would save a third of the wait at most, and was not tried.
+It is [the price of counting votes in a slow spell](../../open-epochs.md#what-it-costs). A narrower margin would save a third of the wait at most, and was not tried. Nor was letting a reopened epoch that has not begun take votes, which could cure it.
 
 **Test.** `tests/known/run rescue-after-a-slow-spell-resumes-late`.

@@ -83,7 +83,9 @@ impl Scenario {
             delay_ms: Some(EPOCH_MS / 3 + self.seed % 5 * EPOCH_MS / 10),
         };
         self.deal(EPOCH_MS / 2..self.calm_at, Harm::Choke(slow));
-        // A handover waits for all the epochs that were open, and so do receipts after a rescue.
+        // A handover waits for all the epochs that were open, and so do receipts after a rescue. Those are
+        // open bugs, which tests/known/revocation-waits-after-a-slow-spell.py and
+        // rescue-after-a-slow-spell-resumes-late.py show.
         let is_rescue = |it: &Blow| matches!(it.harm, Harm::Rescue { .. });
         if self.terms.len() > 1 || self.blows.iter().any(is_rescue) {
             self.calm_at += 12 * EPOCH_MS;
