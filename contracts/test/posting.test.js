@@ -65,6 +65,16 @@ test(
   }),
 );
 
+// An open bug: journal/bugs/handovers/retired-shares-sign-for-the-contract.md
+test(
+  "retired shares cannot forge an unposted epoch after their handover is posted",
+  expectedToFail(/Missing expected rejection/, async () => {
+    assert.notEqual(history.forged.statement.batch, batches[history.forged.statement.epoch].statement.batch);
+    const contract = await having(10, 13);
+    await assert.rejects(contract.post(history.forged));
+  }),
+);
+
 test("the signature covers every field, so a handover can be neither added, changed nor left out", async () => {
   const contract = await having();
   const { successor, results } = batches[10].statement;

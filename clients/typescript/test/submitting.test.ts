@@ -306,6 +306,17 @@ test("a member of a crowd calls another validator once its own has twice said th
   expect([await outcome, postedAt.length, Math.max(...postedAt) < 4000]).toEqual(["timely", 3, true]);
 });
 
+// Open bug: journal/bugs/clients/typescript-member-stays-at-a-refuser.md
+test("expected to fail: a member whose clock is 2 s slow leaves a liar that says busy in time", async () => {
+  // The model's times are the client's own, so the cutoff is at 10 s, and the vote is sent 5.5 s before it.
+  const { cast, postedAt } = member((place) => (place === 0 ? "busy" : "up"));
+  await vi.advanceTimersByTimeAsync(4500);
+  const outcome = cast();
+  await vi.advanceTimersByTimeAsync(12_000);
+  expect(await outcome).toBe("timely");
+  expect(() => expect(Math.max(...postedAt), "it left too late").toBeLessThan(10_000)).toThrow("it left too late");
+});
+
 test("a member of a crowd has asked f + 1 before its patience ends", async () => {
   const { cast, postedAt } = modelMesh(() => "hung", 50_000, 0, { patienceMs: 3000 });
   cast();

@@ -201,6 +201,24 @@ async fn two_thousand_addresses_keep_out_no_newcomer_once_each_has_wasted_a_loan
     }
 }
 
+// Open bug: journal/bugs/bounds/many-addresses-keep-out-large-requests.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a newcomer's request was refused")]
+async fn nor_does_a_flood_that_never_uses_an_address_twice() {
+    let (limit, mut tasks) = (Arc::new(Deposits::new(5000)), JoinSet::new());
+    for task in 0..64_u32 {
+        let limit = limit.clone();
+        tasks.spawn(async move {
+            for host in (task..).step_by(64) {
+                let stranger = Account::stranger(host.to_be_bytes().into());
+                drop(limit.take(&stranger, 8).await);
+            }
+        });
+    }
+    sleep(Duration::from_secs(10)).await;
+    expect_large_requests_to_pass(&limit).await;
+}
+
 fn newcomer(host: u8) -> Account {
     Account::stranger([10, 0, 0, host].into())
 }

@@ -82,12 +82,19 @@ impl Drop for Lobby {
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
     use std::pin::pin;
+    use std::task::Poll;
     use std::time::Duration;
 
     use futures_util::FutureExt;
+    use tidemark_admission::KERNEL_CALLERS;
+    use tokio::sync::mpsc;
+    use tokio::task::{JoinSet, yield_now};
+    use tokio::time::sleep;
 
     use super::*;
+    use crate::handshakes::Handshakes;
 
     #[tokio::test(start_paused = true)]
     async fn a_wait_behind_ones_own_address_counts_only_once_many_submitters_share_that() {
@@ -110,5 +117,52 @@ mod tests {
             assert_eq!(third.await.1, began);
         }
         assert!(lobbies.0.lock().is_empty());
+    }
+
+    /// For 3 s, strangers at so many addresses make 17 calls a millisecond to a port that is busy, and so begins
+    /// 500 handshakes a second. Returns how many of a voter's 20 calls in the last 2 s the kernel drops.
+    async fn calls_dropped_in_a_flood_from(addresses: u32) -> usize {
+        let handshakes = Arc::new(Handshakes::noting(Arc::default()));
+        let (lobbies, mut tasks) = (Lobbies::default(), JoinSet::new());
+        let (kernel, mut calls) = mpsc::channel(KERNEL_CALLERS as usize);
+        let giver = handshakes.clone();
+        tasks.spawn(async move { giver.give_turns(|| Duration::MAX).await });
+        // It accepts as the server does.
+        tasks.spawn(async move {
+            let mut callers = JoinSet::new();
+            for accepted in 1.. {
+                let call = poll_fn(|it| match handshakes.has_room(it) {
+                    true => calls.poll_recv(it),
+                    false => Poll::Pending,
+                });
+                let (lobby, handshakes) = (lobbies.of(call.await.unwrap()), handshakes.clone());
+                callers.spawn(async move {
+                    let (_place, since) = lobby.pass(Instant::now()).await;
+                    handshakes.wait(since).await;
+                });
+                if accepted % 8 == 0 {
+                    yield_now().await;
+                }
+            }
+        });
+        let mut strangers = (0..addresses).cycle().map(|it| it.to_be_bytes().into());
+        let mut dropped = 0;
+        for ms in 0..3_000 {
+            (strangers.by_ref().take(17)).for_each(|it| _ = kernel.try_send(it));
+            if ms >= 1_000 && ms % 100 == 0 {
+                dropped += usize::from(kernel.try_send([10, 0, 0, 1].into()).is_err());
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+        dropped
+    }
+
+    // Open bug: journal/bugs/bounds/one-address-shuts-the-tls-port.md
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a voter's calls were dropped")]
+    async fn calls_from_128_addresses_keep_no_voter_out() {
+        assert_eq!(calls_dropped_in_a_flood_from(100).await, 0);
+        let dropped = calls_dropped_in_a_flood_from(128).await;
+        assert!(dropped == 0, "a voter's calls were dropped: {dropped}");
     }
 }

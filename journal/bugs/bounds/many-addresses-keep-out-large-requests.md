@@ -24,3 +24,5 @@ A refusal of an address that owes something is no sign of strain.
 **What is left.** A flood has its effect until each of its addresses has had one loan, which took 5 s in the test. Whoever has over 65,536 addresses, or networks of IPv6, can go round them.
 
 **Tests.** `nor_does_a_flood_from_two_hundred_addresses` and `two_thousand_addresses_keep_out_no_newcomer_once_each_has_wasted_a_loan`, in `crates/api/tests/rate_limit.rs`.
+
+**Expected failure.** `nor_does_a_flood_that_never_uses_an_address_twice` shows what is still open.

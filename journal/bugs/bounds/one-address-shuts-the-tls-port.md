@@ -24,3 +24,5 @@ A crowd that shares an address is accepted without limit until its first receipt
 **Result.** All 24 voters had their receipts within 0.06 s, in one run. The stranger made 1,851 calls a second, since all were accepted.
 
 **Tests.** `a_wait_behind_ones_own_address_counts_only_once_many_submitters_share_that`, and `tests/known/run one-address-shuts-the-tls-port`.
+
+**Expected failure.** `calls_from_128_addresses_keep_no_voter_out` shows what is still open.

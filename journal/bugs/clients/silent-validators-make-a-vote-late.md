@@ -28,3 +28,5 @@ applies only once a vote has missed its cutoff.
 that leaves before the first validator could have answered would help, and every honest wave would pay for those.
 
 **Tests.** `a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_for_the_cutoff`, `it_does_so_too_if_its_copy_goes_to_another_that_is_frozen` and `two_silent_validators_make_no_vote_late_although_many_have_been_slow`.
+
+**Expected failure.** `and_so_does_one_whose_long_waits_are_due_to_slow_links` shows what is still open.

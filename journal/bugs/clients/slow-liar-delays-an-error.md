@@ -14,3 +14,5 @@ If an honest server has the batch, it is asked meanwhile, and the liar delays no
 **What remains.** Nothing proves the length of a genesis or of a page of amendments, so a liar can still draw those out for ten minutes, if no honest server has them. A genesis is asked of one server at a time.
 
 **Test.** `a_liar_that_trickles_junk_is_given_up_within_two_minutes`.
+
+**Expected failure.** `a_liar_that_trickles_a_genesis_is_given_up_within_two_minutes` shows what is still open.

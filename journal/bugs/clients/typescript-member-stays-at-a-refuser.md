@@ -11,3 +11,5 @@
 **What is left.** A liar that says `busy`, or holds the vote, makes it late if the client's clock is also over 1 s slow.
 
 **Test.** "a member of a crowd calls another validator once its own has twice said that it is recovering", in `clients/typescript/test/submitting.test.ts`.
+
+**Expected failure.** "a member whose clock is 2 s slow leaves a liar that says busy in time" shows what is still open.

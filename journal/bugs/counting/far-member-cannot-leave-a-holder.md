@@ -21,3 +21,5 @@ Lengthening only the calls of the last round was not enough: a first round in va
 
 **Test.** `tests/known/run far-member-cannot-leave-a-holder`, `a_client_whose_handshakes_are_all_slow_still_leaves_a_validator_that_only_gives_signs` and `a_proxy_holds_a_vote_for_three_times_the_last_receipts_wait_at_most`.
 `tests/known/run far-members-later-vote-is-lost` and `a_far_client_leaves_liars_in_time_for_its_vote_to_reach_an_honest_validator` show the second fix.
+
+**Expected failure.** `a_validator_that_freezes_behind_its_gateway_costs_a_far_member_no_vote` shows what is still open.

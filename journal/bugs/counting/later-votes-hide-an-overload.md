@@ -15,3 +15,5 @@ Two is the least number that keeps the old guarantee. With the default quota, tw
 **What is left.** Later votes get half a tail in each round trip, so a late wave of them is partly refused although the machines have room.
 
 **Tests.** `two_submitters_votes_beyond_their_first_few_are_a_sign`, and `tests/known/run later-votes-hide-an-overload`.
+
+**Expected failure.** `and_so_is_the_same_wave_of_keys_later_votes` shows what is still open.

@@ -29,3 +29,5 @@ But every attestation that a user has saved would lapse at the next handover, an
 **What to do.** Post each handover at once, and every batch that anyone will read. Honest validators erase their shares.
 
 **Test.** "retired shares cannot name another successor before their handover is posted", in `contracts/test/posting.test.js`, is expected to fail.
+
+**Expected failure.** "retired shares cannot forge an unposted epoch after their handover is posted" shows what is still open.

@@ -10,3 +10,5 @@
 whole mesh still takes its share of it.
 
 **Test.** `nor_does_a_stranger_with_twenty_thousand_keys`, in `crates/sim/tests/sim/intake.rs`.
+
+**Expected failure.** `not_even_if_those_are_more_than_the_whole_mesh_can_serve` shows what is still open.

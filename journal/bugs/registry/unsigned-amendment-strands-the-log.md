@@ -17,3 +17,5 @@ signed one.
 
 **Test.** `a_history_is_not_complete_while_an_applied_amendment_lacks_its_signature`, in
 `crates/history/src/history/tests.rs`.
+
+**Expected failure.** `a_batch_is_anchored_although_its_amendments_signature_is_lost_everywhere` shows what is still open.

@@ -17,3 +17,5 @@ in `crates/protocol/tests/eras/holding.rs`. The tests of a full file in `crates/
 
 **Cost.** Availability. If over f key folders fill while the log is down, the mesh pauses and gives no receipts. With 2,000 projects, each GB that is free on a key folder's disk lasts 18 hours.
 A validator whose key folder's disk is full for other reasons now sits out, and one whose disk fills within a second of a batch stops, as for a full data folder.
+
+**Expected failure.** `receipts_go_on_without_the_log_although_more_than_f_key_folders_are_full` shows what is still open.

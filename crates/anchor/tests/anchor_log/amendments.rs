@@ -73,6 +73,18 @@ async fn a_batch_is_anchored_only_after_the_amendment_that_it_applies() {
     assert_eq!(log.offer(&chain).await, Ok(1));
 }
 
+/// The log is empty, and validators have only a copy without the signature, though a quorum's batch names it.
+// Open bug: journal/bugs/registry/unsigned-amendment-strands-the-log.md
+#[tokio::test]
+#[should_panic(expected = "it anchors nothing")]
+async fn a_batch_is_anchored_although_its_amendments_signature_is_lost_everywhere() {
+    let (network, signed, chain) = amended();
+    let (log, _running) = network.start().await;
+    drop(log.offer(&chain).await);
+    satisfies(&network, &signed.amendment.sign(&network.genesis, [])).await;
+    log.offer(&chain).await.expect("it anchors nothing");
+}
+
 /// An amendment's hash does not cover its signatures, and anyone may offer one.
 #[tokio::test]
 async fn an_amendment_is_taken_only_with_its_registrars_signature() {

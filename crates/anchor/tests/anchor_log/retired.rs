@@ -326,3 +326,19 @@ async fn nor_do_they_in_a_log_that_has_heard_of_no_handover() {
     let answer = log.offer(&forged.chain[..1]).await;
     assert!(answer.is_err(), "the log took a forged batch");
 }
+
+/// A log that has taken the handover is set up again from the files with which the network was founded.
+// A limit of the fault model: journal/copies.md#what-is-left
+#[tokio::test]
+#[should_panic(expected = "the log took a forged batch")]
+async fn nor_in_one_that_has_lost_both_folders_and_is_told_again_that_the_network_is_new() {
+    let (network, real, forged) = histories();
+    let (log, running) = network.start().await;
+    log.offer(&real.chain).await.unwrap();
+    running.stop().await;
+    network.lose_both_folders();
+    files::write_new_network(&network.config.genesis).unwrap();
+    let (log, _running) = network.start().await;
+    let answer = log.offer(&forged.chain[..1]).await;
+    assert!(answer.is_err(), "the log took a forged batch");
+}

@@ -157,6 +157,23 @@ async fn a_liar_that_gives_receipts_withholds_an_outcome_for_under_twenty_second
     assert!(asked.len() == 2 && !asked.contains(&ANCHOR), "{asked:?}");
 }
 
+/// The gateway answers pings, and holds the request. A member waits 12 s at least for such a server.
+// Open bug: journal/outcomes-on-time.md#the-client
+#[tokio::test]
+#[should_panic(expected = "the outcome is still held")]
+async fn a_member_leaves_a_validator_that_has_frozen_behind_its_gateway_soon_after_the_cutoff() {
+    let mesh = mesh(crowded(7, 4000), |it| {
+        (it.server == 0).then_some(Reply::Hang)
+    });
+    let submitter = mesh.submitter();
+    assert!(vote_at(&mesh, &submitter, 0).await);
+    tokio::select! {
+        biased;
+        () = until_after_the_cutoff(&mesh, 4) => panic!("the outcome is still held"),
+        fates = submitter.outcomes(&[CLAIM]) => assert_eq!(fates.unwrap(), [Fate::Backed]),
+    }
+}
+
 #[tokio::test]
 async fn in_an_outage_all_its_waits_together_open_a_connection_only_every_twelve_seconds() {
     let mesh = mesh(crowded(7, 2000), |_| Some(recovering()));

@@ -96,6 +96,18 @@ async fn validators_that_are_too_busy_to_confirm_a_summary_are_not_asked_for_the
     assert!(!error.is_for_good() && asked_for(&mesh, &["genesis"]).is_empty());
 }
 
+/// It has the true summary, and could vote if it fetched the genesis from one of the eight that answer.
+// Open bug: journal/light-start.md
+#[tokio::test]
+#[should_panic(expected = "it cannot start")]
+async fn a_client_starts_although_only_f_validators_answer() {
+    let (mesh, urls) =
+        mesh(|_, asked| (asked.server < 17).then(|| Reply::Body(503, String::new())));
+    let [_, client] = clients(&mesh, urls).await;
+    let submitter = client.submitter(submitter_key()).await;
+    submitter.expect("it cannot start");
+}
+
 fn asked_for(mesh: &Mesh, routes: &[&str]) -> Vec<usize> {
     let is_it = |asked: &Asked| routes.iter().any(|it| asked.route.starts_with(it));
     let asked = mesh.log().into_iter().filter(is_it);

@@ -118,6 +118,14 @@ async fn a_liar_that_is_just_fast_enough_is_left_after_ten_minutes() {
     assert!(client.is_err() && seconds == 600, "{seconds}");
 }
 
+// Open bug: journal/bugs/clients/slow-liar-delays-an-error.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the liar held the client")]
+async fn a_liar_that_trickles_a_genesis_is_given_up_within_two_minutes() {
+    let (_, seconds) = start(6 << 20, |_| 4000).await;
+    assert!(seconds <= 120, "the liar held the client for {seconds} s");
+}
+
 /// A client whose servers all give this reply, on a slow link.
 async fn reading(network: &Network, reply: String) -> Client {
     let url = serve(move |_| reply.clone(), |_| SLOW_LINK).await;

@@ -63,6 +63,31 @@ async fn evictions_are_a_sign_only_once_they_reach_modest_callers_that_wait() {
     }
 }
 
+/// Each connection is another submitter's, has had a receipt, and awaits its next.
+// Open bug: journal/signs-of-strain.md#open
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "voters were turned away with no sign")]
+async fn the_eviction_of_voters_is_a_sign_although_a_proxy_gives_them_one_address() {
+    let strain = Arc::<Strain>::default();
+    let (table, mut slots) = (
+        ConnectionTable::noting(strain.clone(), 1000, 1 << 30),
+        vec![],
+    );
+    for submitter in 0..2000 {
+        let slot = table.admit([10, 0, 0, 1].into());
+        slot.0.update_slot(Slot::request_began);
+        slot.0.earned();
+        slot.0.sharers.add([SubmitterId(submitter)].into_iter());
+        slots.push(slot);
+    }
+    let evicted = slots
+        .iter()
+        .filter(|it| it.0.must(crate::clients::Order::Evict));
+    assert!(evicted.count() >= 1000);
+    let is_seen = showing(&strain).contains(&Sign::Eviction);
+    assert!(is_seen, "voters were turned away with no sign");
+}
+
 fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
 }
@@ -160,6 +185,23 @@ async fn neither_a_gateways_public_name_nor_its_signature_lets_a_stranger_report
             .hear(&report.to_string().parse().unwrap())
             .is_none()
     );
+}
+
+/// It is on another machine, has no key, and is not at the public URL. Only the votes that it brings set it
+/// apart from a stranger.
+// Open bug: journal/signs-of-strain.md#open
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its overload left no sign")]
+async fn the_overload_of_an_unlisted_gateway_that_brings_a_crowds_votes_is_a_sign() {
+    let (validator, strain) = (Validator::new(), Arc::<Strain>::default());
+    strain.note(Sign::Eviction);
+    let report = validator.gateway(None, strain).report();
+    let slot = validator.table.admit([10, 0, 0, 1].into());
+    slot.0.earned();
+    slot.0.sharers.add((0..10_000).map(SubmitterId));
+    (validator.hearing).hear(&report, &Account::new(slot.0.clone()));
+    let is_seen = showing(&validator.strain).contains(&Sign::GatewayRefusal);
+    assert!(is_seen, "its overload left no sign");
 }
 
 #[tokio::test(start_paused = true)]

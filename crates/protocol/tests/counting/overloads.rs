@@ -4,7 +4,7 @@ use tidemark_protocol::Sign;
 use tidemark_types::Cause::Strained;
 use tidemark_types::{Cause, Hash, Listing};
 
-use crate::mesh::{BAD, Mesh};
+use crate::mesh::{BAD, GOOD, Mesh};
 use crate::outages::EPOCH_MS;
 
 const WITHHELD: (Option<Cause>, Option<Hash>) = (Some(Strained), None);
@@ -53,4 +53,23 @@ fn before_the_last_call_only_refusals_count_and_only_if_they_come_together() {
 fn the_rush_around_a_cutoff_troubles_neither_epoch() {
     let rush = [(1, 97), (2, 97), (1, 102), (2, 102)];
     assert_eq!(outcome(four(), Sign::Full, &rush), PUBLISHED);
+}
+
+/// Six keys of eight agree. In epoch 2 their proxies drop those six votes, so no validator sees a sign.
+// Open bug: journal/signs-of-strain.md#open
+#[test]
+#[should_panic(expected = "a minority's hash was published")]
+fn an_overload_that_is_only_at_proxies_gives_no_wrong_result() {
+    let mut mesh = four();
+    for (epoch, let_through) in [(1, 8), (2, 2)] {
+        mesh.run_to(epoch, 10);
+        for key in 0..let_through {
+            let hash = if key < 2 { BAD } else { GOOD };
+            mesh.vote_for(hash, key as usize % 4, key, epoch);
+        }
+    }
+    mesh.run_to(3, 50);
+    assert_eq!(mesh.outcome(1), (None, Some(GOOD)));
+    let is_wrong = mesh.outcome(2).1 == Some(BAD);
+    assert!(!is_wrong, "a minority's hash was published");
 }

@@ -69,6 +69,16 @@ fn an_outages_epoch_is_void_while_more_than_f_can_go_back() {
     }
 }
 
+// Open bug: journal/troubled-epochs.md#the-switch
+#[test]
+#[should_panic(expected = "a timely vote is late")]
+fn a_timely_vote_at_the_end_of_an_outage_counts_on_trial_too() {
+    let mut mesh = Mesh::on_trial(4, EPOCH_MS);
+    let vote = vote_at_the_end_of_an_outage(&mut mesh);
+    let (_, listing) = mesh.listing(vote).unwrap();
+    assert!(listing == Listing::Counted, "a timely vote is late");
+}
+
 #[test]
 fn a_trial_is_over_once_more_than_f_peers_have_ended_theirs() {
     let mut mesh = Mesh::on_trial(4, EPOCH_MS);

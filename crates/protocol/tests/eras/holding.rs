@@ -73,6 +73,19 @@ fn a_validator_with_no_room_beside_its_key_neither_signs_nor_takes_batches_until
     world.assert_resumes(&FOUNDERS);
 }
 
+// Open bug: journal/bugs/rescues/full-key-folder-settles-batches.md
+#[test]
+#[should_panic(expected = "the mesh has paused")]
+fn receipts_go_on_without_the_log_although_more_than_f_key_folders_are_full() {
+    let (mut world, _) = with_an_unanchored_vote();
+    tell_of_room(&mut world, &[3], false);
+    world.run_for(5);
+    world.submit(0).unwrap();
+    tell_of_room(&mut world, &[2], false);
+    world.run_for(5);
+    world.submit(0).expect("the mesh has paused");
+}
+
 // A limit of the fault model: journal/what-cannot-be-known.md
 #[test]
 #[should_panic(expected = "a final batch was replaced")]

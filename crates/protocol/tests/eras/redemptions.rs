@@ -51,6 +51,23 @@ fn petition(world: &mut World, host: usize, receipt: &Receipt, submissions: Vec<
     world.hosts[host].inbox.push((Rescue::STRIDE, input));
 }
 
+// A limit of the fault model: journal/redeeming.md
+#[test]
+#[should_panic(expected = "a receipted vote is never listed")]
+fn a_vote_is_listed_although_neither_its_disk_nor_its_receipt_comes_back() {
+    let mut world = World::new();
+    world.run_for(3);
+    let receipt = world.submit(0).unwrap();
+    world.stop(&[0]);
+    world.wipe(&SIGNERS);
+    world.rescue(&SIGNERS);
+    world.start(&SIGNERS);
+    world.run_for(20);
+    assert!(world.log.next() > *receipt.claim().window(&world.log.genesis).end());
+    let is_listed = !listings(&world, receipt.claim()).is_empty();
+    assert!(is_listed, "a receipted vote is never listed");
+}
+
 #[test]
 fn a_posted_receipt_is_listed_once_although_everyone_deletes_old_batches_and_restarts() {
     let (mut world, receipt) = rescued_without_the_parcel(Some(1));

@@ -1,12 +1,12 @@
 //! The benchmark's `wave` with `--fleets 0.75 --spread`. To be cheap, it has a fifth of the rated
 //! load, on validators so slow that its crest is more than they can serve promptly.
 
-use tidemark_lab::workload::Workload;
-use tidemark_sim::scenario::{Aftermath, Blow, Harm};
+use tidemark_lab::workload::{Row, Workload};
+use tidemark_sim::scenario::{Aftermath, Blow, Choke, Harm};
 use tidemark_sim::{Hardware, Scenario};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
-use crate::fleet::{EPOCH_MS, Figures, play_spreading};
+use crate::fleet::{EPOCH_MS, Figures, play, play_spreading};
 use crate::intake::{mesh, rows};
 
 /// Plays one wave. The harms begin at its crest, and last until its batch is final.
@@ -66,4 +66,51 @@ fn a_wave_is_counted_although_f_validators_freeze_and_another_is_twice_as_slow()
     };
     let epoch = play_spreading(&scenario, hardware, 3, rows).remove(0);
     assert!(epoch.on_time() >= 0.995 && epoch.lag_ms <= 3_000, "{epoch}");
+}
+
+/// Four validators are 300 ms further apart than usual. Each of 1,000 workers votes on 3 projects early in the epoch,
+/// and on 45 more from 2.1 to 1.9 s before its cutoff. It spreads those votes over so many keys.
+fn later_wave(keys: u32) -> Figures {
+    let row = |worker: u32, place: u32| Row {
+        at_ms: if place < 3 { 2_000 } else { 9_900 } + u64::from(worker) / 5,
+        submitter: worker + 1_000 * (place / 3 % keys),
+        project: (worker + 41 * place) % 2_000,
+        epoch: 0,
+        variant: 0,
+        validator: worker as usize % 4,
+        forged: 0,
+    };
+    let mut rows = Vec::from_iter((0..1_000 * 48).map(|it| row(it / 48, it % 48)));
+    rows.sort_by_key(|row| (row.at_ms, row.submitter));
+    let slow = Choke {
+        from: ValidatorSet(0b1111),
+        to: ValidatorSet(0b1111),
+        channel: None,
+        delay_ms: Some(150),
+    };
+    let mut scenario = Scenario {
+        blows: vec![Blow {
+            span: 0..2 * EPOCH_MS,
+            harm: Harm::Choke(slow),
+        }],
+        calm_at: 2 * EPOCH_MS,
+        ..mesh(1, None)
+    };
+    scenario.roles.truncate(4);
+    play(&scenario, 1, rows).0.remove(0)
+}
+
+#[test]
+fn a_late_wave_of_keys_first_votes_is_all_counted() {
+    let epoch = later_wave(16);
+    assert_eq!((epoch.sent, epoch.uncounted), (48_000, 0), "{epoch}");
+}
+
+// Open bug: journal/bugs/counting/later-votes-hide-an-overload.md
+#[test]
+#[should_panic(expected = "later votes were not counted")]
+fn and_so_is_the_same_wave_of_keys_later_votes() {
+    let epoch = later_wave(1);
+    assert!(epoch.on_time() >= 0.25, "the bug has grown: {epoch}");
+    assert_eq!(epoch.uncounted, 0, "later votes were not counted: {epoch}");
 }

@@ -25,9 +25,12 @@ fn history() -> Value {
         30 => network.attest(&second),
         _ => network.attest(&header(epoch)),
     });
+    let mut forged = header(5);
+    forged.previous = Hash::of(b"another history");
     json!({
         "genesis": founding(&network),
         "batches": Vec::from_iter(batches),
+        "forged": network.attest(&forged),
         "too_late": network.attest_as(12, &header(13)),
         "too_soon": network.attest_as(13, &header(12)),
         "rival": forked.attest(&rival),

@@ -170,6 +170,61 @@ async fn a_proxy_holds_a_vote_for_three_times_the_last_receipts_wait_at_most() {
     }
 }
 
+/// How many of 50 members' votes, sent `left_ms` before the cutoff, reach nobody in time if their homes answer so.
+async fn lost_when_home(answer: Response, own_link_ms: u64, left_ms: u64) -> usize {
+    let (own_link, mut lost) = (ms(own_link_ms), 0);
+    for experience in (0..50).map(member) {
+        let home = experience.lock().current(committee());
+        let mesh = Mesh::new(move |visit| match visit.validator == home {
+            true if visit.epoch() > 0 => answer,
+            _ => Response::Receipt(ms(0)),
+        });
+        let mesh = mesh.with_handshakes().behind(own_link);
+        let vote = || mesh.request_to(ValidatorSet::EMPTY, HOME, &experience);
+        let cutoff_at = Instant::now() + 2 * EPOCH;
+        assert_eq!(vote().await.served_by, Some(home));
+        sleep_until(cutoff_at - ms(left_ms)).await;
+        let record = vote().await;
+        let way_back = |it| (own_link + round_trip(HOME, it)) / 2;
+        let arrived_after = (record.wait.zip(record.served_by)).map(|it| it.0 - way_back(it.1));
+        lost += usize::from(arrived_after.is_none_or(|it| it > ms(left_ms)));
+    }
+    lost
+}
+
+/// The gateway answers pings for it. Without one, no vote is lost. Round trips take 900 ms and more.
+// Open bug: journal/bugs/counting/far-member-cannot-leave-a-holder.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "votes were lost behind a gateway")]
+async fn a_validator_that_freezes_behind_its_gateway_costs_a_far_member_no_vote() {
+    assert_eq!(lost_when_home(Response::Hang, 900, 6_000).await, 0);
+    let lost = lost_when_home(Response::Receipt(100 * EPOCH), 900, 6_000).await;
+    assert!(lost == 0, "votes were lost behind a gateway: {lost} of 50");
+}
+
+// Open bug: journal/one-handshake.md#two-silent-validators
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its next vote is late too")]
+async fn after_all_were_silent_two_that_still_are_make_no_vote_late() {
+    for seed in 0..50 {
+        let mut silent = ValidatorSet::EMPTY;
+        let client = Regular::new(seed, move |_, visit| {
+            if visit.epoch() == 3 && silent.len() < 2 {
+                silent.insert(visit.validator);
+            }
+            match visit.epoch() < 3 || silent.contains(visit.validator) {
+                true => Response::Hang,
+                false => Response::Receipt(ms(0)),
+            }
+        });
+        let client = client.await;
+        client.vote(1).await;
+        let record = client.vote(3).await;
+        let is_timely = record.wait.is_some_and(|it| it < ms(11_000));
+        assert!(is_timely, "its next vote is late too: {record:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_vote_that_all_must_refuse_does_not_move_its_client() {
     let client = Regular::new(0, |_, _| Response::Rejection).await;

@@ -286,3 +286,27 @@ async fn a_client_that_knows_of_long_queues_leaves_a_frozen_validator_in_time_fo
 async fn it_does_so_too_if_its_copy_goes_to_another_that_is_frozen() {
     assert_none_is_late(|| frozen_beside_queues(2)).await;
 }
+
+/// The links between validators are so slow that every receipt takes 3 s.
+// Open bug: journal/bugs/clients/silent-validators-make-a-vote-late.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "votes were late")]
+async fn and_so_does_one_whose_long_waits_are_due_to_slow_links() {
+    let mut late = 0;
+    for experience in (0..50).map(located) {
+        for is_frozen in [false, false, false, true] {
+            let mut places = 0..;
+            let mesh = Mesh::new(move |visit| match places.next() {
+                Some(0) if is_frozen => Response::Hang,
+                _ => visit.receipt(0, ms(3_000)),
+            });
+            sleep(EPOCH - ms(5_000)).await;
+            // A vote is packed as it arrives, which is 3 s before its receipt at the latest.
+            let wait = mesh.request(HOME, &experience).await.wait.unwrap();
+            let is_late = wait >= ms(5_000 + 3_000 + 500);
+            assert!(is_frozen || !is_late);
+            late += usize::from(is_late);
+        }
+    }
+    assert!(late == 0, "{late} of 50 votes were late");
+}
