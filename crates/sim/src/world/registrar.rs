@@ -307,10 +307,21 @@ impl World<'_> {
     /// Checks each anchored batch's amendment and its guests' entries, and counts those entries.
     pub(super) fn judge_amendments(&mut self) -> usize {
         let genesis = &self.founding.genesis;
-        let rights: BTreeMap<_, _> = self
+        let mut rights: BTreeMap<_, _> = self
             .editions_by_epoch()
             .map(|(epoch, it)| (epoch, &it.rights))
             .collect();
+        // A gap that a rescue gave up may once have carried votes. It has the last registry that the rescue kept.
+        let headers = self.chain.iter().map(|it| it.header());
+        for gap in headers.filter(|it| it.is_gap() && it.is_given_up()) {
+            let reopened = (self.genesis.redeemable_restarts()).flat_map(|it| &it.schedule.open);
+            let kept = reopened
+                .map(|it| it.epoch)
+                .filter(|it| *it < gap.epoch)
+                .max();
+            let kept = kept.and_then(|it| rights.get(&it).copied());
+            rights.extend(kept.map(|it| (gap.epoch, it)));
+        }
         let (mut before, mut votes, mut wrongs) = (
             Schedule::at_genesis(genesis).newest().editions,
             0,
