@@ -377,7 +377,7 @@ These are the changes since `562df8b0`. A reviewer who wrote none of them found 
 
 | test | change | verdict |
 |---|---|---|
-| `liars_and_faults_break_no_rule_while_more_epochs_are_open` | It is new, and failed 6 of its 200 seeds. It then came to overlook *outage_unnoticed*, and to give twelve more calm epochs to a run with a handover or a rescue. | **Weaker, and changed after it had failed.** That rule guards D105. It lets an outage of any length pass for calm in any seed, and a mesh resume twelve epochs late. |
+| `liars_and_faults_break_no_rule_while_more_epochs_are_open` | It is new, and failed 6 of its 200 seeds. It then came to overlook *outage_unnoticed*, and to give twelve more calm epochs to a run with a handover or a rescue. | **Weaker, and changed after it had failed.** That rule guards D105, and the test let an outage of any length pass for calm in any seed. Since this check it overlooks only seeds 76 and 161, which `an_outage_of_a_few_seconds_troubles_its_epoch_on_slow_links_too` plays as [an expected failure](bugs/counting/short-outage-on-slow-links-passes-for-calm.md). The twelve epochs remain, so it lets a mesh resume that much late. Scripts show that as [an open bug](bugs/rescues/rescue-after-a-slow-spell-resumes-late.md), but the four late seeds have no test. |
 | `a_new_disk_sits_out_every_epoch_in_which_the_old_one_acted_and_hardly_more` | It is new. The mesh later came to stay slow while the disk sits out, and its upper bound counts batches and not the clock. | Stricter about safety, since a quick mesh could hide a short sitting out. |
 | `votes_count_again_although_each_agreement_outlasts_all_the_open_epochs`, `votes_count_with_epochs_of_200_ms_and_two_of_seven_validators_down` | They demand every epoch. They took 12 of 30, and 80 of 200. | Stricter. |
 | The simulator's rule for a lost disk, and its liars | The validator must also sit out each further epoch in which that disk had acted. Liars also lie about width and reach. | Stricter. No more dice are drawn, so the seeds are the same. |
@@ -412,8 +412,9 @@ Servers [no longer take offers](bugs/history/one-stranger-holds-validators-at-vo
 
 | test | change | verdict |
 |---|---|---|
-| *wrong_trouble* in the audit, `troubled_headers_add_up`, and the same rule in `tests/outside` | They know [epochs that were given up](given-up-epochs.md). No hash may stand in one, and no other epoch may have the mark. | Stricter, with one hole: a reopened epoch that states no trouble at all passes, and then so do its gaps. |
+| *wrong_trouble* in the audit, `troubled_headers_add_up`, and the same rule in `tests/outside` | They know [epochs that were given up](given-up-epochs.md). No hash may stand in one, and no other epoch may have the mark. | Stricter. At first a reopened epoch that stated no trouble at all passed. Since this check, all three demand the mark there. |
 | The three checkers' rules for fates and late listings, and the simulator's judge of registries | A vote of an epoch that was given up may be listed at any time, and is never absent. | The new rule, and no wider. It must still be listed only once, and as late. |
+| The simulator's judge of registries, again | It failed, since it had no registry for a gap. A gap that was given up now has the last one that the rescue kept. | **Changed after a failure,** but rightly: it forbade every key there, even for a vote with a receipt. Other gaps still allow nothing. |
 | The simulator's `unredeemed` | Clients also post the receipts of such epochs, and must get them listed. | Stricter. It leaves out numbers that were given out after the founding. |
 | "a rescued mesh's batch takes the place of one that the rescue gave up", an expected failure | Deleted. | It demanded a cure that [no contract can safely have](bugs/rescues/contract-keeps-a-given-up-batch.md). |
 | "every agreed batch reaches the contract and reads as in the mesh, through a handover and a rescue", `attests_before`, and `agreed` in `rigs/connectors.js` | They skip epochs that were given up. The first demands that the lost one is not posted. | As exact about the new rule. It is **weaker** by design: the reopened epochs of an ordinary rescue no longer reach the contract. |
@@ -433,6 +434,7 @@ Servers [no longer take offers](bugs/history/one-stranger-holds-validators-at-vo
 | `a_clock_that_is_ahead_does_not_call_the_upgrade_off`, `a_trial_whose_plan_is_no_longer_ready_goes_back_whatever_it_has_seen`, their helper `run`, and the schedules | They say whether the peers reach everyone, which the rule now asks. | The same assertions, draws and limits. |
 | `one_whom_liars_have_led_to_adopt_alone_follows_the_rest_back` | It must pass. | The same body, but its victim no longer adopts. `the_honest_join_one_that_has_adopted_although_the_liars_vote_on` has the other case. |
 | `released-network-is-upgraded.py` | It failed, since scores have a new count, `withheld`. It compares every count within a release, and the others across both. | The test was wrong. As strict about all that both releases give. |
+| `test_a_fleet_that_is_closed_straight_after_each_vote_deletes_old_receipts` | It is new. Its log later got a delay of 0.3 s, and it closes three fleets where it closed one. | The delay is needed, or it passes without the fix. It does not show that one close is enough. |
 | "twelve followers in a page get every result, and hold 3 streams until they end" | They must hold none. | As exact, about [the new rule](bugs/clients/followers-block-a-pages-reads.md). |
 | `a_network_that_is_moved_whole_goes_on_at_once_and_the_move_works_only_once`, `a_summary_that_was_only_saved_again_is_the_same_summary`, `each_mistake_gets_one_sentence_and_changes_nothing_on_disk`, and the largest messages in `message/size.rs` | More cases, or larger ones. | Stricter. |
 
@@ -454,4 +456,4 @@ Their bodies are unchanged, so each is stricter.
 | test | change | verdict |
 |---|---|---|
 | `whatever_eight_liars_do_a_client_in_a_crowd_asks_a_ninth_a_second_before_the_cutoff` | It has a sixth lie: a sign at once, and a receipt after 100 epochs. | Stricter: 36 cases for 30, with the same limit. That closes the hole on direct connections. |
-| "in a crowd, after f + 1 were hung, a vote calls only two" | Now "in a crowd, after the whole mesh has hung, f that still do make no vote late". | The old one demanded [the bug](bugs/clients/member-asks-only-two-after-a-freeze.md). Stricter about the vote, but **weaker** about load: it bounds no calls, so a member that asked all 25 would pass. |
+| "in a crowd, after f + 1 were hung, a vote calls only two" | Now "in a crowd, after the whole mesh has hung, f that still do make no vote late". | The old one demanded [the bug](bugs/clients/member-asks-only-two-after-a-freeze.md). Stricter about the vote, but it was **weaker** about load: it bounded no calls, so a member that asked all 25 would have passed. Since this check it demands exactly nine. |
