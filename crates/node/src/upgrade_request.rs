@@ -42,6 +42,8 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
         Folder::is_in_use(&config.data_dir),
         "the validator is not running: start it, so that it can check this program"
     );
+    // This needs no lock, which a validator that has stalled may hold.
+    check_the_way_back(&shelf.read()?)?;
     let switch_ms = shelf.change(|programs| {
         // The last upgrade may still wait for a member that is gone. There is room for only one way back.
         if let Some(last) = programs.next.take_if(|it| it.has_worked()) {
@@ -53,7 +55,6 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
             programs.adopt(last.program);
         }
         ensure!(!programs.is_current(&me), "the validator runs {me} already");
-        check_the_way_back(programs)?;
         let epoch_ms = genesis.charter().epoch_ms;
         let plan = Plan::new(
             shelf.keep(me.clone())?,
@@ -97,7 +98,9 @@ pub fn ask(config: &Config, epoch: Option<Epoch>) -> Result<(Epoch, SystemTime)>
 }
 
 fn check_the_way_back(programs: &Programs) -> Result<()> {
-    match (programs.current.iter()).find(|it| is_too_old(&it.release.formats)) {
+    let worked = programs.next.as_ref().filter(|it| it.has_worked());
+    let in_use = worked.map(|it| &it.program).or(programs.current.as_ref());
+    match in_use.filter(|it| is_too_old(&it.release.formats)) {
         Some(current) => bail!(
             "nothing is scheduled: the validator runs {}, which is too old to switch to this program. \
              Take each release in turn, as CHANGELOG.md says",

@@ -83,3 +83,15 @@ async fn an_upgrade_from_a_release_before_the_last_is_refused() {
     refuses(&stage, 0, "--now", "too old");
     stage.clear_away();
 }
+
+#[tokio::test]
+async fn so_it_is_while_a_stalled_validator_holds_the_lock_on_its_record() {
+    let stage = waiting_for_the_switch("locked").await;
+    let record = stage.data(0).with_file_name("validator.programs");
+    let lock = fs::File::open(record.with_extension("key")).unwrap();
+    lock.lock().unwrap();
+    let text = fs::read_to_string(&record).unwrap();
+    fs::write(record, text.replacen(PEER_FORMAT, "tidemark/8", 1)).unwrap();
+    refuses(&stage, 0, "--now", "too old");
+    stage.clear_away();
+}
