@@ -6,6 +6,6 @@
 
 **Cause.** [The testimony](collector-skips-the-rest.md), which was never released, is the command's last step, and that log has no route for it.
 
-**Fix.** The command asks for that route first, and says to upgrade the log.
+**Fix.** The command asked for that route first, and said to upgrade the log. That check has since gone, because the log of `428e5a6f` has the route, and no network upgrades from an earlier release.
 
-**Test.** `nobody_is_bound_by_a_rescue_while_the_log_is_too_old_to_hear_testimonies`, in `crates/tidemark/tests/disks/rewinds.rs`.
+**Test.** `nobody_is_bound_by_a_rescue_while_the_log_lacks_the_routes_for_it`, in `crates/tidemark/tests/disks/rewinds.rs`.
