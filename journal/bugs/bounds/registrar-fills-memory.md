@@ -13,6 +13,8 @@ three indexes of the amendments, the API's registry, and those of three open epo
 | registers them, and lets empty amendments and then revocations expire | 2,534 | 524 |
 | registers them, revokes all, and lets long lists of projects expire | 1,514 | 929 |
 
+On four real validators, registering 400,000 keys took 185 MiB of each before and 124 after. Revoking them all made that 300 and 194, with peaks of 354 and 248.
+
 **Causes and fixes.**
 - Signatures weighed nothing. Each amendment now weighs 4 KiB, which covers the most that it may have.
 - Amendments that expire had as much room as those that are applied. They now have a quarter.
