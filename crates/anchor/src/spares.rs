@@ -142,6 +142,10 @@ impl Spares {
             if fs::read(&file).is_ok_and(|it| it == json) {
                 continue;
             }
+            // The name is the log's own, so whatever else has it is a damaged spare too.
+            if file.metadata().is_ok_and(|it| !it.is_file()) {
+                fs::remove_file(&file).map_err(failed("remove", &file))?;
+            }
             write_whole(&file, &json).map_err(|error| match error {
                 FileError::Write(_, cause) => failed("write", &file)(cause),
                 error => failed("write", &file)(io::Error::other(error)),
