@@ -146,7 +146,12 @@ impl Process {
         let exits = Exits {
             outbox: self.outbox,
             key_folder: self.key_folder,
-            queries: Queries::new(handle.clone(), network.handle().clone(), self.log),
+            queries: Queries::new(
+                handle.clone(),
+                network.handle().clone(),
+                self.log,
+                setup.history.observers.clone(),
+            ),
             old_batches,
         };
 

@@ -7,9 +7,11 @@ all four validators took those batches without their entries.
 
 **Cause.** It sent every validator a full offer at once, timed out, and sent the same again. An offer that never arrived counted for nothing.
 
-**Fix.** It announces entries with an empty offer, which [puts off the giving up](strangers-crowd-out-offers.md). After each timeout
-it sends a quarter as much, down to pieces of 16 KiB. It [goes on if an announcement fails](failed-announcement-resets-offers.md).
+**The first fix** had the observer announce its entries, and send less after each timeout. It went with [the offers themselves](one-stranger-holds-validators-at-voting.md), and the bug came back:
+a validator that pulled from an observer counted it as failed after 2 s, although the download was under way. That download also had a fixed time limit.
 
-**Cost.** One more small request for each offer. An observer still needs 17 kbit/s for each validator.
+**Fix.** While a download from a listed observer is under way, the backfill waits for it, and asks for nothing else. The download goes on for as long as bytes keep coming, up to 20 minutes.
 
-**Test.** `a_sender_says_that_entries_are_coming_and_sends_less_at_a_time_if_they_do_not_arrive`, in `crates/node/src/api/tests/wanted.rs`.
+**Cost.** A listed observer that neither answers nor refuses holds up the backfill for a request's time limit whenever it is asked, which is only after the peers have failed. Its operator can take it off the list.
+
+**Test.** `entries_are_not_given_up_while_they_come_from_an_observer_on_a_narrow_link`, in `crates/tidemark/tests/disks/narrow.rs`.

@@ -161,6 +161,12 @@ impl Server {
         (self.download_at(Pace::fixed, &route, batch.most_bytes())).await
     }
 
+    /// The same from a server that is trusted not to waste our time, however slowly the bytes come.
+    pub async fn bytes_in_good_faith(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
+        let route = format!("batches/{}/binary", batch.header.epoch);
+        (self.download_at(Pace::until_it_stops, &route, batch.most_bytes())).await
+    }
+
     /// The same, for a caller that asks other servers too while this one is slow.
     pub(crate) async fn bytes_in_a_race(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
         let route = format!("batches/{}/binary", batch.header.epoch);

@@ -43,6 +43,14 @@ impl Pace {
         }
     }
 
+    /// The reply may be as slow as it likes, as long as it does not stop. This is for a trusted server.
+    pub fn until_it_stops(time: Duration) -> Self {
+        Self {
+            earning_since: Some(Instant::now() + LONGEST_DOWNLOAD),
+            ..Self::fixed(time)
+        }
+    }
+
     /// The same pace, for a reply that may honestly be this long.
     pub fn expecting(mut self, bytes: usize) -> Self {
         self.expected_bytes = bytes;

@@ -43,7 +43,7 @@ fn given_to_the_protocol(shelf: &Shelf) -> Vec<u64> {
     let exits = Exits {
         outbox: None,
         key_folder: None,
-        queries: Queries::new(handle.clone(), runtime.handle().clone(), log),
+        queries: Queries::new(handle.clone(), runtime.handle().clone(), log, Vec::new()),
         old_batches: mpsc::channel(1).0,
     };
     handle.inbox.close();

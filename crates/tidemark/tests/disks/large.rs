@@ -16,7 +16,7 @@ fn large_batch(rig: &Rig) -> FinalBatch {
     batch_of(rig, ENTRIES)
 }
 
-fn batch_of(rig: &Rig, entries: u32) -> FinalBatch {
+pub fn batch_of(rig: &Rig, entries: u32) -> FinalBatch {
     let entry = |number: u32| {
         let mut hash = Hash::ZERO;
         hash.0[..4].copy_from_slice(&number.to_be_bytes());

@@ -42,6 +42,7 @@ async fn learning_that_a_server_has_no_new_batch_takes_under_two_kilobytes() {
         newcomer.handle.clone(),
         tokio::runtime::Handle::current(),
         log,
+        Vec::new(),
     );
     queries.ask((Server::Url(url), Query::Batches(Epoch(50))));
     assert_eq!(newcomer.turn().await.news.len(), 1);
