@@ -192,6 +192,7 @@ No lost receipt or second batch is known.
 | [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/unpublished-gateways-are-not-missed.md) | the rest is fixed | `tests/known/run restart-forgets-dead-gateways` |
 | [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `a_lost_record_costs_no_vote_even_at_a_validator_that_lacks_the_first_hash` |
 | [A second gateway hides the pause of the published ones](bugs/counting/side-door-hides-paused-gateways.md) | the rest is fixed | `tests/known/run side-door-hides-paused-gateways` |
+| [On very slow links, an outage of a few seconds passes for calm](bugs/counting/short-outage-on-slow-links-passes-for-calm.md) | not tried | `an_outage_of_a_few_seconds_troubles_its_epoch_on_slow_links_too` |
 | [A liar can make a crowd's member late if its clock is slow, or its round trips take over 670 ms](bugs/clients/typescript-member-stays-at-a-refuser.md) | the rest is fixed | none |
 | [The anchor log can show a rescue that was called off, to a reader that cannot ask its signers](bugs/rescues/log-hides-a-rescue.md) | the rest is fixed | none |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
@@ -241,7 +242,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 |---|---|---|
 | [The first epochs of a slow spell, and those of a long stall, take no votes](open-epochs.md#what-it-costs) | partial | `every_timely_vote_counts_although_one_agreement_stalls_for_a_minute` |
 | [After a slow spell, a revoked key votes on for many epochs](bugs/registry/revocation-waits-after-a-slow-spell.md) | it is the price of a fix | `tests/known/run revocation-waits-after-a-slow-spell` |
-| [A rescue just after a slow spell gives no receipts for many epochs](bugs/rescues/rescue-after-a-slow-spell-resumes-late.md) | it is the price of a fix | `tests/known/run rescue-after-a-slow-spell-resumes-late` |
+| [A rescue just after a slow spell gives no receipts for many epochs](bugs/rescues/rescue-after-a-slow-spell-resumes-late.md) | not tried | `tests/known/run rescue-after-a-slow-spell-resumes-late` |
 | [On very slow links, a new committee's first two epochs count no vote](bugs/handovers/handover-in-a-slow-spell-pauses.md) | partial | `tests/known/run handover-in-a-slow-spell-pauses` |
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
 | [A peer's path that blocks UDP, or carries under 1,200 bytes, is never healed](paths.md#what-is-left) | not tried | `a_path_that_carries_no_packet_of_1200_bytes_gets_a_link` |
@@ -249,7 +250,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [An upgrade that completes without its absentees halts if liars then leave](troubled-epochs.md#the-switch) | it is the price of a fix | none |
 | [In an outage during an upgrade, liars can have a new disk that has not heard every peer send a digest that the rest ignore](troubled-epochs.md#the-switch) | the rest is fixed | `nor_if_the_new_disk_has_never_heard_one_of_them` |
 | [After faults in an upgrade, the honest may need a seventh epoch to reunite](bugs/operating/reunion-takes-a-seventh-epoch.md) | its causes are known | `so_do_they_within_six_epochs_under_ten_times_as_many_seeds` |
-| [A key folder that is emptied or replaced makes a sound data folder count as lost](bugs/disks/key-backup-copied-over-halts-the-mesh.md) | the rest is fixed, and this is the price of safety | none |
+| [Restoring the key folder can make a sound data folder count as lost](bugs/disks/key-backup-copied-over-halts-the-mesh.md) | tried twice, and undone | `key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder`, `tests/known/run key-backup-copied-over-halts-the-mesh` |
 | [An upgrade that goes back costs some of an epoch's votes](bugs/operating/failed-upgrade-loses-votes.md) | not tried | `every_timely_vote_counts_in_an_upgrade_that_goes_back` |
 | [A disk that is replaced during a handover sits out for longer](bugs/disks/new-disk-sits-out-a-handover.md) | the rest is fixed | `nor_does_one_that_is_replaced_during_it` |
 | [A new disk that starts during a failed upgrade can take just over five epochs to vote](bugs/history/new-disk-takes-over-five-epochs.md) | partial | none |

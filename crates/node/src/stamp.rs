@@ -108,14 +108,9 @@ impl Stamps {
         };
         // The data folder is stamped first, so it is from a backup if only the key folder has a stamp.
         let is_own = data == Own || data == Unstamped && key == Unstamped;
-        // The data folder may be an original that was left behind, which only the key folder's records would
-        // show. They are all there if a backup was merely unpacked over them.
-        let has_records = match self.in_data.renewed_at() {
-            Some(time) if is_replaced => self.key_folder.has_record_from_before(time)?,
-            _ => !is_replaced,
-        };
         Ok(Findings {
-            has_forgotten: !is_own || !has_records,
+            // The data folder may be an original that was left behind, which only the key folder's records would show.
+            has_forgotten: !is_own || is_replaced,
             is_doubted: is_replaced || !matches!(key, Own | Unstamped) || self.left_behind.exists(),
         })
     }

@@ -1,6 +1,6 @@
-# Restoring the key folder made a sound data folder count as lost
+# Restoring the key folder makes a sound data folder count as lost
 
-**Status:** fixed.  **Found by:** an independent test of moves and restores.
+**Status:** open. Two fixes were undone.  **Found by:** an independent test of moves and restores.
 
 **How it showed.** Two of four validators had a backup unpacked over their key folders with `tar -x`. Their data folders were not touched, but both counted as lost, and the mesh halted. Only a rescue ends that.
 `cp -a` did the same if the backup had been restored once before, or was made before the upgrade from `428e5a6f`.
@@ -10,9 +10,10 @@
 **A failed try.** We first believed any data folder that matched its own stamp ("Judge folders more exactly when they are restored or moved"). An independent test of that change kept the old data disks through a rescue,
 and later started them beside key backups in new folders, with the log down. They signed second batches for eight anchored epochs. Only the key folder's records show that an original was left behind.
 
-**Fix.** Such a key folder counts as replaced unless it still has a record of a final batch that was born before the data folder's last stamp. It has then not been emptied since that folder last ran, and is only doubted.
+**A second failed try.** We then let the key folder pass if it still had a record of a final batch that was born before the data folder's last stamp ("Count a key folder that has lost its records as a lost disk again").
+Another independent test made its backups while the validators ran, and renamed them into place. Their records were old enough, and eight epochs got second batches again.
 
-**Cost.** A backup that is no older than the validator's last epoch makes every record anew, so unpacking that with `tar` still counts as a lost disk. An empty subfolder would tell, but every script that copies a key folder's files would trip over it.
+**Why it stays.** A pause is better than a second batch, so a key folder whose record of birth is a copy counts as a lost disk, as before. Comparing the folder's own birth with the data folder's is untried.
 
-**Test.** `key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder`, in `crates/tidemark/tests/disks/copies.rs`.
-`tests/known/run old-disk-and-key-backup-pass-for-sound` shows the failed try.
+**Tests.** `key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder`, in `crates/tidemark/tests/disks/copies.rs`, is an expected failure.
+The scripts `old-disk-and-key-backup-pass-for-sound` and `renamed-key-backup-passes-for-sound` in `tests/known` guard against the two tries.

@@ -203,8 +203,9 @@ async fn a_key_folder_that_a_move_left_behind_is_no_witness_but_one_that_it_kept
     }
 }
 
-/// The guide lets every operator do that at once. The log stays down.
+// Open bug: journal/bugs/disks/key-backup-copied-over-halts-the-mesh.md
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a sound data folder counts as lost")]
 async fn key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder() {
     let rig = Rig::start().await;
     back_up(&rig, &VALIDATORS);
@@ -224,7 +225,11 @@ async fn key_folders_that_are_unpacked_from_a_backup_cost_no_sound_data_folder()
         shell(unpack, &home.with_extension("backup"), &home);
     }
     rig.launch(&VALIDATORS);
-    rig.receipt().await;
+    let is_lost = || rig.log(VALIDATORS[0]).contains("it counts as a lost disk");
+    tokio::select! {
+        _ = rig.receipt() => {}
+        () = until("a verdict", async || is_lost().then_some(())) => panic!("a sound data folder counts as lost"),
+    }
 }
 
 /// Makes the second folder like the first, and changes only the files that differ, each in place. That is
