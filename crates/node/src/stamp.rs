@@ -143,8 +143,19 @@ impl Stamps {
         history: impl FnOnce() -> Result<Arc<History>>,
     ) -> Result<()> {
         self.refuse_a_sealed_folder()?;
+        let voided_at = self
+            .key_birth
+            .0
+            .metadata()
+            .and_then(|it| it.modified())
+            .ok();
+        let is_newer = (voided_at.zip(self.in_data.renewed_at())).is_some_and(|it| it.0 > it.1);
+        // A birth record is voided just before the data folder is stamped. So this key folder was found to be a
+        // copy beside some other data folder, and this one may be an original that was left behind.
+        let has_met_another = is_newer && self.is_doubted().is_ok_and(|it| it);
         self.spare_those_beside_the_key()?;
         let mut found = self.findings()?;
+        found.has_forgotten |= has_met_another;
         let is_blank = !self.key_birth.0.exists() && !self.key_folder.has_started();
         if found.has_forgotten || is_blank {
             let (mut writer, records) = Writer::open(folder, history()?)?;

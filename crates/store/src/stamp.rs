@@ -115,6 +115,12 @@ impl Stamp {
         })
     }
 
+    /// When it was last renewed, if the file system says.
+    pub fn renewed_at(&self) -> Option<SystemTime> {
+        let births = self.tokens().map(|it| it.metadata()?.created());
+        births.into_iter().flatten().max()
+    }
+
     /// A number that the stamp never has again once it is renewed, nor anywhere else.
     pub fn number(&self) -> Result<u64> {
         Ok(xxh3_64(self.text()?.as_bytes()))
