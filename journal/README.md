@@ -188,12 +188,13 @@ No lost receipt or second batch is known.
 |---|---|---|
 | [While an honest validator is down, liars' votes from after the cutoff count](troubled-epochs.md#votes-that-liars-backdate) | partial | `nor_does_one_for_which_they_hold_them_open_for_less`, `nor_one_that_only_their_delayed_digests_list` |
 | [A strained epoch can give a hash in an exact tie, or if the loss follows the hash](troubled-epochs.md#the-margin) | tried | `an_overload_that_takes_only_one_projects_later_votes_gives_it_no_result` |
-| [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md) | partial | none |
+| [An overload at a proxy, or at a gateway that is not heard, troubles no epoch](signs-of-strain.md#open) | partial | `an_overload_that_is_only_at_proxies_gives_no_wrong_result`, `the_eviction_of_voters_is_a_sign_although_a_proxy_gives_them_one_address`, `the_overload_of_an_unlisted_gateway_that_brings_a_crowds_votes_is_a_sign` |
 | [The loss of gateways whose URL is not published troubles no epoch](bugs/counting/unpublished-gateways-are-not-missed.md) | the rest is fixed | `tests/known/run restart-forgets-dead-gateways` |
 | [A worker that has lost its record cancels its own vote](bugs/clients/lost-record-cancels-a-vote.md) | partial | `a_lost_record_costs_no_vote_even_at_a_validator_that_lacks_the_first_hash` |
 | [A second gateway hides the pause of the published ones](bugs/counting/side-door-hides-paused-gateways.md) | the rest is fixed | `tests/known/run side-door-hides-paused-gateways` |
 | [On very slow links, an outage of a few seconds passes for calm](bugs/counting/short-outage-on-slow-links-passes-for-calm.md) | not tried | `an_outage_of_a_few_seconds_troubles_its_epoch_on_slow_links_too` |
-| [A liar can make a crowd's member late if its clock is slow, or its round trips take over 670 ms](bugs/clients/typescript-member-stays-at-a-refuser.md) | the rest is fixed | none |
+| [A member of a crowd whose round trips take 900 ms cannot leave a validator that is frozen behind its gateway](bugs/counting/far-member-cannot-leave-a-holder.md) | the rest is fixed | `a_validator_that_freezes_behind_its_gateway_costs_a_far_member_no_vote` |
+| [A liar that says `busy` makes a TypeScript member's vote late, if its clock is slow](bugs/clients/typescript-member-stays-at-a-refuser.md) | the rest is fixed | "a member whose clock is 2 s slow leaves a liar that says busy in time" |
 | [The anchor log can show a rescue that was called off, to a reader that cannot ask its signers](bugs/rescues/log-hides-a-rescue.md) | the rest is fixed | none |
 | [A disk that loses synced bytes in a power cut can make its validator contradict itself](bugs/disks/power-cut-loses-synced-bytes.md) | none is possible | `a_synced_group_that_a_power_cut_takes_with_the_note_of_the_end_is_missed` |
 
@@ -205,7 +206,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 |---|---|---|
 | [A rescue loses a last batch that no honest signer held](bugs/rescues/rescue-replaces-what-is-out-of-reach.md) | none is possible | `and_a_last_batch_that_was_final_only_there` |
 | [The last resort loses final batches, and the headers that stand in have other hashes](given-up-epochs.md#what-is-left) | the rest is fixed | the outside scenes of `MAY_SHOW` |
-| [After a rescue, a receipted vote is never listed unless its disk returns or its receipt is posted](redeeming.md) | partial | none |
+| [After a rescue, a receipted vote is never listed unless its disk returns or its receipt is posted](redeeming.md) | partial | `a_vote_is_listed_although_neither_its_disk_nor_its_receipt_comes_back` |
 | [New disks never redeem a receipt if no validator keeps the batches since the rescue](bugs/rescues/new-disks-never-redeem.md) | the rest is fixed | `and_even_if_none_does` |
 | [With short epochs, a slow disk that starts with the rest of a rescue misses its receipts' deadline](bugs/rescues/slow-starter-loses-its-receipts.md) | partial | `and_so_does_one_whose_slow_disk_holds_up_its_start_for_longer` |
 | [A batch's entries are lost if every holder deletes them or loses its disk](bugs/rescues/entries-need-a-recipe.md) | not tried | none |
@@ -216,21 +217,22 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [A restored quorum that cannot reach the log makes second batches](bugs/disks/restored-quorum-signs-again.md) | block snapshots, and backups with no stamps, remain | `block_snapshots_make_no_rival_although_the_log_is_down` |
 | [A backup from just before a crash passes for the original, if `scp -r` writes it into the same files](bugs/disks/backup-written-back-within-an-epoch.md) | the rest is fixed | `so_does_one_that_follows_links_and_keeps_no_times` |
 | [An original passes for a sound disk until it sees a batch that its copy has signed](bugs/disks/left-behind-originals-pass-for-sound.md) | the rest is fixed | none |
-| [An old copy of the spare handovers, or a fresh `new-network`, puts the founders back in office at the log](copies.md) | not tried | none |
+| [An old copy of the spare handovers, or a fresh `new-network`, puts the founders back in office at the log](copies.md) | not tried | `nor_in_one_that_has_lost_both_folders_and_is_told_again_that_the_network_is_new` |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bugs/disks/snapshots-revive-an-era.md) | only block snapshots remain | `nor_does_a_block_snapshot_of_both_folders` |
 | [One rescue can happen twice](bugs/rescues/rescue-happens-twice.md) | none is possible | `a_rescue_happens_once_although_the_log_and_every_machine_go_back_to_before_it` |
 | [A quorum of retired keys can forge its own era, for a reader who is offline or has heard of no handover](bugs/handovers/retired-keys-forge-their-era.md) | the rest is fixed | `retired_keys_cannot_forge_a_batch_of_their_own_era` |
 | [A retired committee's keys can plant forgeries in a log that has heard of no handover](bugs/handovers/retired-keys-answer-the-roll-call.md) | none is possible | `nor_do_they_in_a_log_that_has_heard_of_no_handover` |
-| [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible until the handover is posted, and one was tried for afterwards | "retired shares cannot name another successor before their handover is posted" |
+| [A retired committee's shares can sign for the contract](bugs/handovers/retired-shares-sign-for-the-contract.md) | none is possible until the handover is posted | "retired shares cannot name another successor before their handover is posted" |
+| [Retired shares can forge an unposted epoch of their era, even after their handover is posted](bugs/handovers/retired-shares-sign-for-the-contract.md) | tried | "retired shares cannot forge an unposted epoch after their handover is posted" |
 
 ### Security holes
 
 | bug | a fix | expected failure |
 |---|---|---|
 | [A dishonest registrar can go on filling memory by revoking keys one by one](bugs/bounds/registrar-fills-memory.md) | the rest is fixed | `a_keys_weight_covers_its_revocation` |
-| [A flood from ever new addresses can keep out requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | the rest is fixed | none |
+| [A flood from ever new addresses keeps out requests that come on new connections](bugs/bounds/many-addresses-keep-out-large-requests.md) | the rest is fixed | `nor_does_a_flood_that_never_uses_an_address_twice` |
 | [Servers on one machine each size their connections for all of its memory](bugs/bounds/crafted-submitters-fill-memory.md) | the rest is fixed | none |
-| [Calls for TLS from 128 addresses can fill the queue for handshakes](bugs/bounds/one-address-shuts-the-tls-port.md) | the rest is fixed | none |
+| [Calls for TLS from 128 addresses fill the queue for handshakes](bugs/bounds/one-address-shuts-the-tls-port.md) | the rest is fixed | `calls_from_128_addresses_keep_no_voter_out` |
 | [A latecomer's erased share can be rebuilt from its key](bugs/secrets/absentees-share-is-rebuilt.md) | tried | `tests/known/run absentees-share-is-rebuilt` |
 | [One absent or lying member keeps retired shares from being erased](bugs/handovers/absentee-blocks-the-erasure.md) | tried | `a_member_that_pretends_to_be_fetching_keeps_no_share_alive` |
 | [The name `tidemark-mesh` is not reserved on PyPI](bugs/clients/python-name-is-a-strangers.md) | it needs a person | none |
@@ -246,7 +248,7 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [On very slow links, a new committee's first two epochs count no vote](bugs/handovers/handover-in-a-slow-spell-pauses.md) | partial | `tests/known/run handover-in-a-slow-spell-pauses` |
 | [An overload that validators cannot read spoils the epochs after it](bugs/load/unread-overload-outlasts-itself.md) | tried | `so_it_is_after_an_overload_that_the_validators_cannot_read` |
 | [A peer's path that blocks UDP, or carries under 1,200 bytes, is never healed](paths.md#what-is-left) | not tried | `a_path_that_carries_no_packet_of_1200_bytes_gets_a_link` |
-| [The mesh pauses if over f key folders fill while the log is down](bugs/rescues/full-key-folder-settles-batches.md) | it is the price of a fix | none |
+| [The mesh pauses if over f key folders fill while the log is down](bugs/rescues/full-key-folder-settles-batches.md) | it is the price of a fix | `receipts_go_on_without_the_log_although_more_than_f_key_folders_are_full` |
 | [An upgrade that completes without its absentees halts if liars then leave](troubled-epochs.md#the-switch) | it is the price of a fix | none |
 | [In an outage during an upgrade, liars can have a new disk that has not heard every peer send a digest that the rest ignore](troubled-epochs.md#the-switch) | the rest is fixed | `nor_if_the_new_disk_has_never_heard_one_of_them` |
 | [After faults in an upgrade, the honest may need a seventh epoch to reunite](bugs/operating/reunion-takes-a-seventh-epoch.md) | its causes are known | `so_do_they_within_six_epochs_under_ten_times_as_many_seeds` |
@@ -260,12 +262,12 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [If all clocks jump ahead together and are put right, receipts stop until that time comes](bugs/stalls/clocks-that-jump-together-stop-receipts.md) | none is possible | `and_so_does_one_whose_clocks_were_all_ahead_once_they_are_put_right` |
 | [The mesh stops for good if too many newcomers lose their shares as they take office](bugs/handovers/newcomers-lose-their-shares.md) | not tried | `the_mesh_outlasts_newcomers_who_lose_their_disks_and_shares_as_they_take_office` |
 | [If a header is lost everywhere, an emptied log never anchors again](bugs/history/emptied-log-never-resumes.md) | partial | `an_emptied_log_anchors_again_although_one_header_is_lost_everywhere` |
-| [So it is if an amendment's signature is lost everywhere](bugs/registry/unsigned-amendment-strands-the-log.md) | partial | none |
+| [So it is if an amendment's signature is lost everywhere](bugs/registry/unsigned-amendment-strands-the-log.md) | partial | `a_batch_is_anchored_although_its_amendments_signature_is_lost_everywhere` |
 | [On a starved machine, most rescues miss the two epochs for resuming](bugs/tests/rescue-check-measures-its-neighbours.md) | not tried | none |
-| [In a large crowd, a liar or a validator that is frozen behind a gateway holds an outcome for 18 s, and the log's turn takes minutes](outcomes-on-time.md) | partial | none |
+| [In a large crowd, a liar or a validator that is frozen behind a gateway holds an outcome for 18 s, and the log's turn takes minutes](outcomes-on-time.md) | partial | `a_member_leaves_a_validator_that_has_frozen_behind_its_gateway_soon_after_the_cutoff` |
 | [A reader who knows one URL can be denied all service](bugs/rescues/named-log-tells-of-a-called-off-rescue.md) | partial | none |
-| [A light client cannot start while fewer than f + 1 validators answer](light-start.md) | not tried | none |
-| [A slow liar can keep a reader from its error for ten minutes, over the genesis or an amendment](bugs/clients/slow-liar-delays-an-error.md) | the rest is fixed | pinned by `a_liar_that_is_just_fast_enough_is_left_after_ten_minutes` |
+| [A light client cannot start while fewer than f + 1 validators answer](light-start.md) | not tried | `a_client_starts_although_only_f_validators_answer` |
+| [A slow liar can keep a reader from its error for minutes, with a genesis or amendments](bugs/clients/slow-liar-delays-an-error.md) | the rest is fixed | `a_liar_that_trickles_a_genesis_is_given_up_within_two_minutes` |
 
 ### Timely votes that do not count
 
@@ -275,20 +277,20 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [After an outage, a crowd's first epochs count only some of their votes](epoch-of-the-return.md) | partial | `tests/known/run outage-makes-a-crowd-call-without-end` |
 | [A wave in mid-epoch that follows many old votes loses a few](bugs/load/wave-behind-old-votes-loses-a-few.md) | tried | `old_votes_are_listed_in_the_time_that_a_wave_leaves_and_cost_it_nothing` |
 | [A validator that is always slow and never idle packs no late votes](late-votes.md) | not tried | `a_validator_that_is_always_slow_and_never_idle_packs_some_late_votes` |
-| [A late wave of keys' later votes is mostly refused](bugs/counting/later-votes-hide-an-overload.md) | not tried | none |
+| [A late wave of keys' later votes is partly refused, although the machines have room](bugs/counting/later-votes-hide-an-overload.md) | not tried | `and_so_is_the_same_wave_of_keys_later_votes` |
 | [In a crowd, a minority that was cut off counts as away for 6.5 s more, which can stop an epoch](bugs/counting/minoritys-refusals-stop-an-epoch.md) | it is the price of proving outages | `tests/known/run minoritys-refusals-stop-an-epoch` |
 | [In a crowd with short epochs, an outage stops the healthy epochs after it](bugs/counting/refusals-stop-later-short-epochs.md) | not tried | `tests/known/run refusals-stop-later-short-epochs` |
-| [In a crowd, two silent validators make a client's next vote late too](one-handshake.md) | not tried | none |
+| [In a crowd, two silent validators make a client's next vote late too](one-handshake.md#two-silent-validators) | not tried | `after_all_were_silent_two_that_still_are_make_no_vote_late` |
 | [A network that was founded with no time to compute cannot be given any](bugs/clients/default-founding-makes-every-vote-late.md) | fixed for new networks | none |
 | [A fast clock that has heard only liars believes that its held vote is late](holding-votes.md) | partial | `nor_one_who_is_the_first_to_answer_and_agrees_with_that_clock` |
-| [While an upgrade can be taken back, a void epoch calls timely votes late](troubled-epochs.md#the-switch) | the rest is fixed | pinned by `an_outages_epoch_is_void_while_more_than_f_can_go_back` |
+| [While an upgrade can be taken back, a void epoch calls timely votes late](troubled-epochs.md#the-switch) | the rest is fixed | `a_timely_vote_at_the_end_of_an_outage_counts_on_trial_too` |
 | [One liar can have every lane pack a few hundred replays at the cutoff](bugs/load/replays-at-the-cutoff.md) | partial | `that_liar_cannot_have_every_lane_pack_its_replays` |
-| [Whoever holds enough registered keys can push honest votes out](bugs/load/many-keys-crowd-out-votes.md) | partial | none |
+| [Whoever holds enough registered keys can push honest votes out](bugs/load/many-keys-crowd-out-votes.md) | partial | `not_even_if_those_are_more_than_the_whole_mesh_can_serve` |
 | [A fleet or a library learns of a revoked key only when it sends the vote](bugs/clients/held-vote-fails-late.md) | partial | none |
 | [At a gateway, one vote that waits for another lane holds up all that were merged with it](bugs/gateways/one-vote-holds-up-its-neighbours.md) | not tried | `a_vote_that_the_validator_is_slow_to_answer_holds_up_no_other` |
 | [A bare quorum that returns beside frozen validators counts 97% of a herd](one-queue.md) | not tried | none |
 | [A late wave loses votes if its validators are too slow to read it before the cutoff](bugs/load/late-wave-loses-votes.md) | tried | `a_wave_that_ends_two_seconds_before_the_cutoff_is_all_counted_by_a_slow_mesh` |
-| [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | none |
+| [Frozen or lying validators can make a vote late that was sent 5 s early, if links are slow](bugs/clients/silent-validators-make-a-vote-late.md) | partial | `and_so_does_one_whose_long_waits_are_due_to_slow_links` |
 | [On slow disks, part of a late burst of bundles is refused](bugs/load/slow-syncs-refuse-a-burst.md) | partial | `so_does_a_mesh_of_twenty_five` |
 | [Votes for the epochs that a rescue reopens are late](bugs/rescues/votes-for-reopened-epochs-are-late.md) | not tried | `a_vote_for_an_epoch_that_a_rescue_has_reopened_is_on_time` |
 | [An overload leaves more in flight at the cutoff than the gate did](bugs/load/overload-queues-at-the-cutoff.md) | not tried | `in_an_overload_little_is_left_queueing_at_the_cutoff`, `it_is_gone_although_cutoffs_pass_meanwhile` |
@@ -307,8 +309,9 @@ Most of these are [the limits of the fault model](../docs/promises.md#what-is-no
 | [Receipts take longer in an overload of the processors than they did](one-queue.md) | tried | none, since it is a matter of speed |
 | [Seventeen outside runs broke a promise of time, and passed when played again](outside-checks.md) | the cause is unknown | none |
 | [`/readyz` says 200 for 3 s while acks are withheld, and a hung disk holds a request for 15 s](quorum.md) | partial | none |
-| [After a long freeze, validators say `busy` for 0.3 s under no load](bugs/load/a-thaw-passes-for-an-overload.md) | partial | none |
+| [After a long freeze, validators say `busy` for 0.3 s under no load](bugs/load/a-thaw-passes-for-an-overload.md) | partial | none, since one more run of its scene did not show it |
 | [Readers are not held back on a thin or dropping uplink, at remote gateways, at observers or at the log](uplink.md) | partial | none |
+| [In a crowd's wave, bursts of parcels overflow the uplink](uplink.md#what-it-does-not-do) | not tried | `so_it_does_after_acks_have_been_slow_for_a_moment` |
 | [A lying favourite makes single epochs take over 3 s](bugs/load/lying-favourite-slows-an-epoch.md) | not tried | none |
 | [Liars' forks cost 6 s and 190 MB once a day](bugs/load/forks-cost-memory-once-a-day.md) | not tried | none |
 | [Browsers and Node.js do not leave the address of a gateway that has lost its validator](bugs/gateways/clients-stay-with-a-cut-off-gateway.md) | fixed in the other clients | none |

@@ -32,7 +32,8 @@ def play() -> tuple[object, str]:
     for epoch in epochs:
         m.until(epoch + 0.05)
         for key in range(20):
-            m.post = lambda _, vote, at=key % len(ALL): (
+            validator = key % len(ALL)
+            m.post = lambda _, vote, at=validator: (
                 m.get(at, "/v1/submission?sole=true", json.loads(vote))[0] == 200
             )
             need(m.send(key, epoch, RIGHT), "a vote got no receipt")

@@ -52,3 +52,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A power cut soon after a move emptied the copy, and the original was sealed](power-cut-undoes-a-move.md) | an independent test of the operator's tools |
 | [A power cut in the middle of a move lost both folders](power-cut-voids-a-ticket.md) | an independent test of the operator's tools |
 | [Each start read every unanchored batch again](start-rereads-unanchored-batches.md) | an independent test of the core |
+| [A key backup that had been started once let an old data disk pass for sound](key-backup-started-twice-passes-for-sound.md) | an independent test of the rule for restored key folders |

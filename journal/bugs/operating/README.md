@@ -68,3 +68,4 @@ These are fixed. [The index](../../README.md#open-bugs) lists the others.
 | [A validator's name could hold line breaks and escape codes](name-steers-the-terminal.md) | a review |
 | [After a slow check, a validator left a program that had begun to work again](slow-check-leaves-a-working-program.md) | a tester on real processes |
 | [Two settings were refused with a false cause, and a summary replaced a link](three-misleading-refusals.md) | an independent test of the commands |
+| [`upgrade` waited for a stalled validator before it refused a release that is too old](refusal-waits-for-a-stalled-validator.md) | a test that hung on a busy machine |
