@@ -46,7 +46,7 @@ Only the last was built. The others fell to arguments from the code.
   So replaced batches, and the turns at the log, cannot be deleted. Chains that hold the last release's rescues need them in any case, and a lost handover can leave a committee at work that no rescued header follows.
 - **A receipt misses its deadline,** and its vote is listed as late.
 - **A vote whose numbers came from a lost amendment** is not redeemed, since those [may be another's by now](bugs/rescues/rescue-undoes-amendments.md). Nor is a receipt of a committee whose handover was lost, which no reader can verify.
-- If a whole rescue takes less than an epoch, that epoch is opened afresh and not given up. Its receipts then depend on being sent again within the late window, as a returning disk and a fleet do.
+- If a whole rescue takes less than an epoch, that epoch is opened afresh and not given up. Its receipts then depend on being sent again within the late window, as a returning disk and a fleet do. That is by reading: in 22 scripted tries the epoch was always given up.
 - The marks need digests that name causes. While an upgrade can still be taken back they do not, but signing a rescue ends that.
 
 ## Tests
